@@ -1,0 +1,1 @@
+"""Reprocess a sky survey across three computing centers into one verifiable catalog."""

@@ -1,0 +1,1 @@
+"""Calls to registry leaders, with leader discovery and retries."""

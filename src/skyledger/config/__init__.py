@@ -1,0 +1,1 @@
+"""Campaign, scenario and cluster files."""

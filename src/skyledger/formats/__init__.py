@@ -1,0 +1,1 @@
+"""Packs, rows, manifests and the HATS catalog."""

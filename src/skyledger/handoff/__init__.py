@@ -1,0 +1,1 @@
+"""Copies files between stores, within a site and across sites."""

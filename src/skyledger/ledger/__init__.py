@@ -1,0 +1,1 @@
+"""Ownership, acceptance and the global view, shared by all sites."""

@@ -1,0 +1,1 @@
+"""Authenticated RPC between nodes."""

@@ -1,0 +1,51 @@
+"""Calls to whichever node leads a Raft group."""
+
+import asyncio
+from collections.abc import Sequence
+
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
+from skyledger.system.clock import get_time
+
+RETRY_DELAY_S = 0.05
+MAX_RETRY_DELAY_S = 0.25
+RETRYABLE_CODES = (ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE, ErrorCode.UNAVAILABLE)
+
+
+class LeaderClient:
+    """Remembers the last leader, follows redirections, and tries the nodes in turn."""
+
+    def __init__(self, network: Network, nodes: Sequence[str]) -> None:
+        self._network = network
+        self._nodes = list(nodes)
+        self.target = self._nodes[0]
+
+    async def call_once(
+        self, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float, lane: int = CONTROL_LANE
+    ) -> ReplyT:
+        """Make one attempt. After a failure, the next attempt goes to a more likely node."""
+        target = self.target
+        try:
+            return await self._network.call(target, method, request, timeout_s=timeout_s, lane=lane)
+        except RpcError as error:
+            # A concurrent call may already have found the new leader.
+            if self.target == target and error.code in (ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE):
+                if error.leader is not None and error.leader != target and error.leader in self._nodes:
+                    self.target = error.leader
+                else:
+                    self.target = self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
+            raise
+
+    async def call(
+        self, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float, lane: int = CONTROL_LANE
+    ) -> ReplyT:
+        """Retry passing failures for `timeout_s` in all. The request must be safe to repeat."""
+        deadline = get_time() + timeout_s
+        delay_s = 0.0
+        while True:
+            try:
+                return await self.call_once(method, request, timeout_s=deadline - get_time(), lane=lane)
+            except RpcError as error:
+                if error.code not in RETRYABLE_CODES or get_time() + delay_s + RETRY_DELAY_S >= deadline:
+                    raise
+            await asyncio.sleep(delay_s)
+            delay_s = min(delay_s + RETRY_DELAY_S, MAX_RETRY_DELAY_S)

@@ -1,0 +1,102 @@
+"""The RPC interface that all nodes use. The TLS transport and the simulated network implement it."""
+
+import enum
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Generic, Protocol, TypeVar
+
+from skyledger.config.cluster import Role
+from skyledger.system.errors import SkyledgerError
+
+RequestT = TypeVar("RequestT")
+ReplyT = TypeVar("ReplyT")
+
+MAX_MESSAGE_BYTES = 64 << 20
+CONTROL_LANE = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    """What a certificate proves about its holder."""
+
+    site: str
+    role: Role
+
+
+@dataclass(frozen=True)
+class Method(Generic[RequestT, ReplyT]):
+    """A named call with msgspec-encodable request and reply types.
+
+    `local_roles` may call it from the server's own site, and `remote_roles` from another site.
+    """
+
+    name: str
+    request_type: type[RequestT]
+    reply_type: type[ReplyT]
+    local_roles: tuple[Role, ...] = ()
+    remote_roles: tuple[Role, ...] = ()
+
+    def is_allowed(self, caller: Identity, server_site: str) -> bool:
+        return caller.role in (self.local_roles if caller.site == server_site else self.remote_roles)
+
+
+class ErrorCode(enum.StrEnum):
+    UNREACHABLE = "unreachable"  # Timeout or connection failure: the call may or may not have run.
+    NOT_LEADER = "not_leader"
+    UNAVAILABLE = "unavailable"  # A passing condition, such as overload or a full disk.
+    FORBIDDEN = "forbidden"
+    INVALID = "invalid"
+    NOT_FOUND = "not_found"
+    REVOKED = "revoked"
+    INTERNAL = "internal"
+
+
+class RpcError(SkyledgerError):
+    """A failed call. One that a handler raises reaches the caller unchanged."""
+
+    def __init__(self, code: ErrorCode, message: str, *, leader: str | None = None) -> None:
+        super().__init__(message)
+        self.code = code
+        self.leader = leader
+
+
+class Network(Protocol):
+    """One process's access to the cluster. Targets are node names from the cluster file.
+
+    Each `lane` to a target is its own connection, so that control messages never queue behind bulk
+    bytes. Traffic to another site passes through the third site while the direct link is down.
+    """
+
+    @property
+    def identity(self) -> Identity: ...
+
+    async def call(
+        self,
+        target: str,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_s: float,
+        lane: int = CONTROL_LANE,
+        via_site: str | None = None,
+    ) -> ReplyT:
+        """Make one attempt, or raise `RpcError`. `via_site` forces the route through that site.
+
+        The call fails with UNREACHABLE before `timeout_s` if the target stops answering keepalives.
+        The handler runs to its end even if the caller is gone.
+        """
+
+    def register_handler(
+        self, method: Method[RequestT, ReplyT], handler: Callable[[Identity, RequestT], Awaitable[ReplyT]]
+    ) -> None:
+        """Serve `method`. Each call runs in its own task."""
+
+    def send(
+        self, target: str, method: Method[RequestT, None], message: RequestT, *, lane: int = CONTROL_LANE
+    ) -> None:
+        """Send a one-way message. It is dropped if the target is down or its bounded queue is full."""
+
+    def register_receiver(
+        self, method: Method[RequestT, None], receiver: Callable[[Identity, RequestT], None]
+    ) -> None:
+        """Receive one-way messages, in each connection's order."""

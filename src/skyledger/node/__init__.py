@@ -1,0 +1,1 @@
+"""Wiring of one process: a registry node, a store or a worker."""

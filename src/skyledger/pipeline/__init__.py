@@ -1,0 +1,1 @@
+"""The public job API and the built-in synthetic pipeline."""

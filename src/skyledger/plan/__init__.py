@@ -1,0 +1,1 @@
+"""Exposure tables, geometry, shards and blocks."""

@@ -1,0 +1,1 @@
+"""Messages and RPC methods between nodes."""

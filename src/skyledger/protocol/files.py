@@ -1,0 +1,57 @@
+"""Names of stored files and of sealed blocks."""
+
+import enum
+import hashlib
+from collections.abc import Iterable
+
+import msgspec
+
+NO_BLOCK = -1
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True):
+    """Encoded by position: a later release may only append fields, with defaults."""
+
+
+class FileKind(enum.IntEnum):
+    """Outputs with different lifetimes never share a pack."""
+
+    DOCUMENT = 0  # The plan or a release's metadata; its block is NO_BLOCK and its epoch 0.
+    MANIFEST = 1
+    PUBLISHED = 2  # A pack of patch outputs that the release contains.
+    INPUT = 3  # A pack of image outputs that patch jobs read.
+    INTERMEDIATE = 4  # A pack of any other outputs. It never leaves its site.
+
+
+class FileRef(Message, frozen=True):
+    campaign: str
+    block: int
+    epoch: int
+    kind: FileKind
+    digest: bytes  # SHA-256 of the contents.
+    size: int
+
+    def __str__(self) -> str:
+        location = "" if self.block == NO_BLOCK else f" of block {self.block}, epoch {self.epoch}"
+        return f"{self.kind.name.lower()} file {self.digest.hex()[:16]}{location}"
+
+
+class Seal(Message, frozen=True):
+    """A block's manifest, with the totals that the control plane needs without reading it."""
+
+    manifest: FileRef
+    inputs_digest: bytes  # `hash_manifests` of the input manifests that it names.
+    input_bytes: int  # Size of its INPUT packs.
+    published_bytes: int
+    output_row_count: int
+    catalog_row_count: int
+    excluded_job_count: int
+
+
+def hash_manifests(manifests: Iterable[FileRef]) -> bytes:
+    """Return one digest that identifies `manifests`, which are in ascending block order."""
+    return hashlib.sha256(b"".join(manifest.digest for manifest in manifests)).digest()
+
+
+def describe_document(campaign: str, contents: bytes) -> FileRef:
+    return FileRef(campaign, NO_BLOCK, 0, FileKind.DOCUMENT, hashlib.sha256(contents).digest(), len(contents))

@@ -1,0 +1,112 @@
+"""Between an operator and the registry leader of the operator's site."""
+
+from typing import Literal
+
+import msgspec
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import Message
+from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
+
+# "blocked": nothing more can run, and `Status.problems` prevent the release.
+CampaignState = Literal["none", "running", "blocked", "complete", "published"]
+
+
+class SubmitRequest(Message, frozen=True):
+    spec: CampaignSpec  # Its plan is already in this site's stores.
+    owners: list[str]  # The first owner of each block.
+
+
+class CampaignQuery(Message, frozen=True):
+    campaign: str | None = None  # None: the latest.
+
+
+class SlotUsage(msgspec.Struct):
+    """Slot-seconds by use."""
+
+    useful: float = 0.0  # Jobs that are done under an epoch that was not revoked.
+    redone: float = 0.0  # Failed attempts and revoked results.
+    speculative: float = 0.0  # Duplicate and cancelled attempts.
+    waiting_for_inputs: float = 0.0
+
+
+class SiteStatus(msgspec.Struct, kw_only=True):
+    stale: bool
+    age_s: float
+    fenced: bool
+    owned_job_count: int
+    accepted_job_count: int
+    done_job_count: int
+    refused_job_count: int  # Done at this site under an epoch that was revoked.
+    refused_file_count: int  # Files of revoked epochs that this site refused to hold.
+    failed_job_count: int  # Jobs that have exhausted their attempts.
+    worker_count: int
+    slot_count: int
+    store_count: int  # Stores that are up and writable.
+    slot_seconds: SlotUsage
+    inbound_links: dict[str, dict[str, int]]  # `LinkCounters` fields, by source site.
+
+
+class Status(msgspec.Struct, kw_only=True):
+    """The global view (R9). `status --json` prints it unchanged."""
+
+    time: float
+    observer: str
+    stale: bool
+    campaign: str | None
+    state: CampaignState
+    total_job_count: int
+    accepted_job_count: int
+    done_job_count: int
+    local_done_job_count: int  # The observer's own done jobs, accepted ones included. Never frozen.
+    reassigned_job_count: int  # Moved for any reason but rebalancing.
+    rebalanced_job_count: int
+    output_row_count: int
+    catalog_row_count: int
+    ledger_write_count: int
+    refused_checkpoint_count: int
+    release: str | None
+    problems: list[str]
+    sites: dict[str, SiteStatus]
+
+
+class GroupStatus(msgspec.Struct):
+    """One node's view of one Raft group."""
+
+    leader: str | None
+    term: int
+    is_voter: bool
+    awaited_nodes: list[str]  # While there is no quorum: the nodes that do not answer.
+
+
+class NodeStatus(msgspec.Struct):
+    registry: GroupStatus
+    ledger: GroupStatus
+
+
+class CampaignRecords(Message, frozen=True):
+    spec: CampaignSpec
+    blocks: list[BlockRecord]
+    history: list[OwnershipEvent]
+    release: Release | None
+    published_at: float | None
+
+
+class PublishRequest(Message, frozen=True):
+    campaign: str
+    release: Release | None  # None: only check. Its documents are already in this site's stores.
+
+
+class PublishReply(Message, frozen=True):
+    refusal_reasons: list[str]  # Empty: the check passed, and the release, if given, is committed.
+    is_permanent: bool  # No attempt can succeed without an operator's action.
+
+
+_OPERATOR = (Role.OPERATOR,)
+SUBMIT_CAMPAIGN = Method("campaign.submit", SubmitRequest, type(None), _OPERATOR)
+GET_STATUS = Method("campaign.status", CampaignQuery, Status, _OPERATOR, _OPERATOR)
+GET_RECORDS = Method("campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR)
+PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERATOR)
+# Every registry node answers this one, leader or not.
+GET_NODE_STATUS = Method("node.status", type(None), NodeStatus, _OPERATOR, _OPERATOR)

@@ -1,0 +1,47 @@
+"""The facts that the ledger holds."""
+
+import enum
+
+from skyledger.config.campaign import PipelineSpec, Policy
+from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.files import FileRef, Message, Seal
+
+
+class CampaignSpec(Message, frozen=True):
+    """The immutable part of a campaign."""
+
+    name: str
+    plan: FileRef
+    graph: BlockGraph
+    pipeline: PipelineSpec
+    policy: Policy
+    shares: dict[str, float]
+
+
+class BlockRecord(Message, frozen=True):
+    block: int
+    owner: str
+    epoch: int  # From 1.
+    seal: Seal | None = None  # Set once the block is accepted, for ever.
+    holders: tuple[str, ...] = ()  # Sites that have stored its still needed files.
+
+
+class MoveReason(enum.StrEnum):
+    FENCE = "fence"  # The owner was silent.
+    REBALANCE = "rebalance"  # The owner gave up blocks that had no done job.
+    STALL = "stall"  # The owner had no workers, or too few stores, for a long time.
+    LOSS = "loss"  # Every copy of an unaccepted pack was lost.
+
+
+class OwnershipEvent(Message, frozen=True):
+    """One committed reassignment."""
+
+    time: float
+    reason: MoveReason
+    previous_owner: str
+    blocks: list[BlockRecord]  # With their new owners and epochs.
+
+
+class Release(Message, frozen=True):
+    root_digest: bytes
+    documents: dict[str, FileRef]  # The catalog's metadata files, by path in an export.

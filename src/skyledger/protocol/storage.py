@@ -1,0 +1,109 @@
+"""Between a site's registry and its stores."""
+
+import enum
+
+from skyledger.config.campaign import PipelineSpec
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import FileKind, FileRef, Message
+
+
+class Purpose(enum.StrEnum):
+    """Why bytes cross a link."""
+
+    INPUT = "input"  # A patch job at the receiving site reads them.
+    CHECKPOINT = "checkpoint"  # R6. Has a guaranteed share of the link.
+    REPAIR = "repair"
+
+
+class Sourcing(Message, frozen=True):
+    """Where and how urgently to fetch files that the site lacks."""
+
+    sites: tuple[str, ...]  # In order of preference. Empty: repair from this site's own copies only.
+    purpose: Purpose
+    priority: float = 0.0  # Within a purpose, higher goes first.
+
+
+class Availability(enum.IntEnum):
+    """The result of one attempt to hold files. The result for several files is the maximum."""
+
+    HELD = 0  # Fsynced on the required number of this site's stores.
+    DEGRADED = 1  # At this site, but too few stores could take a copy.
+    UNREACHABLE = 2  # Not at this site now, but a store that may have it did not answer.
+    LOST = 3  # Every store of this site and of the source sites answered that it has no copy.
+
+
+class BlockFiles(Message, frozen=True):
+    """A manifest, and the packs of the given kinds that it names."""
+
+    manifest: FileRef
+    kinds: tuple[FileKind, ...]
+    sourcing: Sourcing
+
+
+class SealRequest(Message, frozen=True):
+    """Build a block's manifest from its rows and store it."""
+
+    campaign: str
+    block: int
+    epoch: int
+    site: str
+    is_patch_block: bool
+    job_count: int
+    plan_digest: bytes
+    pipeline: PipelineSpec
+    inputs: list[FileRef]
+    log_indexes: list[int]  # Of its completions, in the order in which they first committed (R3).
+    registry_nodes: list[str]  # Where to read them, in order of preference.
+
+
+class RowsRequest(Message, frozen=True):
+    log_indexes: list[int]
+
+
+class RowsReply(Message, frozen=True):
+    completions: list[bytes]  # MessagePack `Completion`s for a non-empty prefix of the indexes.
+
+
+class LinkCounters(Message, frozen=True):
+    """Transfers from one other site, since the store started."""
+
+    backlog_bytes: int = 0
+    input_bytes: int = 0  # INPUT packs fetched for Purpose.INPUT.
+    frontier_bytes: int = 0  # INPUT packs fetched for any other purpose.
+    manifest_bytes: int = 0  # Manifests and documents.
+    published_bytes: int = 0
+    repeated_bytes: int = 0  # Received more than once, through hedging or retries.
+
+
+class StoreHeartbeat(Message, frozen=True):
+    store: str
+    # Random; drawn again at each start and whenever the store finds a file corrupt or missing.
+    # A new token makes the registry check and repair the copies of everything that the site holds.
+    contents_token: int
+    ledger_sequence: int  # Of the last `RetentionUpdate` applied; 0 after a start.
+    is_writable: bool
+    refused_file_count: int  # Files of revoked epochs, since the store started.
+    links: dict[str, LinkCounters]
+
+
+class Retention(Message, frozen=True):
+    """Committed ledger facts about one block (R8)."""
+
+    campaign: str
+    block: int
+    epoch: int  # Files of lower epochs are refused and deleted.
+    accepted_manifest: FileRef | None  # If set, files that it does not name can never be registered.
+    drops_intermediates: bool  # INPUT and INTERMEDIATE packs are no longer needed.
+
+
+class RetentionUpdate(Message, frozen=True):
+    ledger_sequence: int
+    blocks: list[Retention]  # Those that changed after the heartbeat's `ledger_sequence`.
+
+
+HEARTBEAT_INTERVAL_S = 0.5
+
+# Any registry node that is a voter answers READ_ROWS; only the leader answers SEND_HEARTBEAT.
+READ_ROWS = Method("registry.read_rows", RowsRequest, RowsReply, local_roles=(Role.STORE,))
+SEND_HEARTBEAT = Method("registry.heartbeat", StoreHeartbeat, RetentionUpdate, local_roles=(Role.STORE,))

@@ -1,0 +1,103 @@
+"""Between a worker and its site's registry leader. Job sets are serialized pyroaring bitmaps."""
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import FileRef, Message
+
+MAX_COMPLETION_JOBS = 16384
+MAX_FAILURE_MESSAGE_LENGTH = 2000
+POLL_INTERVAL_S = 1.0  # A worker polls at least this often, and the leader holds a poll at most this long.
+
+
+class Lease(Message, frozen=True):
+    lease_id: int
+    block: int
+    epoch: int
+    jobs: bytes
+    attempt: int  # From 1.
+    inputs: list[FileRef]  # Manifests of `graph.inputs[block]`, in that order (R4).
+    is_urgent: bool  # Start it before other queued leases.
+
+
+class HeldLease(Message, frozen=True):
+    """A worker lists a lease until the registry has answered the report of its last job."""
+
+    lease_id: int
+    block: int
+    epoch: int
+    unfinished_jobs: bytes  # Queued or running.
+    unreported_jobs: bytes  # Finished, with the report not yet answered.
+    age_s: float
+
+
+class DurationSample(Message, frozen=True):
+    """`job_count` successful jobs each used about `slot_seconds`; a batch in one slot is divided evenly."""
+
+    block: int
+    slot_seconds: float
+    job_count: int
+
+
+class PollRequest(Message, frozen=True):
+    """A worker's whole state. Jobs that it does not list are free to be leased again."""
+
+    worker: str  # Unique to one start of the process.
+    sequence: int  # Rises with every attempt, so that a delayed poll is ignored.
+    slot_count: int  # 0 asks for no more work.
+    campaign: str | None  # The campaign that it has loaded. Leases are granted only for that one.
+    leases: list[HeldLease]
+    samples: list[DurationSample]  # Since the last poll.
+    unreadable_blocks: list[int]  # Inputs that could not be read. Their readers' leases were dropped.
+
+
+class PollReply(Message, frozen=True):
+    plan: FileRef | None  # Of the running campaign; it is in this site's stores.
+    leases: list[Lease]
+    cancelled_lease_ids: list[int]  # Revoked, or all their unfinished jobs are done elsewhere.
+
+
+class Completion(Message, frozen=True, tag="completion"):
+    """Outcomes of jobs of one block. It is also the registry's log entry for them."""
+
+    campaign: str
+    block: int
+    epoch: int
+    jobs: bytes
+    inputs_digest: bytes  # `hash_manifests(lease.inputs)`
+    slot_seconds: float
+    packs: list[FileRef]  # Already stored (R2).
+    rows: bytes  # See `skyledger.formats.rows`.
+
+
+class Failure(Message, frozen=True, tag="failure"):
+    """One attempt of `jobs` failed in the pipeline."""
+
+    campaign: str
+    block: int
+    epoch: int
+    jobs: bytes
+    attempt: int
+    slot_seconds: float
+    message: str  # The first line is the cause; a traceback may follow.
+    job_labels: list[str]  # For each job, such as "exposure 12 detector 3" or "patch 77".
+
+
+class ReportRequest(Message, frozen=True):
+    completions: list[Completion]
+    failures: list[Failure]
+    cancelled_slot_seconds: float  # Used by jobs of cancelled leases since the last report.
+
+
+class Verdict(Message, frozen=True):
+    """Unless `is_revoked`, every job of the completion is now done."""
+
+    is_revoked: bool
+    duplicate_jobs: bytes  # An earlier outcome won (R3), possibly from a retry of the same report.
+
+
+class ReportReply(Message, frozen=True):
+    verdicts: list[Verdict]  # One for each completion.
+
+
+POLL_WORK = Method("work.poll", PollRequest, PollReply, local_roles=(Role.WORKER,))
+REPORT_WORK = Method("work.report", ReportRequest, ReportReply, local_roles=(Role.WORKER,))

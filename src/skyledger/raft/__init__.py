@@ -1,0 +1,1 @@
+"""Consensus with a quorum by site and untrusted restarts."""

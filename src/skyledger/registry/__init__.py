@@ -1,0 +1,1 @@
+"""One site's record of done jobs, and the leader's duties."""

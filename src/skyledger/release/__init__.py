@@ -1,0 +1,1 @@
+"""Publication, export and verification of a release."""

@@ -1,0 +1,1 @@
+"""Replicated content-addressed files."""

@@ -1,0 +1,1 @@
+"""Disk, clock and task primitives that a simulation can replace."""

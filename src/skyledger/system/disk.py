@@ -1,0 +1,117 @@
+"""A node's directory. Calls block, so event loops make the slow ones through `asyncio.to_thread`.
+
+Paths are relative and use "/". Failures are `OSError`s. File contents are durable after `File.sync`;
+a creation, rename or removal is durable after `Disk.sync_directory` on its parent ("" is the root).
+"""
+
+import errno
+import os
+import shutil
+from pathlib import Path
+from typing import Protocol
+
+Buffer = bytes | bytearray | memoryview
+
+
+def is_disk_full(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+
+class File(Protocol):
+    def read(self, offset: int, size: int) -> bytes:
+        """Return `size` bytes, or fewer at the end of the file."""
+
+    def write(self, offset: int, data: Buffer) -> None:
+        """Write all of `data`. After an error, a prefix may have been written."""
+
+    def truncate(self, size: int) -> None: ...
+
+    def get_size(self) -> int: ...
+
+    def sync(self) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class Disk(Protocol):
+    def open_file(self, path: str, *, create: bool = False) -> File:
+        """Open for reading and writing. Existing contents are kept."""
+
+    def list_directory(self, path: str) -> list[str]:
+        """Return the sorted entry names."""
+
+    def make_directory(self, path: str) -> None:
+        """Create `path` and its parents, unless they exist."""
+
+    def sync_directory(self, path: str) -> None: ...
+
+    def rename_file(self, source: str, target: str) -> None:
+        """Replace `target` atomically."""
+
+    def remove_file(self, path: str) -> None:
+        """Remove `path` if it exists."""
+
+    def remove_directory(self, path: str) -> None:
+        """Remove `path` and its contents."""
+
+    def get_free_bytes(self) -> int: ...
+
+
+class LocalFile:
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+
+    def read(self, offset: int, size: int) -> bytes:
+        return os.pread(self._descriptor, size, offset)
+
+    def write(self, offset: int, data: Buffer) -> None:
+        remainder = memoryview(data).cast("B")
+        while remainder:
+            written = os.pwrite(self._descriptor, remainder, offset)
+            remainder, offset = remainder[written:], offset + written
+
+    def truncate(self, size: int) -> None:
+        os.ftruncate(self._descriptor, size)
+
+    def get_size(self) -> int:
+        return os.fstat(self._descriptor).st_size
+
+    def sync(self) -> None:
+        os.fsync(self._descriptor)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+class LocalDisk:
+    def __init__(self, root: Path) -> None:
+        root.mkdir(parents=True, exist_ok=True)
+        self._prefix = f"{root}/"
+
+    def open_file(self, path: str, *, create: bool = False) -> File:
+        return LocalFile(os.open(self._prefix + path, os.O_RDWR | (os.O_CREAT if create else 0), 0o640))
+
+    def list_directory(self, path: str) -> list[str]:
+        return sorted(os.listdir(self._prefix + path))
+
+    def make_directory(self, path: str) -> None:
+        os.makedirs(self._prefix + path, exist_ok=True)
+
+    def sync_directory(self, path: str) -> None:
+        descriptor = os.open(self._prefix + path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def rename_file(self, source: str, target: str) -> None:
+        os.replace(self._prefix + source, self._prefix + target)
+
+    def remove_file(self, path: str) -> None:
+        Path(self._prefix + path).unlink(missing_ok=True)
+
+    def remove_directory(self, path: str) -> None:
+        shutil.rmtree(self._prefix + path)
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self._prefix).free

@@ -1,0 +1,26 @@
+"""Errors that the command line maps to exit codes."""
+
+from collections.abc import Sequence
+
+
+class SkyledgerError(Exception):
+    """An expected failure, shown to the user without a traceback."""
+
+    exit_code = 1
+
+
+class InputError(SkyledgerError):
+    """Bad configuration or input. The message names the file and the key or row."""
+
+    exit_code = 2
+
+
+class ReleaseRefusedError(SkyledgerError):
+    """The release cannot be published. `is_permanent` is false if a later attempt may succeed unaided."""
+
+    exit_code = 3
+
+    def __init__(self, reasons: Sequence[str], *, is_permanent: bool) -> None:
+        super().__init__("release refused:\n" + "\n".join(f"  {reason}" for reason in reasons))
+        self.reasons = list(reasons)
+        self.is_permanent = is_permanent

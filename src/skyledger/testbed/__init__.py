@@ -1,0 +1,1 @@
+"""A whole cluster on one machine, with link emulation and fault injection."""

@@ -1,0 +1,1 @@
+"""Pulls leases, runs jobs and reports their outcomes."""
