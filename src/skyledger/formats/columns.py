@@ -1,0 +1,56 @@
+"""Conversions between numpy and Arrow columns through their buffers.
+
+`pyarrow.array` and `Array.to_numpy` import pandas where it is installed, which every node would pay for.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import DTypeLike, NDArray
+
+
+def convert_to_arrow(values: NDArray[Any], is_null: NDArray[np.bool_] | None = None) -> pa.Array:
+    """Convert a column of numbers or of fixed-width byte strings."""
+    arrow_type = pa.binary(values.itemsize) if values.dtype.kind == "V" else pa.from_numpy_dtype(values.dtype)
+    validity = None
+    if is_null is not None and is_null.any():
+        validity = pa.py_buffer(np.packbits(~is_null, bitorder="little"))
+    return pa.Array.from_buffers(
+        arrow_type, len(values), [validity, pa.py_buffer(np.ascontiguousarray(values))]
+    )
+
+
+def convert_to_numpy(column: pa.ChunkedArray, dtype: DTypeLike) -> NDArray[Any]:
+    """View a non-empty fixed-width column as `dtype`. The values of nulls are undefined."""
+    values = _combine_chunks(column)
+    return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * values.type.byte_width)
+
+
+def get_null_mask(column: pa.ChunkedArray) -> NDArray[np.bool_]:
+    if not column.null_count:
+        return np.zeros(len(column), np.bool_)
+    values = _combine_chunks(column)
+    validity = np.unpackbits(np.frombuffer(values.buffers()[0], np.uint8), bitorder="little")
+    return np.logical_not(validity[values.offset : values.offset + len(values)])
+
+
+def encode_strings(
+    indexes: NDArray[np.integer[Any]], strings: Sequence[str], is_null: NDArray[np.bool_] | None = None
+) -> pa.DictionaryArray:
+    """Return the column `strings[indexes]`. `strings` may contain duplicates."""
+    codes: dict[str, int] = {}
+    code_by_index = np.array([codes.setdefault(string, len(codes)) for string in strings], np.int32)
+    encoded = [string.encode() for string in codes]
+    offsets = np.cumsum([0, *map(len, encoded)], dtype=np.int32)
+    dictionary = pa.StringArray.from_buffers(
+        len(codes), pa.py_buffer(offsets), pa.py_buffer(b"".join(encoded))
+    )
+    return pa.DictionaryArray.from_arrays(
+        convert_to_arrow(code_by_index[indexes], is_null), dictionary, safe=False
+    )
+
+
+def _combine_chunks(column: pa.ChunkedArray) -> pa.Array:
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()

@@ -1,0 +1,53 @@
+"""SHA-256 over columns. A column of digests is a numpy array of `DIGEST_DTYPE`."""
+
+from collections.abc import Mapping
+from hashlib import sha256
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from skyledger.formats.rows_header import DIGEST_BYTES
+
+DIGEST_DTYPE = np.dtype((np.void, DIGEST_BYTES))
+
+Digests = NDArray[np.void]
+Integers = NDArray[np.integer[Any]]
+
+
+def get_value_buffers(values: pa.LargeBinaryArray) -> tuple[memoryview, NDArray[np.int64]]:
+    """Return the concatenated bytes of `values`, without a copy, and `len(values) + 1` offsets into them."""
+    _, offset_buffer, data_buffer = values.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int64, len(values) + 1, 8 * values.offset)
+    start = offsets[0]
+    return memoryview(data_buffer or b"")[start : offsets[-1]], offsets - start if start else offsets
+
+
+def hash_ranges(data: memoryview, offsets: Integers) -> Digests:
+    """Return the digest of `data[offsets[i] : offsets[i + 1]]` for each `i`."""
+    digests = [sha256(data[start:stop]).digest() for start, stop in pairwise(offsets.tolist())]
+    return np.frombuffer(b"".join(digests), DIGEST_DTYPE)
+
+
+def compute_input_digests(
+    digests: Mapping[str, Digests], is_excluded: NDArray[np.bool_], offsets: Integers, images: Integers
+) -> tuple[NDArray[np.int64], Digests]:
+    """Return `input_count` and `input_digest` of each patch job.
+
+    `digests` has one column for each of the patch stage's `inputs`. These columns and `is_excluded` have
+    one item per image. Patch job `i` reads `images[offsets[i] : offsets[i + 1]]`, which are ordered by
+    exposure id and detector; it skips the excluded ones.
+    """
+    columns = [digests[name] for name in sorted(digests)]
+    table = columns[0] if len(columns) == 1 else np.stack(columns, axis=1)
+    has_exclusions = is_excluded.any()
+    input_counts, input_digests = [], []
+    for start, stop in pairwise(offsets.tolist()):
+        inputs = images[start:stop]
+        if has_exclusions:
+            inputs = inputs[~is_excluded[inputs]]
+        input_counts.append(len(inputs))
+        input_digests.append(sha256(table.take(inputs, axis=0).tobytes()).digest())
+    return np.array(input_counts, np.int64), np.frombuffer(b"".join(input_digests), DIGEST_DTYPE)

@@ -1,0 +1,219 @@
+"""A block's manifest: a Parquet file with one row per job, in job order, and a `ManifestHeader`."""
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
+from skyledger.formats.digests import DIGEST_DTYPE, Digests
+from skyledger.formats.merge import MergedRows, merge_completions
+from skyledger.formats.rows_header import get_output_kinds
+from skyledger.protocol.files import FileKind, FileRef, Seal, hash_manifests
+from skyledger.protocol.storage import SealRequest
+from skyledger.protocol.work import Completion
+from skyledger.system.disk import Buffer
+
+HEADER_KEY = b"skyledger.manifest.v1"
+
+
+class ManifestHeader(msgspec.Struct, frozen=True):
+    """Stored as JSON in the Parquet footer, under `HEADER_KEY`."""
+
+    campaign: str
+    plan_digest: bytes
+    block: int
+    epoch: int
+    site: str
+    outputs: dict[str, FileKind]
+    packs: list[tuple[FileKind, bytes, int]]  # Kind, digest and size. The `KIND_pack` columns index it.
+    inputs: list[FileRef]
+
+    def list_packs(self) -> list[FileRef]:
+        return [FileRef(self.campaign, self.block, self.epoch, *pack) for pack in self.packs]
+
+
+@dataclass(frozen=True, slots=True)
+class OutputColumns:
+    """One output of every job. Where `size` is 0 there is nothing to read, and `pack_index` may be -1."""
+
+    pack_index: NDArray[np.int32]  # In `OutputLocations.packs`.
+    offset: NDArray[np.int64]
+    size: NDArray[np.int64]  # 0 for an excluded job.
+    sha256: Digests  # Undefined for an excluded job.
+
+
+@dataclass(frozen=True, slots=True)
+class OutputLocations:
+    """Arrays are indexed by job."""
+
+    packs: list[FileRef]
+    is_excluded: NDArray[np.bool_]
+    outputs: dict[str, OutputColumns]
+
+
+class Manifest:
+    """Parses the footer, and reads columns on demand. Raises `ValueError` for any other format."""
+
+    def __init__(self, contents: Buffer) -> None:
+        try:
+            self._file = pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False)
+            header = (self._file.metadata.metadata or {})[HEADER_KEY]
+            self.header = msgspec.json.decode(header, type=ManifestHeader)
+        except (KeyError, OSError, pa.ArrowException, msgspec.DecodeError) as error:
+            raise ValueError(f"not a {HEADER_KEY.decode()} file: {error}") from error
+        self.job_count: int = self._file.metadata.num_rows
+
+    def read_columns(self, names: Sequence[str]) -> pa.Table:
+        return self._file.read(names, use_threads=False)
+
+    def read_locations(self, names: Sequence[str]) -> OutputLocations:
+        """Locate the outputs `names`, of which there is at least one."""
+        pack_columns = {name: _format_pack_column(self.header.outputs[name]) for name in names}
+        output_columns = [f"{name}_{suffix}" for name in names for suffix in ("offset", "size", "sha256")]
+        table = self.read_columns([*dict.fromkeys(pack_columns.values()), *output_columns])
+        outputs = {
+            name: OutputColumns(
+                convert_to_numpy(table[pack_columns[name]], np.int32),
+                convert_to_numpy(table[f"{name}_offset"], np.int64),
+                convert_to_numpy(table[f"{name}_size"], np.int64),
+                convert_to_numpy(table[f"{name}_sha256"], DIGEST_DTYPE),
+            )
+            for name in names
+        }
+        return OutputLocations(self.header.list_packs(), get_null_mask(table[f"{names[0]}_sha256"]), outputs)
+
+
+def list_packs(manifest: Buffer) -> list[FileRef]:
+    """Return the packs in use. `manifest` may be any suffix of the file that contains the whole footer."""
+    return Manifest(manifest).header.list_packs()
+
+
+def read_output_locations(manifest: Buffer, names: Sequence[str]) -> OutputLocations:
+    return Manifest(manifest).read_locations(names)
+
+
+def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> tuple[Seal, bytes]:
+    """Seal validated `completions`, given in commit order. Raises `ValueError` if a job has no outcome."""
+    merged = merge_completions(request, completions)
+    kinds = get_output_kinds(request.pipeline, request.is_patch_block)
+    is_excluded = np.zeros(request.job_count, np.bool_)
+    is_excluded[list(merged.exclusions)] = True
+    columns = {
+        **(
+            _build_patch_columns(merged, is_excluded)
+            if request.is_patch_block
+            else _build_image_columns(merged)
+        ),
+        **_build_outcome_columns(request, merged, is_excluded),
+        **_build_output_columns(merged, is_excluded),
+    }
+    header = ManifestHeader(
+        campaign=request.campaign,
+        plan_digest=request.plan_digest,
+        block=request.block,
+        epoch=request.epoch,
+        site=request.site,
+        outputs=kinds,
+        packs=[(pack.kind, pack.digest, pack.size) for pack in merged.packs],
+        inputs=request.inputs,
+    )
+    contents = _write_parquet(pa.table(columns), header)
+    digest = hashlib.sha256(contents).digest()
+    seal = Seal(
+        FileRef(request.campaign, request.block, request.epoch, FileKind.MANIFEST, digest, len(contents)),
+        inputs_digest=hash_manifests(request.inputs),
+        input_bytes=sum(pack.size for pack in merged.packs if pack.kind == FileKind.INPUT),
+        published_bytes=sum(pack.size for pack in merged.packs if pack.kind == FileKind.PUBLISHED),
+        output_row_count=(request.job_count - len(merged.exclusions)) * len(kinds),
+        catalog_row_count=(
+            int(merged.records["catalog_row_count"][~is_excluded].sum()) if request.is_patch_block else 0
+        ),
+        excluded_job_count=len(merged.exclusions),
+    )
+    return seal, contents
+
+
+def _format_pack_column(kind: FileKind) -> str:
+    return f"{kind.name.lower()}_pack"
+
+
+def _build_image_columns(merged: MergedRows) -> dict[str, pa.Array]:
+    exposure_id = merged.records["exposure_id"]
+    detector = convert_to_arrow(merged.records["detector"])
+    string_ids = [string_id for rows in merged.sources for string_id in rows.string_ids]
+    if not string_ids:
+        return {"exposure_id": convert_to_arrow(exposure_id), "detector": detector}
+    id_counts = np.array([len(rows.string_ids) for rows in merged.sources])
+    indexes = exposure_id + (id_counts.cumsum() - id_counts)[merged.source_index]
+    # Completions are validated one by one, so integer and string ids can meet in one block.
+    is_integer = id_counts[merged.source_index] == 0
+    indexes[is_integer] = len(string_ids) + np.arange(is_integer.sum())
+    string_ids.extend(map(str, exposure_id[is_integer]))
+    return {"exposure_id": encode_strings(indexes, string_ids), "detector": detector}
+
+
+def _build_patch_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
+    records = merged.records
+    return {
+        "patch": convert_to_arrow(records["patch"]),
+        "input_count": convert_to_arrow(records["input_count"].astype(np.int64)),
+        "input_digest": convert_to_arrow(records["input_digest"]),
+        "catalog_row_count": convert_to_arrow(records["catalog_row_count"].astype(np.int64) * ~is_excluded),
+        "catalog_schema_id": convert_to_arrow(records["catalog_schema_id"]),
+    }
+
+
+def _build_outcome_columns(
+    request: SealRequest, merged: MergedRows, is_excluded: NDArray[np.bool_]
+) -> dict[str, pa.Array]:
+    reason_index = np.zeros(request.job_count, np.int32)
+    reason_index[list(merged.exclusions)] = np.arange(len(merged.exclusions))
+    versions = [rows.pipeline_version for rows in merged.sources]
+    return {
+        "outcome": encode_strings(is_excluded.view(np.int8), ["succeeded", "excluded"]),
+        "exclusion_reason": encode_strings(reason_index, [*merged.exclusions.values(), ""], ~is_excluded),
+        "site": encode_strings(np.zeros(request.job_count, np.int32), [request.site]),
+        "epoch": convert_to_arrow(np.full(request.job_count, request.epoch, np.int32)),
+        "worker": encode_strings(merged.source_index, [rows.worker for rows in merged.sources]),
+        "attempt": convert_to_arrow(merged.records["attempt"].astype(np.int32)),
+        "finished_at": convert_to_arrow(merged.records["finished_at"]),
+        "pipeline_version": encode_strings(merged.source_index, versions),
+    }
+
+
+def _build_output_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
+    columns = {}
+    for index, (name, offsets) in enumerate(merged.offsets.items()):
+        columns[f"{name}_sha256"] = convert_to_arrow(merged.records["sha256"][:, index], is_excluded)
+        columns[f"{name}_size"] = convert_to_arrow(merged.records["size"][:, index].astype(np.int64))
+        columns[f"{name}_offset"] = convert_to_arrow(offsets)
+    for kind, pack_index in merged.pack_index.items():
+        columns[_format_pack_column(kind)] = convert_to_arrow(pack_index)
+    return columns
+
+
+def _write_parquet(table: pa.Table, header: ManifestHeader) -> bytes:
+    strings = [field.name for field in table.schema if pa.types.is_dictionary(field.type)]
+    encodings = {
+        field.name: "DELTA_BINARY_PACKED" for field in table.schema if pa.types.is_integer(field.type)
+    }
+    encodings["finished_at"] = "BYTE_STREAM_SPLIT"
+    sink = pa.BufferOutputStream()
+    with pq.ParquetWriter(
+        sink,
+        table.schema,
+        use_dictionary=strings,
+        column_encoding=encodings,
+        compression=dict.fromkeys([*strings, *encodings], "zstd"),
+        write_statistics=False,
+        store_schema=False,
+    ) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({HEADER_KEY: msgspec.json.encode(header)})
+    return bytes(sink.getvalue())

@@ -1,0 +1,91 @@
+"""Merges a block's completions into one outcome per job. The first completion with a job wins (R3)."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from skyledger.formats.rows_header import Records, Rows, decode_rows, get_output_kinds, get_record_dtype
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.storage import SealRequest
+from skyledger.protocol.work import Completion
+
+NO_PACK = -1
+
+
+@dataclass(frozen=True, slots=True)
+class MergedRows:
+    """Every array has one item per job of the block, in job order."""
+
+    sources: list[Rows]
+    source_index: NDArray[np.int32]  # Of the winning completion, in `sources`.
+    records: Records
+    exclusions: dict[int, str]
+    packs: list[FileRef]  # Those that hold at least one byte of a winning outcome.
+    pack_index: dict[FileKind, NDArray[np.int32]]  # NO_PACK if the job has no bytes of that kind.
+    offsets: dict[str, NDArray[np.int64]]  # In the pack, by output name.
+
+
+def merge_completions(request: SealRequest, completions: Sequence[Completion]) -> MergedRows:
+    kinds = get_output_kinds(request.pipeline, request.is_patch_block)
+    sources = [decode_rows(completion.rows) for completion in completions]
+    job_arrays = [BitMap.deserialize(completion.jobs).to_array() for completion in completions]
+    winners = _select_winners(np.frombuffer(b"".join(job_arrays), np.uint32), request)
+    job_counts = [len(jobs) for jobs in job_arrays]
+    source_index = np.repeat(np.arange(len(sources), dtype=np.int32), job_counts)[winners]
+
+    dtype = get_record_dtype(len(kinds), request.is_patch_block)
+    all_records = np.frombuffer(b"".join([rows.records for rows in sources]), dtype)
+    records = all_records.take(winners)
+
+    boundaries = np.cumsum([0, *job_counts])
+    pack_sizes = {kind: np.zeros(len(sources), np.int64) for kind in kinds.values()}
+    has_bytes = {kind: np.zeros(len(records), np.bool_) for kind in kinds.values()}
+    totals = np.zeros(len(all_records) + 1, np.int64)
+    offsets = {}
+    for index, (name, kind) in enumerate(kinds.items()):
+        sizes = all_records["size"][:, index].astype(np.int64)
+        np.cumsum(sizes, out=totals[1:])
+        offsets[name] = totals[winners] + (pack_sizes[kind] - totals[boundaries[:-1]])[source_index]
+        pack_sizes[kind] += np.diff(totals[boundaries])
+        has_bytes[kind] |= sizes[winners] > 0
+
+    packs, pack_index = _index_packs(completions, source_index, has_bytes)
+    exclusions = {
+        job: reason
+        for index, rows in enumerate(sources)
+        for job, reason in rows.exclusions.items()
+        if source_index[job] == index
+    }
+    return MergedRows(sources, source_index, records, exclusions, packs, pack_index, offsets)
+
+
+def _select_winners(jobs: NDArray[np.uint32], request: SealRequest) -> NDArray[np.intp]:
+    """Return the index of each job's first occurrence in `jobs`."""
+    winners = np.full(request.job_count, len(jobs), np.intp)
+    np.minimum.at(winners, jobs, np.arange(len(jobs)))
+    missing_jobs = np.flatnonzero(winners == len(jobs))
+    if len(missing_jobs):
+        raise ValueError(
+            f"block {request.block} has no outcome for {len(missing_jobs)} jobs, first job {missing_jobs[0]}"
+        )
+    return winners
+
+
+def _index_packs(
+    completions: Sequence[Completion],
+    source_index: NDArray[np.int32],
+    has_bytes: dict[FileKind, NDArray[np.bool_]],
+) -> tuple[list[FileRef], dict[FileKind, NDArray[np.int32]]]:
+    packs: dict[FileRef, int] = {}  # Two completions with equal bytes name the same pack.
+    pack_index = {}
+    for kind, is_used in has_bytes.items():
+        index_by_source = np.full(len(completions), NO_PACK, np.int32)
+        for source in np.flatnonzero(np.bincount(source_index[is_used])).tolist():
+            for pack in completions[source].packs:
+                if pack.kind == kind:
+                    index_by_source[source] = packs.setdefault(pack, len(packs))
+        pack_index[kind] = np.where(is_used, index_by_source[source_index], np.int32(NO_PACK))
+    return list(packs), pack_index

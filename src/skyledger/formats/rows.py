@@ -1,0 +1,138 @@
+"""Turns a worker's outcomes into packs and a `Completion`. `rows_header` defines the bytes."""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import ArrayLike, NDArray
+from pyroaring import BitMap
+
+from skyledger.config.campaign import PipelineSpec
+from skyledger.formats.digests import Digests, get_value_buffers, hash_ranges
+from skyledger.formats.rows_header import (
+    MAX_OUTPUT_BYTES,
+    MAX_REASON_LENGTH,
+    Records,
+    Rows,
+    encode_rows,
+    get_output_kinds,
+    get_record_dtype,
+)
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
+
+
+@dataclass(frozen=True, slots=True)
+class ImageProvenance:
+    exposure_id: NDArray[Any]  # Integers, or strings of any numpy string or object dtype.
+    detector: ArrayLike
+
+
+@dataclass(frozen=True, slots=True)
+class PatchProvenance:
+    patch: ArrayLike
+    input_count: ArrayLike  # With `input_digest`, from `digests.compute_input_digests`.
+    input_digest: Digests | Sequence[bytes]
+    catalog_row_count: ArrayLike  # `Leaf.row_count`; 0 for a job without a catalog.
+    catalog_schema_id: ArrayLike  # `Leaf.schema_id`; 0 for a job without a catalog.
+
+
+@dataclass(frozen=True, slots=True)
+class Outcomes:
+    """Parallel columns for distinct jobs of one block, in any order. A scalar applies to every job."""
+
+    jobs: ArrayLike
+    provenance: ImageProvenance | PatchProvenance
+    outputs: Mapping[str, pa.LargeBinaryArray]  # An excluded job's values are ignored.
+    attempt: ArrayLike
+    finished_at: ArrayLike  # Unix seconds.
+    exclusions: Mapping[int, str] = field(default_factory=dict)  # Reasons by job number, not by position.
+
+
+def build_completion(
+    outcomes: Outcomes,
+    *,
+    campaign: str,
+    block: int,
+    epoch: int,
+    inputs_digest: bytes,
+    slot_seconds: float,
+    worker: str,
+    pipeline: PipelineSpec,
+) -> tuple[Completion, list[tuple[FileRef, bytes]]]:
+    """Return the completion and the packs to store before reporting it. Empty packs are omitted."""
+    is_patch_block = isinstance(outcomes.provenance, PatchProvenance)
+    kinds = get_output_kinds(pipeline, is_patch_block)
+    jobs = np.asarray(outcomes.jobs, np.uint32)
+    encoded_jobs = _encode_jobs(jobs)
+
+    records = np.empty(len(jobs), get_record_dtype(len(kinds), is_patch_block))
+    string_ids = _fill_provenance(records, outcomes)
+    selection = None
+    if outcomes.exclusions or (jobs[1:] < jobs[:-1]).any():
+        order = jobs.argsort()
+        records = records.take(order)
+        # A null index selects a null, which has no bytes.
+        selection = pa.array(order, mask=np.isin(jobs[order], list(outcomes.exclusions)))
+
+    segments: dict[FileKind, list[memoryview]] = {}
+    for index, (name, kind) in enumerate(kinds.items()):
+        values = outcomes.outputs[name]
+        if not isinstance(values, pa.LargeBinaryArray) or len(values) != len(jobs):
+            raise ValueError(f"output {name!r} must be a large_binary array of {len(jobs)} values")
+        data, offsets = get_value_buffers(values if selection is None else values.take(selection))
+        sizes = offsets[1:] - offsets[:-1]
+        if len(data) > MAX_OUTPUT_BYTES and sizes.max() > MAX_OUTPUT_BYTES:
+            raise ValueError(f"output {name!r} has {sizes.max()} bytes; the limit is {MAX_OUTPUT_BYTES}")
+        records["size"][:, index] = sizes
+        records["sha256"][:, index] = hash_ranges(data, offsets)
+        if data:
+            segments.setdefault(kind, []).append(data)
+
+    packs = []
+    for kind, pack_segments in segments.items():
+        contents = b"".join(pack_segments)
+        digest = hashlib.sha256(contents).digest()
+        packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents)), contents))
+    exclusions = {int(job): _truncate_reason(reason) for job, reason in outcomes.exclusions.items()}
+    rows = encode_rows(Rows(worker, pipeline.version, string_ids, exclusions, records.view(np.uint8).data))
+    files = [file for file, _ in packs]
+    return Completion(campaign, block, epoch, encoded_jobs, inputs_digest, slot_seconds, files, rows), packs
+
+
+def _encode_jobs(jobs: NDArray[np.uint32]) -> bytes:
+    bitmap = BitMap(jobs.tolist())
+    if not 1 <= len(bitmap) == len(jobs) <= MAX_COMPLETION_JOBS:
+        raise ValueError(
+            f"jobs has {len(jobs)} items, {len(bitmap)} distinct; "
+            f"expected 1 to {MAX_COMPLETION_JOBS}, all distinct"
+        )
+    return bitmap.serialize()
+
+
+def _fill_provenance(records: Records, outcomes: Outcomes) -> list[str]:
+    """Set every field of `records` that does not describe an output, and return `Rows.string_ids`."""
+    provenance = outcomes.provenance
+    records["attempt"] = outcomes.attempt
+    records["finished_at"] = outcomes.finished_at
+    if isinstance(provenance, PatchProvenance):
+        records["patch"] = provenance.patch
+        records["input_count"] = provenance.input_count
+        records["input_digest"] = provenance.input_digest
+        records["catalog_row_count"] = provenance.catalog_row_count
+        records["catalog_schema_id"] = provenance.catalog_schema_id
+        return []
+    records["detector"] = provenance.detector
+    if provenance.exposure_id.dtype.kind in "iu":
+        records["exposure_id"] = provenance.exposure_id
+        return []
+    string_ids, records["exposure_id"] = np.unique(provenance.exposure_id, return_inverse=True)
+    return list(map(str, string_ids))
+
+
+def _truncate_reason(reason: str) -> str:
+    # A reason that quotes a file name may contain lone surrogates, which UTF-8 cannot encode.
+    return reason[:MAX_REASON_LENGTH].encode(errors="replace").decode()

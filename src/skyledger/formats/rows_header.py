@@ -1,0 +1,136 @@
+"""The layout of `Completion.rows`, and its validation. Registries import this, so it avoids pyarrow.
+
+`rows` is `ROWS_MAGIC`, then a MessagePack `Rows`. Each job has one fixed-width record, so that a store
+merges thousands of small completions with one concatenation. Offsets are not stored: a pack holds its
+outputs in the stage's order, each with its values in job order.
+"""
+
+import functools
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from skyledger.config.campaign import PipelineSpec
+from skyledger.protocol.files import FileKind, Message
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
+
+ROWS_MAGIC = b"SLR\x01"  # The last byte is the format version.
+DIGEST_BYTES = 32
+MAX_OUTPUT_BYTES = 2**32 - 1
+MAX_REASON_LENGTH = 500
+
+Records = NDArray[np.void]
+
+_IMAGE_FIELDS = (("exposure_id", "<i8"), ("detector", "<i2"))
+_PATCH_FIELDS = (
+    ("patch", "<i8"),
+    ("input_count", "<u4"),
+    ("input_digest", f"V{DIGEST_BYTES}"),
+    ("catalog_row_count", "<u4"),
+    ("catalog_schema_id", "<i8"),
+)
+
+
+class Rows(Message, frozen=True):
+    worker: str
+    pipeline_version: str
+    string_ids: list[str]  # If not empty, each record's `exposure_id` is an index into this list.
+    exclusions: dict[int, Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]]  # Reasons by job.
+    records: memoryview  # One `get_record_dtype` item for each job, in ascending job order.
+
+
+_ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
+
+
+@functools.cache
+def get_record_dtype(output_count: int, is_patch_block: bool) -> np.dtype[np.void]:
+    return np.dtype(
+        [
+            ("sha256", f"V{DIGEST_BYTES}", (output_count,)),
+            ("size", "<u4", (output_count,)),
+            ("finished_at", "<f8"),
+            *(_PATCH_FIELDS if is_patch_block else _IMAGE_FIELDS),
+            ("attempt", "<u2"),
+        ]
+    )
+
+
+def get_output_kinds(pipeline: PipelineSpec, is_patch_block: bool) -> dict[str, FileKind]:
+    """Return the kind of pack that holds each output of the stage, in the stage's order."""
+    if is_patch_block:
+        stage, selected_names, kind = pipeline.patch, pipeline.patch.publish, FileKind.PUBLISHED
+    else:
+        stage, selected_names, kind = pipeline.image, pipeline.patch.inputs, FileKind.INPUT
+    return {name: kind if name in selected_names else FileKind.INTERMEDIATE for name in stage.outputs}
+
+
+def encode_rows(rows: Rows) -> bytes:
+    return ROWS_MAGIC + msgspec.msgpack.encode(rows)
+
+
+def decode_rows(data: bytes) -> Rows:
+    if not data.startswith(ROWS_MAGIC):
+        raise ValueError(f"rows start with {data[: len(ROWS_MAGIC)]!r}; expected {ROWS_MAGIC!r}")
+    try:
+        return _ROWS_DECODER.decode(memoryview(data)[len(ROWS_MAGIC) :])
+    except msgspec.DecodeError as error:
+        raise ValueError(f"rows are malformed: {error}") from error
+
+
+def validate_completion(
+    completion: Completion, job_count: int, pipeline: PipelineSpec, is_patch_block: bool
+) -> BitMap:
+    """Return the jobs of `completion`, or raise `ValueError` if it could not be sealed into a manifest.
+
+    `job_count` is that of the whole block.
+    """
+    jobs = _decode_jobs(completion.jobs, job_count)
+    rows = decode_rows(completion.rows)
+    kinds = get_output_kinds(pipeline, is_patch_block)
+    dtype = get_record_dtype(len(kinds), is_patch_block)
+    if len(rows.records) != len(jobs) * dtype.itemsize:
+        raise ValueError(f"records have {len(rows.records)} bytes; expected {len(jobs)} x {dtype.itemsize}")
+    if not all(0 <= job < job_count and job in jobs for job in rows.exclusions):
+        raise ValueError("exclusions name a job that is not in the completion")
+    records = np.frombuffer(rows.records, dtype)
+    if rows.string_ids and (
+        is_patch_block or records["exposure_id"].view("<u8").max() >= len(rows.string_ids)
+    ):
+        raise ValueError(f"records do not index the {len(rows.string_ids)} string_ids")
+
+    pack_sizes: dict[FileKind, int] = {}
+    for kind, size in zip(kinds.values(), records["size"].sum(axis=0).tolist(), strict=True):
+        if size:
+            pack_sizes[kind] = pack_sizes.get(kind, 0) + size
+    _validate_packs(completion, pack_sizes)
+    return jobs
+
+
+def _decode_jobs(data: bytes, job_count: int) -> BitMap:
+    try:
+        jobs = BitMap.deserialize(data)
+    except (ValueError, IndexError) as error:
+        raise ValueError(f"jobs is not a serialized bitmap: {error}") from error
+    if not 1 <= len(jobs) <= MAX_COMPLETION_JOBS:
+        raise ValueError(f"the completion has {len(jobs)} jobs; expected 1 to {MAX_COMPLETION_JOBS}")
+    if jobs.max() >= job_count:
+        raise ValueError(f"job {jobs.max()} is outside a block of {job_count} jobs")
+    return jobs
+
+
+def _validate_packs(completion: Completion, expected_sizes: dict[FileKind, int]) -> None:
+    sizes = {pack.kind: pack.size for pack in completion.packs}
+    if sizes != expected_sizes or len(sizes) != len(completion.packs):
+        raise ValueError(f"packs have sizes {sizes}; the rows require one pack each of {expected_sizes}")
+    for pack in completion.packs:
+        if (pack.campaign, pack.block, pack.epoch) != (
+            completion.campaign,
+            completion.block,
+            completion.epoch,
+        ):
+            raise ValueError(f"{pack} is not of the completion's campaign, block and epoch")
+        if len(pack.digest) != DIGEST_BYTES:
+            raise ValueError(f"{pack} has a digest of {len(pack.digest)} bytes; expected {DIGEST_BYTES}")
