@@ -1,0 +1,154 @@
+"""Child processes that never outlive the testbed."""
+
+import asyncio
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+from typing import IO
+
+from skyledger.system.errors import InputError, SkyledgerError
+
+EXIT_POLL_INTERVAL_S = 0.005
+LOG_FLUSH_TIMEOUT_S = 1.0
+LOG_TAIL_BYTES = 4000
+SHARED_MEMORY_DIRECTORY = "/dev/shm"
+# -P keeps modules in the working directory from shadowing installed ones.
+PYTHON_MODULE_COMMAND = (sys.executable, "-P", "-m")
+
+_THREAD_POOL_VARIABLES = (
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "NUMEXPR_NUM_THREADS",
+    "VECLIB_MAXIMUM_THREADS",
+    "ARROW_IO_THREADS",
+)
+# The watchdog leads the process group. Its standard input closes when the parent exits, even by SIGKILL.
+# It ignores SIGHUP, which the kernel sends to an orphaned group that has a stopped member.
+_WATCHDOG_SCRIPT = 'trap "" HUP INT TERM; read _; rm -rf "$1"; kill -s KILL 0'
+
+
+class Process:
+    """A command that can be killed and started again. Resource usage accumulates over its starts."""
+
+    def __init__(self, name: str, command: Sequence[str], log_path: Path, group_id: int) -> None:
+        self.name = name
+        self.log_path = log_path
+        self.cpu_s = 0.0  # Of the starts that have ended.
+        self.peak_rss_bytes = 0
+        self._command = command
+        self._group_id = group_id
+        self._child: subprocess.Popen[bytes] | None = None
+        self._log_thread: threading.Thread | None = None
+        self._is_killed = False
+
+    @property
+    def pid(self) -> int | None:
+        """None while the process is down."""
+        return self._child.pid if self._child and self._child.returncode is None else None
+
+    def start(self, stdin: int = subprocess.DEVNULL) -> None:
+        # The log passes through a pipe, because `fill_disk` makes the child's own file writes fail.
+        self._child = subprocess.Popen(
+            self._command,
+            bufsize=0,
+            stdin=stdin,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            env=os.environ | dict.fromkeys((*_THREAD_POOL_VARIABLES, "PYTHONUNBUFFERED"), "1"),
+            process_group=self._group_id,
+        )
+        self._is_killed = False
+        self._log_thread = threading.Thread(target=self._copy_log, args=(self._child.stdout,), daemon=True)
+        self._log_thread.start()
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        if self.pid is None:
+            return
+        if signal_number == signal.SIGKILL:
+            self._is_killed = True
+            self.peak_rss_bytes = max(self.peak_rss_bytes, _read_peak_rss(self.pid))
+        os.kill(self.pid, signal_number)
+
+    async def kill(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        while self._poll_exit_code() is None and self._child:
+            await asyncio.sleep(EXIT_POLL_INTERVAL_S)
+
+    def check_exit(self) -> None:
+        """Raise an error with the end of the log if the process has exited without being killed."""
+        exit_code = self._poll_exit_code()
+        if exit_code is None or self._is_killed:
+            return
+        if self._log_thread:
+            self._log_thread.join(LOG_FLUSH_TIMEOUT_S)
+        with self.log_path.open("rb") as log:
+            log.seek(max(0, self.log_path.stat().st_size - LOG_TAIL_BYTES))
+            tail = log.read().decode(errors="replace").strip()
+        error_type = InputError if exit_code == InputError.exit_code else SkyledgerError
+        raise error_type(f"{self.name} exited with code {exit_code}; {self.log_path} ends with:\n{tail}")
+
+    def _poll_exit_code(self) -> int | None:
+        if self._child is None:
+            return None
+        if self._child.returncode is None:
+            pid, wait_status, usage = os.wait4(self._child.pid, os.WNOHANG)
+            if pid:
+                self._child.returncode = os.waitstatus_to_exitcode(wait_status)
+                self.cpu_s += usage.ru_utime + usage.ru_stime
+        return self._child.returncode
+
+    def _copy_log(self, pipe: IO[bytes]) -> None:
+        with pipe, self.log_path.open("ab", buffering=0) as log:
+            shutil.copyfileobj(pipe, log)
+
+
+class ProcessGroup:
+    def __init__(self, group_id: int, log_directory: Path, runtime_directory: Path) -> None:
+        self._group_id = group_id
+        self._log_directory = log_directory
+        self.runtime_directory = runtime_directory  # Memory-backed where possible; deleted with the group.
+        self.processes: list[Process] = []
+
+    def add_process(self, name: str, command: Sequence[str]) -> Process:
+        """Return a process that is not started yet."""
+        process = Process(name, command, self._log_directory / f"{name}.log", self._group_id)
+        self.processes.append(process)
+        return process
+
+
+@contextlib.asynccontextmanager
+async def open_process_group(log_directory: Path) -> AsyncIterator[ProcessGroup]:
+    """Yield a group whose processes and their descendants are killed when the context or this process exits."""
+    log_directory.mkdir(parents=True, exist_ok=True)
+    parent = SHARED_MEMORY_DIRECTORY if os.access(SHARED_MEMORY_DIRECTORY, os.W_OK) else None
+    runtime_directory = tempfile.mkdtemp(prefix="skyledger-", dir=parent)
+    with subprocess.Popen(
+        ["/bin/sh", "-c", _WATCHDOG_SCRIPT, "skyledger-watchdog", runtime_directory],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+        process_group=0,
+    ) as watchdog:
+        group = ProcessGroup(watchdog.pid, log_directory, Path(runtime_directory))
+        try:
+            yield group
+        finally:
+            await asyncio.gather(*(process.kill() for process in group.processes))
+
+
+def _read_peak_rss(pid: int) -> int:
+    """Return 0 where /proc is absent. `ru_maxrss` is unusable: it starts at the parent's value."""
+    try:
+        match = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+    except OSError:
+        return 0
+    return int(match[1]) * 1024 if match else 0
