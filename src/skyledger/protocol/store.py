@@ -1,0 +1,61 @@
+"""Calls that a store serves."""
+
+import enum
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import FileKind, FileRef, Message, Seal
+from skyledger.protocol.storage import Availability, BlockFiles, SealRequest, Sourcing
+
+CHUNK_BYTES = 32 << 10  # The unit of checksums, and of resuming a transfer.
+MAX_READ_BYTES = 16 << 20
+MAX_REQUEST_FILES = 1024
+FIRST_BULK_LANE = 1
+PACK_KINDS = (FileKind.PUBLISHED, FileKind.INPUT, FileKind.INTERMEDIATE)
+
+
+class FileState(enum.IntEnum):
+    """One store's answer about one file."""
+
+    HELD = 0  # Complete and fsynced.
+    ABSENT = 1
+    IN_FLIGHT = 2  # Not held, but the store is receiving or sending a copy.
+    REFUSED = 3  # Revoked or dropped (R8).
+
+
+class Piece(Message, frozen=True):
+    """Whole chunks of a file. The store holds the file once it has every chunk and the digest matches."""
+
+    file: FileRef
+    offset: int
+    data: bytes
+
+
+class FileRanges(Message, frozen=True):
+    file: FileRef
+    offsets: list[int]
+    sizes: list[int]
+
+
+class CheckReply(Message, frozen=True):
+    states: list[FileState]
+    # None until the store has its first `RetentionUpdate`: it cannot tell ABSENT from REFUSED before.
+    contents_token: int | None
+
+
+class HoldRequest(Message, frozen=True):
+    files: list[FileRef]
+    sourcing: Sourcing
+
+
+_ALL_ROLES = tuple(Role)
+_REMOTE_READERS = (Role.STORE, Role.REGISTRY, Role.OPERATOR)
+
+PUT_PIECES = Method("store.put", list[Piece], list[FileState], (Role.WORKER, Role.STORE, Role.OPERATOR))
+# For each `FileRanges`: its ranges concatenated, or the reason why the store cannot read them.
+READ_RANGES = Method("store.read", list[FileRanges], list[bytes | FileState], _ALL_ROLES, _REMOTE_READERS)
+CHECK_FILES = Method("store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMOTE_READERS)
+# None: the file must be fetched, and this store's disk is full.
+HOLD_FILES = Method("store.hold_files", HoldRequest, list[Availability | None], (Role.REGISTRY, Role.STORE))
+HOLD_BLOCKS = Method("store.hold_blocks", list[BlockFiles], list[Availability], (Role.REGISTRY,))
+SEAL_BLOCK = Method("store.seal", SealRequest, Seal, (Role.REGISTRY,))

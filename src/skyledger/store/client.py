@@ -1,0 +1,162 @@
+"""How workers, operators, registries and stores use the stores."""
+
+import asyncio
+import hashlib
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import TypeVar
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.protocol.files import FileRef, Seal
+from skyledger.protocol.storage import Availability, BlockFiles, SealRequest, Sourcing
+from skyledger.protocol.store import HOLD_BLOCKS, HOLD_FILES, MAX_REQUEST_FILES, SEAL_BLOCK, HoldRequest
+from skyledger.store.concurrency import gather_results, process_items, split_batches
+from skyledger.store.peers import StorePeers
+from skyledger.store.placement import get_block_key, get_file_key
+from skyledger.store.reader import RangeReader
+from skyledger.store.writer import Upload, write_copies
+from skyledger.system.disk import Buffer
+
+ItemT = TypeVar("ItemT")
+_HoldReply = Sequence[Availability | None] | RpcError
+
+# Keepalives detect a dead store, and a store ends a transfer that has stalled, so this is only a bound.
+HOLD_TIMEOUT_S = 24 * 3600.0
+HOLD_PIPELINE_DEPTH = 4
+SEAL_TIMEOUT_S = 300.0
+MAX_COORDINATOR_ATTEMPTS = 8
+MAX_INLINE_HASH_BYTES = 128 << 10  # Hashing this much costs about as much as a switch to a thread.
+
+
+class StoreClient:
+    def __init__(self, network: Network, cluster: ClusterConfig) -> None:
+        self.peers = StorePeers(network, cluster)
+        self._reader = RangeReader(self.peers)
+        self._copy_count = cluster.get_pack_copies(network.identity.site)
+
+    async def put_files(self, files: Sequence[tuple[FileRef, Buffer]]) -> None:
+        """Return once every file is fsynced on `pack_copies` stores of this site (R2).
+
+        Raises UNAVAILABLE if too few stores took a file, or else REVOKED if one is refused under R8.
+        The other files are stored in both cases.
+        """
+        uploads = []
+        for file, contents in files:
+            view = memoryview(contents).cast("B")
+            if len(view) != file.size:
+                raise RpcError(ErrorCode.INVALID, f"{file} has size {file.size}, but {len(view)} bytes")
+            uploads.append(Upload(file, partial(_slice_view, view)))
+        await write_copies(self.peers, uploads, self._copy_count)
+        for upload in uploads:
+            if len(upload.holders) < self._copy_count and not upload.is_refused:
+                reasons = "".join(
+                    f"; {store}: {reason}" for store, reason in list(upload.failures.items())[:3]
+                )
+                message = f"{upload.file} has {len(upload.holders)} of {self._copy_count} copies{reasons}"
+                raise RpcError(ErrorCode.UNAVAILABLE, message)
+        for upload in uploads:
+            if upload.is_refused:
+                raise RpcError(ErrorCode.REVOKED, f"{upload.file} is revoked or no longer needed")
+
+    async def read_file(self, file: FileRef, sites: Sequence[str] = ()) -> bytes:
+        return (await self.read_files([file], sites))[0]
+
+    async def read_files(self, files: Sequence[FileRef], sites: Sequence[str] = ()) -> list[bytes]:
+        """Read whole files as `read_ranges` does, and check their SHA-256 digests."""
+        buffers = await self.read_ranges([(file, 0, file.size) for file in files], sites)
+        if sum(file.size for file in files) <= MAX_INLINE_HASH_BYTES:
+            return _verify_digests(files, buffers)
+        return await asyncio.to_thread(_verify_digests, files, buffers)
+
+    async def read_ranges(
+        self, ranges: Sequence[tuple[FileRef, int, int]], sites: Sequence[str] = ()
+    ) -> list[Buffer]:
+        """Read each (file, offset, size) from this site, or else from `sites`.
+
+        Raises NOT_FOUND if no store has a file, and UNREACHABLE if one that may have it did not answer.
+        """
+        return await self._reader.read_ranges(ranges, sites)
+
+    async def hold_files(self, files: Sequence[FileRef], sourcing: Sourcing) -> list[Availability]:
+        """Make this site hold the required copies of `files`. Waits as long as transfers progress."""
+
+        async def send_request(store: str, batch: list[FileRef]) -> _HoldReply:
+            request = HoldRequest(batch, sourcing)
+            return await self.peers.call_store(store, HOLD_FILES, request, timeout_s=HOLD_TIMEOUT_S)
+
+        return await self._hold_items(files, [get_file_key(file) for file in files], send_request)
+
+    async def hold_blocks(self, blocks: Sequence[BlockFiles]) -> list[Availability]:
+        """Do as `hold_files` for each manifest and the packs of the given kinds that it names."""
+
+        async def send_request(store: str, batch: list[BlockFiles]) -> _HoldReply:
+            return await self.peers.call_store(store, HOLD_BLOCKS, batch, timeout_s=HOLD_TIMEOUT_S)
+
+        return await self._hold_items(
+            blocks, [get_file_key(block.manifest) for block in blocks], send_request
+        )
+
+    async def _hold_items(
+        self,
+        items: Sequence[ItemT],
+        keys: list[bytes],
+        send_request: Callable[[str, list[ItemT]], Awaitable[_HoldReply]],
+    ) -> list[Availability]:
+        """Send each item to the first working store for its key, where requests for one file meet."""
+        results = [Availability.UNREACHABLE] * len(items)
+
+        async def dispatch_items(indexes: Sequence[int], tried: tuple[str, ...]) -> None:
+            by_store: dict[str, list[int]] = {}
+            for index in indexes:
+                for store in self.peers.choose_targets(keys[index], 1, tried):
+                    by_store.setdefault(store, []).append(index)
+            await gather_results(
+                process_items(
+                    partial(send_batch, store, tried),
+                    split_batches(group, MAX_REQUEST_FILES),
+                    HOLD_PIPELINE_DEPTH,
+                )
+                for store, group in by_store.items()
+            )
+
+        async def send_batch(store: str, tried: tuple[str, ...], indexes: list[int]) -> None:
+            reply = await send_request(store, [items[index] for index in indexes])
+            unsettled = indexes
+            if not isinstance(reply, RpcError):
+                unsettled = []
+                for index, availability in zip(indexes, reply, strict=True):
+                    if availability is None:
+                        self.peers.record_full_disk(store)
+                        unsettled.append(index)
+                    else:
+                        results[index] = availability
+            if unsettled and len(tried) + 1 < MAX_COORDINATOR_ATTEMPTS:
+                await dispatch_items(unsettled, (*tried, store))
+
+        await dispatch_items(range(len(items)), ())
+        return results
+
+    async def seal_block(self, request: SealRequest) -> Seal:
+        """Have a store build the block's manifest and store `pack_copies` copies of it."""
+        key = get_block_key(request.campaign, request.block)
+        tried: list[str] = []
+        error = RpcError(ErrorCode.UNAVAILABLE, f"site {self.peers.site} has no store")
+        while len(tried) < MAX_COORDINATOR_ATTEMPTS and (stores := self.peers.choose_targets(key, 1, tried)):
+            reply = await self.peers.call_store(stores[0], SEAL_BLOCK, request, timeout_s=SEAL_TIMEOUT_S)
+            if isinstance(reply, Seal):
+                return reply
+            error = reply
+            tried += stores
+        raise error
+
+
+async def _slice_view(view: memoryview, offset: int, size: int) -> Buffer:
+    return view[offset : offset + size]
+
+
+def _verify_digests(files: Sequence[FileRef], buffers: list[Buffer]) -> list[bytes]:
+    for file, buffer in zip(files, buffers, strict=True):
+        if hashlib.sha256(buffer).digest() != file.digest:
+            raise RpcError(ErrorCode.INTERNAL, f"the bytes read for {file} do not match its digest")
+    return [bytes(buffer) for buffer in buffers]

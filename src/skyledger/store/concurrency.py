@@ -1,0 +1,118 @@
+"""Ways to batch, share and bound concurrent work."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import chain, islice
+from typing import Any, Generic, TypeVar
+
+from skyledger.protocol.store import MAX_REQUEST_FILES
+
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+
+
+def split_batches(
+    items: Iterable[ItemT], max_weight: int, get_weight: Callable[[ItemT], int] = lambda _: 1
+) -> Iterator[list[ItemT]]:
+    """Yield batches that fit one request. Only a batch of one item can exceed `max_weight`."""
+    batch: list[ItemT] = []
+    batch_weight = 0
+    for item in items:
+        weight = get_weight(item)
+        if batch and (batch_weight + weight > max_weight or len(batch) == MAX_REQUEST_FILES):
+            yield batch
+            batch, batch_weight = [], 0
+        batch.append(item)
+        batch_weight += weight
+    if batch:
+        yield batch
+
+
+async def gather_results(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
+    """Run `coroutines` concurrently. The first exception cancels the rest and is raised unwrapped."""
+    pending = list(coroutines)
+    if len(pending) == 1:
+        return [await pending[0]]
+    tasks = [asyncio.create_task(coroutine) for coroutine in pending]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def process_items(
+    process: Callable[[ItemT], Awaitable[None]], items: Iterable[ItemT], limit: int
+) -> None:
+    """Call `process` on every item, with at most `limit` calls at once."""
+    remaining = iter(items)
+
+    async def process_from(first: ItemT) -> None:
+        for item in chain([first], remaining):
+            await process(item)
+
+    await gather_results(map(process_from, islice(remaining, limit)))
+
+
+async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[], Awaitable[ResultT]]) -> None:
+    try:
+        future.set_result(await compute())
+    except Exception as error:
+        future.set_exception(error)
+        future.exception()  # Marks it as retrieved: every waiter may have been cancelled.
+    finally:
+        future.cancel()
+
+
+class Batcher(Generic[ItemT, ResultT]):
+    """Group commit: items submitted while `process` runs form its next batch."""
+
+    def __init__(
+        self, tasks: asyncio.TaskGroup, process: Callable[[list[ItemT]], Awaitable[list[ResultT]]]
+    ) -> None:
+        self._tasks = tasks
+        self._process = process
+        self._batches: deque[tuple[list[ItemT], asyncio.Future[list[ResultT]]]] = deque()
+        self._is_running = False
+
+    async def submit_items(self, items: Sequence[ItemT]) -> list[ResultT]:
+        """Return one result for each of at most MAX_REQUEST_FILES items."""
+        if not self._is_running:
+            self._tasks.create_task(self._process_batches())
+            self._is_running = True
+        if not self._batches or len(self._batches[-1][0]) + len(items) > MAX_REQUEST_FILES:
+            self._batches.append(([], asyncio.get_running_loop().create_future()))
+        batch, results = self._batches[-1]
+        start = len(batch)
+        batch.extend(items)
+        return (await asyncio.shield(results))[start : start + len(items)]
+
+    async def _process_batches(self) -> None:
+        try:
+            while self._batches:
+                batch, results = self._batches.popleft()
+                await _resolve_future(results, partial(self._process, batch))
+        finally:
+            self._is_running = False
+            while self._batches:
+                self._batches.pop()[1].cancel()
+
+
+class SingleFlight(Generic[ResultT]):
+    """Concurrent calls with equal keys share one computation, which outlives a cancelled caller."""
+
+    def __init__(self, tasks: asyncio.TaskGroup) -> None:
+        self._tasks = tasks
+        self._results: dict[Hashable, asyncio.Future[ResultT]] = {}
+
+    async def share_call(self, key: Hashable, compute: Callable[[], Awaitable[ResultT]]) -> ResultT:
+        if key not in self._results:
+            self._tasks.create_task(self._run_call(key, compute))
+            self._results[key] = asyncio.get_running_loop().create_future()
+        return await asyncio.shield(self._results[key])
+
+    async def _run_call(self, key: Hashable, compute: Callable[[], Awaitable[ResultT]]) -> None:
+        await _resolve_future(self._results[key], compute)
+        del self._results[key]

@@ -1,0 +1,130 @@
+"""One process's view of all stores: which to use for a file, and which to avoid after a failure."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.store import CHECK_FILES, CheckReply, FileState
+from skyledger.store.concurrency import gather_results
+from skyledger.store.placement import Placement, get_file_key
+from skyledger.system.clock import get_time
+
+MIN_BACKOFF_S = 1.0
+MAX_BACKOFF_S = 16.0
+FULL_DISK_BACKOFF_S = 2.0
+LOCAL_PROBE_TIMEOUT_S = 0.25
+REMOTE_PROBE_TIMEOUT_S = 2.0
+CHECK_TIMEOUT_S = 20.0
+SPARE_CANDIDATE_COUNT = 2  # Stores after the preferred ones that take copies during failures.
+# Any other store would give the same answer.
+CALLER_ERROR_CODES = (ErrorCode.FORBIDDEN, ErrorCode.INVALID, ErrorCode.REVOKED, ErrorCode.NOT_FOUND)
+
+
+@dataclass(slots=True)
+class _Backoff:
+    delay_s: float
+    probe_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class SearchResult:
+    """What all stores of one site answered about one file."""
+
+    holders: list[str]
+    is_complete: bool  # Every store answered, and none has a copy in flight.
+    absence_tokens: list[int | None] | None  # Their contents tokens, if each is sure that it is ABSENT.
+
+
+class StorePeers:
+    def __init__(self, network: Network, cluster: ClusterConfig) -> None:
+        self._network = network
+        self.cluster = cluster
+        self.site = network.identity.site
+        self.placements = {site: Placement(cluster, site) for site in cluster.sites}
+        self._backoffs: dict[str, _Backoff] = {}
+        self._full_until: dict[str, float] = {}
+
+    def is_down(self, store: str) -> bool:
+        return store in self._backoffs and get_time() < self._backoffs[store].probe_at
+
+    def record_full_disk(self, store: str) -> None:
+        self._full_until[store] = get_time() + FULL_DISK_BACKOFF_S
+
+    def _is_writable(self, store: str) -> bool:
+        is_full = store in self._full_until and get_time() < self._full_until[store]
+        return not is_full and not self.is_down(store)
+
+    def choose_targets(
+        self, key: bytes, count: int, excluded: Collection[str], holders: Sequence[str] = ()
+    ) -> list[str]:
+        """Return up to `count` local stores to write to. Those that recently failed are the last resort."""
+        placement = self.placements[self.site]
+        ranking = placement.rank_stores(key)
+        writable = (store for store in ranking if store not in excluded and self._is_writable(store))
+        return placement.select_stores(writable, count, holders) or placement.select_stores(
+            (store for store in ranking if store not in excluded), count, holders
+        )
+
+    def list_likely_holders(self, file: FileRef, site: str, count: int | None = None) -> list[str]:
+        """Return the stores that a writer would have chosen, without those that are down."""
+        placement = self.placements[site]
+        live = (store for store in placement.rank_stores(get_file_key(file)) if not self.is_down(store))
+        return placement.select_stores(
+            live, count or self.cluster.get_pack_copies(site) + SPARE_CANDIDATE_COUNT
+        )
+
+    async def call_store(
+        self,
+        store: str,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_s: float,
+        lane: int = CONTROL_LANE,
+    ) -> ReplyT | RpcError:
+        """Return the reply, or the error if another store may succeed. Raise any other error."""
+        try:
+            if store in self._backoffs and not self.is_down(store):
+                await self._probe_store(store, lane)
+            reply = await self._network.call(store, method, request, timeout_s=timeout_s, lane=lane)
+        except RpcError as error:
+            if error.code in CALLER_ERROR_CODES:
+                raise
+            if error.code == ErrorCode.UNREACHABLE:
+                backoff = self._backoffs.setdefault(store, _Backoff(MIN_BACKOFF_S, 0.0))
+                backoff.probe_at = get_time() + backoff.delay_s
+            return error
+        self._backoffs.pop(store, None)
+        return reply
+
+    async def _probe_store(self, store: str, lane: int) -> None:
+        """Spend one short timeout of one caller on a store that was down. The others keep avoiding it."""
+        is_local = self.cluster.nodes[store].site == self.site
+        timeout_s = LOCAL_PROBE_TIMEOUT_S if is_local else REMOTE_PROBE_TIMEOUT_S
+        delay_s = min(2 * self._backoffs[store].delay_s, MAX_BACKOFF_S)
+        self._backoffs[store] = _Backoff(delay_s, get_time() + delay_s)
+        await self._network.call(store, CHECK_FILES, [], timeout_s=timeout_s, lane=lane)
+        self._backoffs.pop(store, None)
+
+    async def search_site(self, site: str, files: list[FileRef]) -> list[SearchResult]:
+        """Ask every store of `site` about `files`."""
+        stores = self.placements[site].stores
+        outcomes = await gather_results(
+            self.call_store(store, CHECK_FILES, files, timeout_s=CHECK_TIMEOUT_S) for store in stores
+        )
+        replies = {
+            store: reply
+            for store, reply in zip(stores, outcomes, strict=True)
+            if isinstance(reply, CheckReply)
+        }
+        tokens = [reply.contents_token for reply in replies.values()]
+        results = []
+        for index in range(len(files)):
+            states = [reply.states[index] for reply in replies.values()]
+            holders = [store for store, state in zip(replies, states, strict=True) if state == FileState.HELD]
+            is_complete = len(states) == len(stores) and FileState.IN_FLIGHT not in states
+            is_absent = states.count(FileState.ABSENT) == len(stores) and None not in tokens
+            results.append(SearchResult(holders, is_complete, tokens if is_absent else None))
+        return results

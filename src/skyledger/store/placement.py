@@ -1,0 +1,60 @@
+"""Which of a site's stores should hold a file. Every node computes it, so nobody records locations."""
+
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.protocol.files import FileKind, FileRef
+
+SMALL_FILE_BYTES = 4 << 20
+RANKING_CACHE_SIZE = 1024
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+
+def get_block_key(campaign: str, block: int) -> bytes:
+    return f"{campaign}/{block}".encode()
+
+
+def get_file_key(file: FileRef) -> bytes:
+    """A block's small files stay together, so that one request reads them. Large files spread evenly."""
+    if file.kind == FileKind.MANIFEST or (file.kind != FileKind.DOCUMENT and file.size < SMALL_FILE_BYTES):
+        return get_block_key(file.campaign, file.block)
+    return file.digest
+
+
+class Placement:
+    """Rendezvous hashing over the stores of one site."""
+
+    def __init__(self, cluster: ClusterConfig, site: str) -> None:
+        self.stores = cluster.list_nodes(site, Role.STORE)
+        self._hosts = {store: cluster.nodes[store].host for store in self.stores}
+        self._host_count = len(set(self._hosts.values()))
+        self._names = np.array(self.stores, dtype=object)
+        self._seeds = np.array([xxh3_64_intdigest(store.encode()) for store in self.stores], dtype=np.uint64)
+        self.rank_stores = lru_cache(RANKING_CACHE_SIZE)(self._rank_stores)
+
+    def _rank_stores(self, key: bytes) -> Sequence[str]:
+        scores = (self._seeds ^ np.uint64(xxh3_64_intdigest(key))) * _MULTIPLIER
+        scores = (scores ^ (scores >> 32)) * _MULTIPLIER
+        ranking: list[str] = self._names[scores.argsort()].tolist()
+        return ranking
+
+    def select_stores(self, candidates: Iterable[str], count: int, holders: Sequence[str] = ()) -> list[str]:
+        """Return the first `count` candidates, preferring hosts that neither they nor `holders` use yet."""
+        used_hosts = {self._hosts[store] for store in holders}
+        selected: list[str] = []
+        colocated: list[str] = []
+        for store in candidates:
+            (colocated if self._hosts[store] in used_hosts else selected).append(store)
+            used_hosts.add(self._hosts[store])
+            if len(selected) + (len(colocated) if len(used_hosts) == self._host_count else 0) >= count:
+                break
+        return (selected + colocated)[:count]
+
+    def drop_colocated(self, holders: Sequence[str]) -> list[str]:
+        """Return the holders that count as copies: one for each host, unless every host has one."""
+        by_host = {self._hosts[store]: store for store in holders}
+        return list(holders if len(by_host) == self._host_count else by_host.values())

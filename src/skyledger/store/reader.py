@@ -1,0 +1,148 @@
+"""Reads byte ranges from whichever store has a copy."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import cycle
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.store import FIRST_BULK_LANE, MAX_REQUEST_FILES, READ_RANGES, FileRanges, FileState
+from skyledger.store.concurrency import process_items, split_batches
+from skyledger.store.peers import StorePeers
+from skyledger.system.disk import Buffer
+
+REQUEST_BYTES = 4 << 20
+RANGE_OVERHEAD_BYTES = 16  # Bounds the size of a request for many tiny ranges.
+PIPELINE_DEPTH = 8
+READ_TIMEOUT_S = 120.0
+
+
+@dataclass(slots=True)
+class _Read:
+    """Ranges of one file that fit one request."""
+
+    ranges: FileRanges
+    candidates: Iterator[str]
+    result_indexes: list[int] = field(default_factory=list)
+    weight: int = 0
+    data: bytes | None = None
+    has_failed_call: bool = False
+
+
+class RangeReader:
+    def __init__(self, peers: StorePeers) -> None:
+        self._peers = peers
+        self._remote_lanes = cycle(range(FIRST_BULK_LANE, FIRST_BULK_LANE + PIPELINE_DEPTH))
+
+    async def read_ranges(
+        self,
+        ranges: Sequence[tuple[FileRef, int, int]],
+        sites: Sequence[str] = (),
+        holders: Sequence[str] = (),
+    ) -> list[Buffer]:
+        """Try `holders`, then the likely stores of this site and of `sites`, then all their stores."""
+        sites = list(dict.fromkeys([self._peers.site, *sites]))
+        reads = self._plan_reads(ranges, sites, holders)
+        await self._try_candidates(reads)
+        for batch in split_batches((read for read in reads if read.data is None), MAX_REQUEST_FILES):
+            await self._search_sites(batch, sites)
+        return _assemble_results(reads, len(ranges))
+
+    def _plan_reads(
+        self, ranges: Sequence[tuple[FileRef, int, int]], sites: Sequence[str], holders: Sequence[str]
+    ) -> list[_Read]:
+        reads = []
+        last_reads: dict[FileRef, _Read] = {}
+        for index, (file, offset, size) in enumerate(ranges):
+            if not 0 <= offset <= offset + size <= file.size:
+                raise RpcError(ErrorCode.INVALID, f"offset {offset} and size {size} are outside {file}")
+            for start in range(offset, offset + (size or 1), REQUEST_BYTES):
+                part_size = min(REQUEST_BYTES, offset + size - start)
+                read = last_reads.get(file)
+                if read is None or read.weight + part_size > REQUEST_BYTES:
+                    candidates = self._iterate_candidates(file, sites, holders)
+                    read = last_reads[file] = _Read(FileRanges(file, [], []), candidates)
+                    reads.append(read)
+                read.ranges.offsets.append(start)
+                read.ranges.sizes.append(part_size)
+                read.result_indexes.append(index)
+                read.weight += part_size + RANGE_OVERHEAD_BYTES
+        return reads
+
+    def _iterate_candidates(
+        self, file: FileRef, sites: Sequence[str], holders: Sequence[str]
+    ) -> Iterator[str]:
+        yield from holders
+        for site in sites:
+            for store in self._peers.list_likely_holders(file, site):
+                if not self._peers.is_down(store):
+                    yield store
+
+    async def _try_candidates(self, reads: list[_Read]) -> None:
+        while True:
+            by_store: dict[str, list[_Read]] = {}
+            for read in reads:
+                if read.data is None and (store := next(read.candidates, None)):
+                    by_store.setdefault(store, []).append(read)
+            if not by_store:
+                return
+            await self._read_from_stores(by_store)
+
+    async def _read_from_stores(self, by_store: dict[str, list[_Read]]) -> None:
+        failed_stores = set()
+
+        async def send_request(request: tuple[int, str, list[_Read]]) -> None:
+            _, store, batch = request
+            if store in failed_stores or not await self._read_batch(store, batch):
+                failed_stores.add(store)
+                for read in batch:
+                    read.has_failed_call = True
+
+        # Sorting by index interleaves the stores, so that all of them work at once.
+        requests = sorted(
+            (index, store, batch)
+            for store, reads in by_store.items()
+            for index, batch in enumerate(split_batches(reads, REQUEST_BYTES, lambda read: read.weight))
+        )
+        await process_items(send_request, requests, PIPELINE_DEPTH)
+
+    async def _read_batch(self, store: str, batch: list[_Read]) -> bool:
+        """Return whether `store` answered."""
+        is_local = self._peers.cluster.nodes[store].site == self._peers.site
+        lane = FIRST_BULK_LANE if is_local else next(self._remote_lanes)
+        request = [read.ranges for read in batch]
+        reply = await self._peers.call_store(store, READ_RANGES, request, timeout_s=READ_TIMEOUT_S, lane=lane)
+        if isinstance(reply, RpcError):
+            return False
+        for read, data in zip(batch, reply, strict=True):
+            if not isinstance(data, FileState):
+                read.data = data
+        return True
+
+    async def _search_sites(self, reads: list[_Read], sites: Sequence[str]) -> None:
+        for read in reads:
+            read.has_failed_call = False
+        for site in sites:
+            results = await self._peers.search_site(site, [read.ranges.file for read in reads])
+            for read, result in zip(reads, results, strict=True):
+                read.candidates = iter(result.holders)
+                read.has_failed_call |= not result.is_complete
+            await self._try_candidates(reads)
+            reads = [read for read in reads if read.data is None]
+            if not reads:
+                return
+        file, site_names = reads[0].ranges.file, ", ".join(sites)
+        if reads[0].has_failed_call:
+            raise RpcError(ErrorCode.UNREACHABLE, f"no reachable store of {site_names} has {file}")
+        raise RpcError(ErrorCode.NOT_FOUND, f"no store of {site_names} has {file}")
+
+
+def _assemble_results(reads: list[_Read], result_count: int) -> list[Buffer]:
+    parts: list[list[Buffer]] = [[] for _ in range(result_count)]
+    for read in reads:
+        assert read.data is not None
+        view, offset = memoryview(read.data), 0
+        for index, size in zip(read.result_indexes, read.ranges.sizes, strict=True):
+            parts[index].append(read.data if size == len(view) else view[offset : offset + size])
+            offset += size
+    return [buffers[0] if len(buffers) == 1 else b"".join(buffers) for buffers in parts]
