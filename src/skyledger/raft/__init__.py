@@ -1,1 +1,1 @@
-"""Consensus with a quorum by site and untrusted restarts."""
+"""Raft with a quorum by site (R11) and restarts that do not trust the disk (R12)."""

@@ -1,0 +1,179 @@
+"""The sans-I/O Raft node: terms, roles and promotion to voter.
+
+The caller feeds it messages and one tick per heartbeat interval. After each input it:
+
+- sends `take_messages()`, and the transfers of `leader`, if any;
+- stores `start_write()` if `needs_write`, one at a time, and then calls `finish_write`;
+- applies the log up to `state.commit_index`.
+
+Inputs continue while a write is in progress, and whatever they append forms the next write.
+"""
+
+from random import Random
+
+from skyledger.raft.election import Election
+from skyledger.raft.follower import Follower
+from skyledger.raft.leader import Leader
+from skyledger.raft.log import Payload, Snapshot, StoredPayloads
+from skyledger.raft.messages import (
+    FollowerReply,
+    LeaderRequest,
+    Message,
+    TermRejection,
+    VoteReply,
+    VoteRequest,
+)
+from skyledger.raft.quorum import Status
+from skyledger.raft.state import HardState, NodeState, Write
+
+
+class RaftCore:
+    def __init__(self, state: NodeState, random: Random) -> None:
+        self.state = state
+        self.leader: Leader | None = None  # Set while this node leads.
+        self.follower: Follower | None = None  # Set while this node hears from a leader.
+        self._election = Election(state, random)
+        self._last_contacts: dict[str, tuple[float, Status]] = {}
+        self._write_start_s = 0.0
+
+    @property
+    def needs_write(self) -> bool:
+        return not (self.state.is_hard_state_durable and self.state.log.is_durable) or self._can_promote()
+
+    def handle_tick(self) -> None:
+        self.state.clock_s += self.state.timing.heartbeat_s
+        if self.leader is None:
+            if self._election.is_due:
+                self.follower = None
+                self._election.start_pre_vote()
+                self._advance_election()
+        elif self.leader.has_recent_quorum():
+            self._election.reset_timer()
+            self.leader.handle_tick()
+        else:
+            self.step_down()
+
+    def handle_message(self, message: Message) -> None:
+        state = self.state
+        if not self._has_valid_echo(message):
+            return
+        if message.term > state.term:
+            self._enter_term(message.term)
+        self._record_sender(message)
+        if message.term == state.term:
+            self._dispatch_message(message)
+        elif message.echo is None:
+            state.send_reply(message.sender, message.nonce, TermRejection())
+
+    def take_messages(self) -> list[Message]:
+        """Return the control messages to send. They wait for the fsync of a term or vote, not of entries."""
+        if not self.state.is_hard_state_durable:
+            return []
+        if self.leader is not None:
+            self.leader.send_due_heartbeat()
+        messages = list(self.state.outbox.values())
+        self.state.outbox.clear()
+        return messages
+
+    def start_write(self) -> Write:
+        state = self.state
+        self._write_start_s = state.clock_s
+        status = Status.VOTER if self._can_promote() else state.status
+        return Write(state.nonce, status, state.hard_state, state.commit_index, state.log.start_update())
+
+    def finish_write(self, write: Write, stored: StoredPayloads) -> None:
+        state = self.state
+        is_new_vote = write.hard_state.voted_for and state.durable_hard_state not in (None, write.hard_state)
+        if is_new_vote:
+            # Each other voter may have to finish one write as slow as this one, and then write its vote.
+            self._election.reset_timer(extension_s=2 * (state.clock_s - self._write_start_s))
+        state.status = write.status
+        state.durable_hard_state = write.hard_state
+        state.log.finish_update(write.update, stored)
+        if self.leader is not None:
+            self.leader.advance_commit_index()
+        elif self.follower is not None:
+            self.follower.send_ack()
+        else:
+            self._advance_election()
+
+    def start_election(self) -> None:
+        """Campaign in the next term, without a further pre-vote."""
+        self._enter_term(self.state.term + 1)
+        self._election.start_vote()
+
+    def step_down(self) -> None:
+        self.leader = self.follower = None
+        self._election.cancel_candidacy()
+
+    def compact_log(self, index: int, data: bytes) -> None:
+        """Replace the entries up to `index` with the state machine's snapshot `data`."""
+        log, chunk_bytes = self.state.log, self.state.limits.batch_bytes
+        if index > self.state.commit_index:
+            raise ValueError(f"snapshot index {index} exceeds commit index {self.state.commit_index}")
+        if index > log.snapshot.index:
+            offsets = range(0, len(data), chunk_bytes)
+            chunks = [Payload(data[offset : offset + chunk_bytes]) for offset in offsets]
+            log.set_snapshot(Snapshot(index, log.get_term(index), log.collect_nonces(index), chunks))
+
+    def list_awaited_nodes(self) -> list[str]:
+        """Return the silent nodes whose absence prevents an election."""
+        state = self.state
+        if self.leader is not None or self.follower is not None:
+            return []
+        cutoff_s = state.clock_s - 2 * state.timing.election_timeout_s
+        replies = {
+            peer: status for peer, (time_s, status) in self._last_contacts.items() if time_s > cutoff_s
+        }
+        return state.membership.list_awaited_nodes(replies | {state.node: state.status})
+
+    def _has_valid_echo(self, message: Message) -> bool:
+        """R12.1: a reply to an earlier nonce answers a request that this node may have forgotten."""
+        return message.echo in (None, self.state.nonce)
+
+    def _can_promote(self) -> bool:
+        """R12.4: an entry with this nonce was committed after the start, so it follows all earlier ones."""
+        state = self.state
+        if state.status is Status.VOTER:
+            return False
+        index = min(state.commit_index, state.log.durable_index)
+        if index < state.log.snapshot.index:
+            return False
+        return state.log.collect_nonces(index).get(state.node) == state.nonce
+
+    def _enter_term(self, term: int) -> None:
+        self.state.hard_state = HardState(term)
+        self.state.outbox.clear()  # It may hold a vote that will now never reach the disk.
+        self.step_down()
+
+    def _record_sender(self, message: Message) -> None:
+        self._last_contacts[message.sender] = (self.state.clock_s, message.status)
+        if self.state.known_nonces.get(message.sender) != message.nonce:
+            self.state.known_nonces[message.sender] = message.nonce
+            if self.leader is not None:
+                self.leader.handle_new_nonce(message.sender, message.nonce)
+
+    def _dispatch_message(self, message: Message) -> None:
+        body = message.body
+        if isinstance(body, LeaderRequest):
+            if self.follower is None:
+                self.step_down()
+                self.follower = Follower(self.state, message.sender, message.nonce)
+            self._election.reset_timer()
+            self.follower.handle_request(body, message.payloads)
+        elif isinstance(body, FollowerReply):
+            if self.leader is not None:
+                self.leader.handle_reply(message, body)
+        elif isinstance(body, VoteRequest):
+            self._election.handle_request(message, body)
+        elif isinstance(body, VoteReply):
+            self._election.handle_reply(message, body)
+            self._advance_election()
+
+    def _advance_election(self) -> None:
+        if self._election.has_won_vote:
+            self._election.cancel_candidacy()
+            self._election.reset_timer()
+            self.leader = Leader(self.state)
+        elif self._election.has_won_pre_vote:
+            self.start_election()

@@ -1,0 +1,211 @@
+"""Connects a core to the clock, the network and the disk. Only stopping blocks the event loop."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
+from random import Random
+from typing import TypeVar
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode, Identity, Method, Network, RpcError
+from skyledger.raft.core import RaftCore
+from skyledger.raft.errors import CorruptionError, InvariantError, RestartRequiredError
+from skyledger.raft.frames import read_payloads
+from skyledger.raft.log import Location, Payload
+from skyledger.raft.messages import WIRE_VERSION, Message
+from skyledger.raft.quorum import Membership
+from skyledger.raft.replication import Transfer
+from skyledger.raft.settings import Limits, Timing
+from skyledger.raft.state import NodeState, RecoveredState
+from skyledger.raft.storage import LogStorage
+from skyledger.system.disk import Disk, is_disk_full
+
+logger = logging.getLogger(__name__)
+
+BULK_LANE = 1
+DISK_FULL_RETRY_S = 0.25
+
+ValueT = TypeVar("ValueT")
+Service = Callable[[], Coroutine[None, None, None]]
+
+
+class Driver:
+    def __init__(
+        self,
+        name: str,
+        node: str,
+        membership: Membership,
+        timing: Timing,
+        limits: Limits,
+        network: Network,
+        disk: Disk,
+        runtime_disk: Disk,
+        random: Random,
+    ) -> None:
+        self._name = name
+        self._network = network
+        self._disk = disk
+        self._random = random
+        self._create_state = partial(NodeState, node, membership, timing, limits)
+        self._storage = LogStorage(disk, runtime_disk, name, limits.segment_bytes)
+        self.core = RaftCore(self._create_state(RecoveredState(nonce=0)), random)  # Empty until recovery.
+        self._is_paused = True  # A paused core gets neither messages nor ticks.
+        self._is_stopped = False
+        self._failure: Exception | None = None  # Raised in a caller's task, and to be raised by `run`.
+        self._changed = asyncio.Event()
+        self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        self._sending_peers: set[str] = set()
+        roles = (Role.REGISTRY,)
+        self._method = Method(f"raft.{name}.v{WIRE_VERSION}", Message, type(None), roles, roles)
+        network.register_receiver(self._method, self._receive_message)
+
+    async def run(self, *services: Service) -> None:
+        """Run the core, and `services` beside it. The first failure is raised without an exception group."""
+        try:
+            await self._run_tasks(services)
+        except ExceptionGroup as group:
+            error = group.exceptions[0]
+            if not isinstance(error, CorruptionError):
+                raise error from error.__cause__
+            # Without yielding, so that no caller's reaction to the stop can cancel this.
+            self._storage.set_blank()
+            raise RestartRequiredError(f"Raft group {self._name} must restart blank: {error}") from error
+
+    def notify_change(self) -> None:
+        """Schedule sending the core's output and testing the predicates of `wait_until`."""
+        self._changed.set()
+
+    async def wait_until(self, predicate: Callable[[], bool]) -> None:
+        while not predicate():
+            if self._is_stopped:
+                raise RpcError(ErrorCode.UNAVAILABLE, f"Raft group {self._name} has stopped")
+            future = asyncio.get_running_loop().create_future()
+            self._waiters[future] = predicate
+            try:
+                await future
+            finally:
+                del self._waiters[future]
+
+    async def load_payloads(self, payloads: Sequence[Payload], snapshot_index: int) -> list[bytes] | None:
+        """Return the bytes of `payloads`, which were in the log when it began at `snapshot_index`.
+
+        Return None if a later compaction may have removed their file. Any other failure ends `run`.
+        """
+        contents = [payload.content for payload in payloads]
+        locations = [content for content in contents if isinstance(content, Location)]
+        try:
+            loaded = iter(await asyncio.to_thread(read_payloads, self._disk, locations) if locations else ())
+        except (CorruptionError, OSError) as error:
+            if self.core.state.log.snapshot.index == snapshot_index:
+                self._failure = error
+                self.notify_change()
+                await self.wait_until(lambda: False)  # Raises `RpcError` once `run` has ended.
+            return None
+        return [next(loaded) if isinstance(content, Location) else content for content in contents]
+
+    def _receive_message(self, caller: Identity, message: Message) -> None:
+        state = self.core.state
+        is_authentic = (
+            caller.role is Role.REGISTRY
+            and state.membership.site_by_node.get(message.sender) == caller.site
+            and message.sender != message.target == state.node
+        )
+        if not is_authentic:
+            logger.warning("%s: dropped a message from %s with sender %r", self._name, caller, message.sender)
+        elif not self._is_paused:
+            try:
+                self.core.handle_message(message)
+            except InvariantError as error:
+                self._failure = error
+            self.notify_change()
+
+    async def _run_tasks(self, services: Sequence[Service]) -> None:
+        try:
+            nonce = self._random.getrandbits(63)
+            recovered = await self._call_storage(partial(self._storage.recover_state, nonce))
+            self.core = RaftCore(self._create_state(recovered), self._random)
+            logger.info(
+                "%s: started as %s in term %d", self._name, recovered.status.name, self.core.state.term
+            )
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._run_ticks())
+                tasks.create_task(self._run_writes())
+                tasks.create_task(self._run_outputs(tasks))
+                for service in services:
+                    tasks.create_task(service())
+        finally:
+            self._is_paused = self._is_stopped = True
+            self.core.step_down()
+            self._storage.close()
+            self._wake_waiters()
+
+    async def _run_ticks(self) -> None:
+        heartbeat_s = self.core.state.timing.heartbeat_s
+        await asyncio.sleep(self._random.uniform(0, heartbeat_s))  # Nodes that start together tick apart.
+        while True:
+            if not self._is_paused:
+                self.core.handle_tick()
+                self.notify_change()
+            await asyncio.sleep(heartbeat_s)
+
+    async def _run_writes(self) -> None:
+        while True:
+            await self.wait_until(lambda: self.core.needs_write)
+            write = self.core.start_write()
+            self.core.finish_write(write, await self._call_storage(partial(self._storage.store_write, write)))
+            self.notify_change()
+
+    async def _call_storage(self, function: Callable[[], ValueT]) -> ValueT:
+        """Run `function` in a thread. While the disk is full, pause the core and retry."""
+        has_logged = False
+        while True:
+            try:
+                result = await asyncio.to_thread(function)
+            except OSError as error:
+                if not is_disk_full(error):
+                    raise
+                if not has_logged:
+                    logger.warning("%s: paused until the disk has free space: %s", self._name, error)
+                self._is_paused = has_logged = True
+                self.core.step_down()
+                self.notify_change()
+                await asyncio.sleep(DISK_FULL_RETRY_S)
+            else:
+                self._is_paused = False
+                return result
+
+    async def _run_outputs(self, tasks: asyncio.TaskGroup) -> None:
+        while self._failure is None:
+            self._changed.clear()
+            self._wake_waiters()
+            for message in self.core.take_messages():
+                self._network.send(message.target, self._method, message)
+            for peer in self.core.state.peers:
+                self._start_transfers(peer, tasks)
+            await self._changed.wait()
+        raise self._failure
+
+    def _wake_waiters(self) -> None:
+        for future, predicate in self._waiters.items():
+            if not future.done() and (self._is_stopped or predicate()):
+                future.set_result(None)
+
+    def _start_transfers(self, peer: str, tasks: asyncio.TaskGroup) -> None:
+        if peer not in self._sending_peers and (transfer := self._take_transfer(peer)):
+            self._sending_peers.add(peer)
+            tasks.create_task(self._run_transfers(peer, transfer))
+
+    async def _run_transfers(self, peer: str, transfer: Transfer | None) -> None:
+        """Fill the window of `peer` in order. A probe later detects any transfer that fails to load."""
+        while transfer is not None:
+            payloads = await self.load_payloads(transfer.payloads, transfer.snapshot_index)
+            if payloads is not None:
+                transfer.message.payloads = payloads
+                self._network.send(peer, self._method, transfer.message, lane=BULK_LANE)
+            if transfer := self._take_transfer(peer):
+                await asyncio.sleep(0)  # Encrypting a whole window at once would delay heartbeats.
+        self._sending_peers.remove(peer)
+
+    def _take_transfer(self, peer: str) -> Transfer | None:
+        return None if self.core.leader is None else self.core.leader.take_transfer(peer)

@@ -1,0 +1,236 @@
+"""One node's membership of a Raft group, as the application uses it."""
+
+import asyncio
+import logging
+from collections.abc import Mapping, Sequence
+from random import Random
+from typing import Generic, Protocol, TypeVar
+
+from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Network, RpcError
+from skyledger.raft.driver import Driver
+from skyledger.raft.errors import RestartRequiredError
+from skyledger.raft.leader import Leader
+from skyledger.raft.log import Log, Payload
+from skyledger.raft.quorum import Membership, Status
+from skyledger.raft.settings import Limits, Timing
+from skyledger.raft.storage import initialize_group
+from skyledger.system.disk import Disk
+
+__all__ = ["Limits", "RaftGroup", "RestartRequiredError", "StateMachine", "Timing", "initialize_group"]
+
+logger = logging.getLogger(__name__)
+
+MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES // 2
+APPLY_BATCH_ENTRIES = 64  # The event loop runs between batches.
+APPLY_BATCH_BYTES = 8 << 20
+DEFAULT_LIMITS = Limits()
+
+ResultT = TypeVar("ResultT")
+ResultT_co = TypeVar("ResultT_co", covariant=True)
+
+
+class StateMachine(Protocol[ResultT_co]):
+    def apply(self, index: int, data: bytes) -> ResultT_co:
+        """Apply a committed entry. Indexes ascend, with gaps for Raft's own entries."""
+
+    def restore(self, snapshot: bytes) -> None:
+        """Replace the whole state with one that some node passed to `RaftGroup.compact`."""
+
+
+class RaftGroup(Generic[ResultT]):
+    def __init__(
+        self,
+        *,
+        name: str,
+        node: str,
+        sites: Mapping[str, Sequence[str]],
+        state_machine: StateMachine[ResultT],
+        timing: Timing,
+        network: Network,
+        disk: Disk,
+        runtime_disk: Disk,
+        random: Random,
+        limits: Limits = DEFAULT_LIMITS,
+    ) -> None:
+        """`random` draws the nonce of R12, so it must not repeat its sequence after a restart."""
+        self.applied_index = 0
+        self._name = name
+        self._node = node
+        self._state_machine = state_machine
+        self._limits = limits
+        membership = Membership(sites)
+        self._driver = Driver(name, node, membership, timing, limits, network, disk, runtime_disk, random)
+        self._proposals: dict[tuple[int, int], asyncio.Future[ResultT]] = {}  # By term and index.
+
+    async def run(self) -> None:
+        """Take part in the group until cancelled. Raise `RestartRequiredError` on finding corruption."""
+        try:
+            await self._driver.run(self._run_state_machine, self._run_proposal_cleanup, self._log_leadership)
+        finally:
+            self._fail_orphaned_proposals()
+
+    @property
+    def is_leader(self) -> bool:
+        """Whether this node leads, is a voter, and has applied an entry of its term."""
+        role = self._driver.core.leader
+        return role is not None and self.is_voter and self.applied_index >= role.first_index
+
+    @property
+    def leader(self) -> str | None:
+        core = self._driver.core
+        if core.leader is not None:
+            return self._node
+        return None if core.follower is None else core.follower.leader
+
+    @property
+    def term(self) -> int:
+        return self._driver.core.state.term
+
+    @property
+    def is_voter(self) -> bool:
+        return self._driver.core.state.status is Status.VOTER
+
+    @property
+    def log_bytes(self) -> int:
+        """The size of the entries after the snapshot."""
+        return self._log.count_bytes(0, self._log.last_index)
+
+    def list_awaited_nodes(self) -> list[str]:
+        """Return the silent nodes whose absence prevents an election."""
+        return self._driver.core.list_awaited_nodes()
+
+    async def wait_for_leadership(self) -> int:
+        await self._driver.wait_until(lambda: self.is_leader)
+        return self.term
+
+    async def wait_for_step_down(self, term: int) -> None:
+        await self._driver.wait_until(lambda: not self.is_leader or self.term != term)
+
+    async def wait_until_applied(self, index: int) -> None:
+        await self._driver.wait_until(lambda: self.applied_index >= index)
+
+    def propose(self, data: bytes) -> asyncio.Future[ResultT]:
+        """Append `data` now, and return the future result of applying it.
+
+        If the call raises `RpcError`, nothing was appended. If the future does, the outcome is unknown.
+        """
+        role, log = self._require_leadership(), self._log
+        if len(data) > MAX_ENTRY_BYTES:
+            raise RpcError(ErrorCode.INVALID, f"entry of {len(data)} bytes exceeds {MAX_ENTRY_BYTES} bytes")
+        backlog_bytes = log.count_bytes(min(self.applied_index, log.durable_index), log.last_index)
+        if backlog_bytes >= self._limits.backlog_bytes:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._name} has a backlog of {backlog_bytes} bytes")
+        future = asyncio.get_running_loop().create_future()
+        self._proposals[self.term, role.append_data(data)] = future
+        self._driver.notify_change()
+        return future
+
+    async def confirm_leadership(self) -> None:
+        """Return once the state machine reflects every entry that was committed before this call."""
+        role, core = self._require_leadership(), self._driver.core
+        sequence, index = role.start_read()
+        self._driver.notify_change()
+        await self._driver.wait_until(lambda: core.leader is not role or role.is_read_confirmed(sequence))
+        if core.leader is not role:
+            raise self._build_not_leader_error()
+        await self.wait_until_applied(index)
+
+    async def read_entries(self, indexes: Sequence[int], max_bytes: int) -> list[bytes]:
+        """Return the data of a non-empty prefix of `indexes`. Only its first entry may pass `max_bytes`."""
+        while True:
+            payloads = self._select_payloads(indexes, max_bytes)
+            if (loaded := await self._driver.load_payloads(payloads, self._log.snapshot.index)) is not None:
+                return loaded
+
+    async def compact(self, index: int, snapshot: bytes) -> None:
+        """Durably replace the entries up to `index` with `snapshot`. Later entries stay readable."""
+        self._driver.core.compact_log(index, snapshot)
+        self._driver.notify_change()
+        await self._driver.wait_until(lambda: self._log.durable_snapshot_index >= index)
+
+    @property
+    def _log(self) -> Log:
+        return self._driver.core.state.log
+
+    def _require_leadership(self) -> Leader:
+        role = self._driver.core.leader
+        if role is None or not self.is_leader:
+            raise self._build_not_leader_error()
+        return role
+
+    def _build_not_leader_error(self) -> RpcError:
+        return RpcError(ErrorCode.NOT_LEADER, f"{self._node} does not lead {self._name}", leader=self.leader)
+
+    def _select_payloads(self, indexes: Sequence[int], max_bytes: int) -> list[Payload]:
+        payloads: list[Payload] = []
+        for index in indexes:
+            if index <= self._log.snapshot.index:
+                raise RpcError(ErrorCode.NOT_FOUND, f"{self._node} has compacted {self._name} index {index}")
+            if index > self.applied_index:
+                if payloads:
+                    break
+                raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} has not applied index {index}")
+            payload = self._log.get_entry(index).payload
+            max_bytes -= payload.size
+            if payloads and max_bytes < 0:
+                break
+            payloads.append(payload)
+        return payloads
+
+    async def _log_leadership(self) -> None:
+        while True:
+            term = await self.wait_for_leadership()
+            logger.info("%s: %s leads term %d", self._name, self._node, term)
+            await self.wait_for_step_down(term)
+            logger.info("%s: %s no longer leads term %d", self._name, self._node, term)
+
+    def _has_orphaned_proposal(self) -> bool:
+        """Return whether the oldest pending proposal belongs to a leadership that has ended."""
+        if not self._proposals:
+            return False
+        term, _ = next(iter(self._proposals))
+        return not self.is_leader or term != self.term
+
+    def _fail_orphaned_proposals(self) -> None:
+        while self._has_orphaned_proposal():
+            future = self._proposals.pop(next(iter(self._proposals)))
+            if not future.done():
+                future.set_exception(self._build_not_leader_error())
+                future.exception()  # A proposer may ignore its future without a warning from asyncio.
+
+    async def _run_proposal_cleanup(self) -> None:
+        while True:
+            await self._driver.wait_until(self._has_orphaned_proposal)
+            self._fail_orphaned_proposals()
+
+    async def _run_state_machine(self) -> None:
+        while True:
+            await self._driver.wait_until(lambda: self.applied_index < self._driver.core.state.commit_index)
+            if self.applied_index < self._log.snapshot.index:
+                await self._restore_snapshot()
+            else:
+                await self._apply_entries()
+            self._driver.notify_change()
+            await asyncio.sleep(0)
+
+    async def _restore_snapshot(self) -> None:
+        snapshot = self._log.snapshot
+        chunks = await self._driver.load_payloads(snapshot.chunks, snapshot.index)
+        if chunks is not None:
+            self.applied_index = snapshot.index
+            self._state_machine.restore(b"".join(chunks))
+
+    async def _apply_entries(self) -> None:
+        last_index = min(self._driver.core.state.commit_index, self.applied_index + APPLY_BATCH_ENTRIES)
+        entries = self._log.list_entries(self.applied_index, last_index, APPLY_BATCH_BYTES)
+        payloads = [entry.payload for entry in entries]
+        loaded = await self._driver.load_payloads(payloads, self._log.snapshot.index)
+        if loaded is None:
+            return
+        for entry, data in zip(entries, loaded, strict=True):
+            self.applied_index += 1
+            if entry.nonces is None:
+                result = self._state_machine.apply(self.applied_index, data)
+                future = self._proposals.pop((entry.term, self.applied_index), None)
+                if future is not None and not future.done():
+                    future.set_result(result)

@@ -1,0 +1,88 @@
+"""Messages between the nodes of a group. Any of them may be lost, duplicated or reordered."""
+
+import msgspec
+
+from skyledger.raft.quorum import Status
+
+WIRE_VERSION = 1
+
+Nonces = dict[str, int]  # By node name.
+
+
+class _Body(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class VoteRequest(_Body, frozen=True):
+    is_pre_vote: bool
+    last_term: int
+    last_index: int
+
+
+class VoteReply(_Body, frozen=True):
+    is_pre_vote: bool
+    is_granted: bool
+
+
+class Heartbeat(_Body, frozen=True):
+    commit_index: int
+    read_sequence: int
+
+
+class Append(_Body, frozen=True):
+    """The term and nonces of one entry per payload. Without entries, a probe for `previous_index`."""
+
+    generation: int
+    previous_index: int
+    previous_term: int
+    entries: list[tuple[int, Nonces | None]]
+
+
+class SnapshotChunk(_Body, frozen=True):
+    """One payload of a snapshot. Without a payload, a probe for the chunks before `chunk_index`."""
+
+    generation: int
+    index: int
+    term: int
+    nonces: Nonces
+    chunk_index: int
+    chunk_count: int
+
+
+class Ack(_Body, frozen=True):
+    """The follower's log equals the leader's up to `received_index`, and on disk up to `durable_index`."""
+
+    received_index: int
+    durable_index: int
+    read_sequence: int
+
+
+class AppendRejection(_Body, frozen=True):
+    generation: int
+    hint_index: int  # The `previous_index` to probe next.
+
+
+class ChunkReply(_Body, frozen=True):
+    generation: int
+    received_count: int
+    has_gap: bool
+
+
+class TermRejection(_Body, frozen=True):
+    """The request's term is lower than this message's."""
+
+
+LeaderRequest = Heartbeat | Append | SnapshotChunk
+FollowerReply = Ack | AppendRejection | ChunkReply
+Body = VoteRequest | VoteReply | LeaderRequest | FollowerReply | TermRejection
+
+
+class Message(msgspec.Struct, array_like=True):
+    sender: str
+    target: str
+    term: int
+    nonce: int
+    status: Status
+    echo: int | None  # In a reply, the requester's nonce (R12.1).
+    body: Body
+    payloads: list[bytes] = []

@@ -1,0 +1,126 @@
+"""R12.5: rebuild the log from a directory that may hold a torn write, corruption or nothing."""
+
+import logging
+from collections.abc import Sequence
+from contextlib import closing
+from dataclasses import dataclass, field
+
+from skyledger.raft.directory import (
+    SEGMENT,
+    SNAPSHOT,
+    GroupDirectory,
+    LogRecord,
+    SnapshotRecord,
+    convert_sync_error,
+)
+from skyledger.raft.errors import CorruptionError
+from skyledger.raft.frames import Frame, is_final_frame, open_required_file, read_frame
+from skyledger.raft.log import Entry, Payload, Snapshot
+from skyledger.system.disk import File
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class RecoveredLog:
+    segments: dict[int, list[Frame[LogRecord]]] = field(default_factory=dict)  # By ascending number.
+    last_frame: Frame[LogRecord] | None = None
+    snapshot: Snapshot = field(default_factory=Snapshot)
+    entries: list[Entry] = field(default_factory=list)
+
+
+def recover_log(directory: GroupDirectory) -> RecoveredLog:
+    """Return the state after the last usable frame. Make it durable, and delete everything else."""
+    directory.create_directory()
+    segments = _scan_segments(directory)
+    frames = [frame for segment in segments.values() for frame in segment]
+    try:
+        if not frames:
+            raise CorruptionError("the log has no valid frame")
+        snapshot = _load_snapshot(directory, frames[-1].record.snapshot_index)
+        log = RecoveredLog(segments, frames[-1], snapshot, _replay_frames(snapshot, frames))
+    except CorruptionError as error:
+        logger.warning("%s: starting blank with an empty log: %s", directory.name, error)
+        directory.set_blank()
+        log = RecoveredLog()
+    for number in directory.list_numbers(SEGMENT):
+        if number not in log.segments:
+            directory.remove_file(SEGMENT, number)
+    for number in directory.list_numbers(SNAPSHOT):
+        if number != log.snapshot.index:
+            directory.remove_file(SNAPSHOT, number)
+    directory.sync_directory()
+    return log
+
+
+def _scan_segments(directory: GroupDirectory) -> dict[int, list[Frame[LogRecord]]]:
+    """Return the frames before the first invalid one, and truncate its segment there."""
+    segments = {}
+    numbers = directory.list_numbers(SEGMENT)
+    for number in numbers:
+        path = directory.get_path(SEGMENT, number)
+        with closing(directory.disk.open_file(path)) as file:
+            segments[number], end_offset = _read_valid_frames(file, path)
+            is_intact = end_offset == file.get_size()
+            if not is_intact:
+                # A frame is written only after its predecessor's fsync, so only the final one can be torn.
+                if number != numbers[-1] or not is_final_frame(file, path, end_offset):
+                    logger.warning("%s: starting blank: corrupt frame at offset %d", path, end_offset)
+                    directory.set_blank()
+                file.truncate(end_offset)
+            with convert_sync_error(path):
+                file.sync()  # A killed process may have left its last frame in the page cache only.
+        if not is_intact:
+            break
+    return segments
+
+
+def _read_valid_frames(file: File, path: str) -> tuple[list[Frame[LogRecord]], int]:
+    frames: list[Frame[LogRecord]] = []
+    offset = 0
+    while True:
+        try:
+            frames.append(read_frame(file, path, offset, LogRecord))
+        except CorruptionError:
+            return frames, offset
+        offset = frames[-1].end_offset
+
+
+def _load_snapshot(directory: GroupDirectory, index: int) -> Snapshot:
+    if index == 0:
+        return Snapshot()
+    path = directory.get_path(SNAPSHOT, index)
+    with closing(open_required_file(directory.disk, path)) as file:
+        frame = read_frame(file, path, 0, SnapshotRecord)
+    if frame.record.index != index:
+        raise CorruptionError(f"{path}: holds the snapshot of index {frame.record.index}")
+    return Snapshot(index, frame.record.term, frame.record.nonces, list(map(Payload, frame.locations)))
+
+
+def _replay_frames(snapshot: Snapshot, frames: Sequence[Frame[LogRecord]]) -> list[Entry]:
+    """Return the entries after `snapshot`.
+
+    An earlier frame that does not connect was superseded by the snapshot. If the last one connects, the
+    log matching property makes the whole result right, whichever segments are missing.
+    """
+    entries: list[Entry] = []
+    for frame in frames[:-1]:
+        _apply_frame(snapshot, entries, frame)
+    if not _apply_frame(snapshot, entries, frames[-1]):
+        raise CorruptionError(f"entries up to index {frames[-1].record.previous_index} are missing")
+    return entries
+
+
+def _apply_frame(snapshot: Snapshot, entries: list[Entry], frame: Frame[LogRecord]) -> bool:
+    """Update `entries` as a follower would. Return whether `frame` connects to them."""
+    record = frame.record
+    compacted_count = max(snapshot.index - record.previous_index, 0)
+    kept_count = max(record.previous_index - snapshot.index, 0)
+    if compacted_count > len(record.entries) or kept_count > len(entries):
+        return False
+    previous_term = record.entries[compacted_count - 1][0] if compacted_count else record.previous_term
+    if previous_term != (entries[kept_count - 1].term if kept_count else snapshot.term):
+        return False
+    pairs = zip(record.entries[compacted_count:], frame.locations[compacted_count:], strict=True)
+    entries[kept_count:] = [Entry(term, Payload(location), nonces) for (term, nonces), location in pairs]
+    return True

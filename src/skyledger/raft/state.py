@@ -1,0 +1,71 @@
+"""The state that a node keeps in every role, and the values it exchanges with its storage."""
+
+import msgspec
+
+from skyledger.raft.log import Entry, Log, LogUpdate, Snapshot
+from skyledger.raft.messages import Body, Message, Nonces
+from skyledger.raft.quorum import Membership, Status
+from skyledger.raft.settings import Limits, Timing
+
+
+class HardState(msgspec.Struct, frozen=True, array_like=True):
+    term: int = 0
+    voted_for: tuple[str, int] | None = None  # The candidate's name and nonce (R12.2).
+
+
+class RecoveredState(msgspec.Struct, frozen=True):
+    nonce: int
+    status: Status = Status.BLANK
+    hard_state: HardState = HardState()
+    commit_index: int = 0
+    snapshot: Snapshot = Snapshot()
+    entries: list[Entry] = []
+
+
+class Write(msgspec.Struct, frozen=True):
+    """One group commit: one frame and one fsync."""
+
+    nonce: int
+    status: Status
+    hard_state: HardState
+    commit_index: int
+    update: LogUpdate
+
+
+class NodeState:
+    def __init__(
+        self, node: str, membership: Membership, timing: Timing, limits: Limits, recovered: RecoveredState
+    ) -> None:
+        self.node = node
+        self.peers = [peer for peer in membership.site_by_node if peer != node]
+        self.membership = membership
+        self.timing = timing
+        self.limits = limits
+        self.nonce = recovered.nonce
+        self.status = recovered.status
+        self.hard_state = recovered.hard_state
+        self.durable_hard_state: HardState | None = None  # None until the nonce is recorded (R12.7).
+        self.commit_index = recovered.commit_index
+        self.log = Log(recovered.snapshot, recovered.entries, limits.cache_bytes)
+        self.known_nonces: Nonces = {node: self.nonce}
+        self.clock_s = 0.0  # Advances by ticks, so a stall of this process is not counted as peers' silence.
+        # A message supersedes an unsent one of its type to the same target, which bounds the outbox.
+        self.outbox: dict[tuple[str, type], Message] = {}
+
+    @property
+    def term(self) -> int:
+        return self.hard_state.term
+
+    @property
+    def is_hard_state_durable(self) -> bool:
+        return self.hard_state == self.durable_hard_state
+
+    def build_message(self, target: str, body: Body, echo: int | None = None) -> Message:
+        return Message(self.node, target, self.term, self.nonce, self.status, echo, body)
+
+    def broadcast_request(self, body: Body) -> None:
+        for peer in self.peers:
+            self.outbox[peer, type(body)] = self.build_message(peer, body)
+
+    def send_reply(self, target: str, echo: int, body: Body) -> None:
+        self.outbox[target, type(body)] = self.build_message(target, body, echo)

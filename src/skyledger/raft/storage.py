@@ -1,0 +1,189 @@
+"""Stores a core's writes in append-only segments. Every call blocks, and may come from any thread."""
+
+import threading
+from collections.abc import Sequence
+from contextlib import closing
+from typing import cast
+
+from skyledger.raft.directory import (
+    SEGMENT,
+    SNAPSHOT,
+    GroupDirectory,
+    LogRecord,
+    RuntimeRecord,
+    SnapshotRecord,
+    convert_sync_error,
+)
+from skyledger.raft.errors import CorruptionError
+from skyledger.raft.frames import Frame, RecordT, open_required_file, read_frame, write_frame
+from skyledger.raft.log import Payload, Snapshot, StoredPayloads
+from skyledger.raft.quorum import Status
+from skyledger.raft.recovery import recover_log
+from skyledger.raft.state import HardState, RecoveredState, Write
+from skyledger.system.disk import Disk
+from skyledger.system.errors import InputError
+
+
+def initialize_group(disk: Disk, name: str) -> None:
+    """R12.6: create the non-blank directory of a node in a new cluster."""
+    directory = GroupDirectory(disk, name)
+    directory.create_directory()
+    if disk.list_directory(name):
+        raise InputError(f"cannot initialize Raft group {name!r}: its directory is not empty")
+    _store_frame(
+        directory, directory.get_path(SEGMENT, 0), 0, LogRecord(0, 0, HardState(), 0, 0, 0, 0, []), []
+    )
+    directory.clear_blank()
+
+
+class LogStorage:
+    def __init__(self, disk: Disk, runtime_disk: Disk, name: str, segment_bytes: int) -> None:
+        self._directory = GroupDirectory(disk, name)
+        self._runtime_disk = runtime_disk
+        self._runtime_path = f"{name}/runtime"
+        self._segment_bytes = segment_bytes
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._is_blank = True
+        self._max_indexes: dict[int, int] = {}  # The highest entry index of each segment.
+        self._segment_number = 0
+        self._segment_offset = 0
+        self._snapshot_index = 0
+        self._frame_checksum = 0
+        self._last_write: Write | None = None
+        self._last_stored: StoredPayloads = []
+
+    def recover_state(self, new_nonce: int) -> RecoveredState:
+        """Read the directory. The node takes `new_nonce` unless the restart is warm."""
+        with self._lock:
+            self._check_open()
+            self._runtime_disk.make_directory(self._directory.name)
+            log = recover_log(self._directory)
+            self._is_blank = self._directory.is_blank()
+            if log.last_frame is None:
+                return RecoveredState(new_nonce)
+            for number, frames in log.segments.items():
+                self._segment_number, self._segment_offset = number, 0
+                for frame in frames:
+                    self._track_frame(frame)
+            self._snapshot_index = log.snapshot.index
+            nonce, status = new_nonce, Status.BLANK if self._is_blank else Status.RECOVERING
+            runtime = self._read_runtime_record()
+            if runtime is not None and self._is_disk_current(runtime, log.last_frame):
+                nonce, status = runtime.nonce, runtime.status
+            last = log.last_frame.record
+            return RecoveredState(
+                nonce, status, last.hard_state, last.commit_index, log.snapshot, log.entries
+            )
+
+    def store_write(self, write: Write) -> StoredPayloads:
+        """Make `write` durable. After a full-disk `OSError`, call again with the same `write`."""
+        with self._lock:
+            self._check_open()
+            if write is not self._last_write:
+                self._last_stored = self._store_snapshot(write.update.snapshot) + self._append_frame(write)
+                self._last_write = write
+            if self._is_blank and write.status is Status.VOTER:
+                self._directory.clear_blank()
+                self._is_blank = False
+            self._write_runtime_record(RuntimeRecord(write.nonce, write.status, self._frame_checksum))
+            self._remove_compacted_files(write.update.snapshot.index)
+            return self._last_stored
+
+    def set_blank(self) -> None:
+        """Durably record that this node has lost data. Call it after `close`."""
+        self._runtime_disk.remove_file(self._runtime_path)
+        self._directory.create_directory()
+        self._directory.set_blank()
+
+    def close(self) -> None:
+        """Wait for the call in progress and refuse later ones, so that a successor can use the files."""
+        with self._lock:
+            self._is_closed = True
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise ValueError(f"the storage of Raft group {self._directory.name!r} is closed")
+
+    def _is_disk_current(self, runtime: RuntimeRecord, last_frame: Frame[LogRecord]) -> bool:
+        """R12.7. A process killed during a write leaves one further frame, which no reply relied on."""
+        return (
+            runtime.nonce == last_frame.record.nonce
+            and runtime.frame_checksum in (last_frame.checksum, last_frame.record.previous_checksum)
+            and (runtime.status is Status.BLANK) == self._is_blank
+        )
+
+    def _read_runtime_record(self) -> RuntimeRecord | None:
+        try:
+            with closing(open_required_file(self._runtime_disk, self._runtime_path)) as file:
+                return read_frame(file, self._runtime_path, 0, RuntimeRecord).record
+        except CorruptionError:
+            return None
+
+    def _write_runtime_record(self, record: RuntimeRecord) -> None:
+        with closing(self._runtime_disk.open_file(self._runtime_path, create=True)) as file:
+            write_frame(file, self._runtime_path, 0, record)
+
+    def _store_snapshot(self, snapshot: Snapshot) -> StoredPayloads:
+        """Write `snapshot` if it is new. It takes effect with the first log frame that names it."""
+        if snapshot.index == self._snapshot_index:
+            return []
+        path = self._directory.get_path(SNAPSHOT, snapshot.index)
+        record = SnapshotRecord(snapshot.index, snapshot.term, snapshot.nonces)
+        frame = _store_frame(self._directory, path, 0, record, snapshot.chunks)
+        return list(zip(snapshot.chunks, frame.locations, strict=True))
+
+    def _append_frame(self, write: Write) -> StoredPayloads:
+        if self._segment_offset >= self._segment_bytes:
+            self._segment_number += 1
+            self._segment_offset = 0
+        update = write.update
+        record = LogRecord(
+            previous_checksum=self._frame_checksum,
+            nonce=write.nonce,
+            hard_state=write.hard_state,
+            commit_index=write.commit_index,
+            snapshot_index=update.snapshot.index,
+            previous_index=update.previous_index,
+            previous_term=update.previous_term,
+            entries=[(entry.term, entry.nonces) for entry in update.entries],
+        )
+        payloads = [entry.payload for entry in update.entries]
+        path = self._directory.get_path(SEGMENT, self._segment_number)
+        frame = _store_frame(self._directory, path, self._segment_offset, record, payloads)
+        self._track_frame(frame)
+        return list(zip(payloads, frame.locations, strict=True))
+
+    def _track_frame(self, frame: Frame[LogRecord]) -> None:
+        number = self._segment_number
+        self._max_indexes[number] = max(self._max_indexes.get(number, 0), frame.record.last_index)
+        self._segment_offset = frame.end_offset
+        self._frame_checksum = frame.checksum
+
+    def _remove_compacted_files(self, snapshot_index: int) -> None:
+        """The removals need no fsync, because recovery skips compacted files that reappear."""
+        if snapshot_index == self._snapshot_index:
+            return
+        self._directory.remove_file(SNAPSHOT, self._snapshot_index)
+        self._snapshot_index = snapshot_index
+        for number, max_index in list(self._max_indexes.items()):
+            if max_index <= snapshot_index and number != self._segment_number:
+                self._directory.remove_file(SEGMENT, number)
+                del self._max_indexes[number]
+
+
+def _store_frame(
+    directory: GroupDirectory, path: str, offset: int, record: RecordT, payloads: Sequence[Payload]
+) -> Frame[RecordT]:
+    """Write and fsync one frame. A frame at `offset` 0 creates its file."""
+    disk = directory.disk
+    contents = [cast(bytes, payload.content) for payload in payloads]  # Only durable payloads are evicted.
+    with closing(open_required_file(disk, path) if offset else disk.open_file(path, create=True)) as file:
+        if file.get_size() < offset:
+            raise CorruptionError(f"{path}: file is shorter than the {offset} bytes written to it")
+        frame = write_frame(file, path, offset, record, contents)
+        with convert_sync_error(path):
+            file.sync()
+    if offset == 0:
+        directory.sync_directory()
+    return frame
