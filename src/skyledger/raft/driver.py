@@ -135,10 +135,15 @@ class Driver:
                 for service in services:
                     tasks.create_task(service())
         finally:
-            self._is_paused = self._is_stopped = True
+            self._is_paused = True
             self.core.step_down()
             self._storage.close()
-            self._wake_waiters()
+            # The delay lets a parent task group cancel its own waiters, so that it sees only one failure.
+            asyncio.get_running_loop().call_later(self.core.state.timing.heartbeat_s, self._fail_waiters)
+
+    def _fail_waiters(self) -> None:
+        self._is_stopped = True
+        self._wake_waiters()
 
     async def _run_ticks(self) -> None:
         heartbeat_s = self.core.state.timing.heartbeat_s
