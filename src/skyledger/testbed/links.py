@@ -22,6 +22,7 @@ class Link:
         writer: asyncio.StreamWriter,
     ) -> None:
         self.sites = sites
+        self.is_local = sites[0] == sites[1]
         self.process = process
         self.byte_counts: dict[str, int] = {}  # By "source>target", as of the last command.
         self._reader = reader

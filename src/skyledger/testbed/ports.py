@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from skyledger.system.errors import SkyledgerError
 
 LOOPBACK_HOST = "127.0.0.1"
-# Below the default ephemeral ranges of Linux and macOS, so no outgoing connection takes a stopped node's port.
+# Below the ephemeral ranges of Linux and macOS, so no outgoing connection takes a stopped node's port.
 PORT_RANGE = range(12000, 32000)
 MAX_ATTEMPTS = 1000
 

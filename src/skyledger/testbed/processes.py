@@ -49,6 +49,7 @@ class Process:
         self._child: subprocess.Popen[bytes] | None = None
         self._log_thread: threading.Thread | None = None
         self._is_killed = False
+        self._is_stopped = False
 
     @property
     def pid(self) -> int | None:
@@ -66,7 +67,7 @@ class Process:
             env=os.environ | dict.fromkeys((*_THREAD_POOL_VARIABLES, "PYTHONUNBUFFERED"), "1"),
             process_group=self._group_id,
         )
-        self._is_killed = False
+        self._is_killed = self._is_stopped = False
         self._log_thread = threading.Thread(target=self._copy_log, args=(self._child.stdout,), daemon=True)
         self._log_thread.start()
 
@@ -76,18 +77,28 @@ class Process:
         if signal_number == signal.SIGKILL:
             self._is_killed = True
             self.peak_rss_bytes = max(self.peak_rss_bytes, _read_peak_rss(self.pid))
+        elif signal_number == signal.SIGCONT:
+            self._is_stopped = False
         os.kill(self.pid, signal_number)
+
+    async def wait_until_stopped(self) -> None:
+        """Wait until SIGSTOP has stopped every thread, or the process is down."""
+        while self.pid and self._poll_exit_code() is None and not self._is_stopped:
+            await asyncio.sleep(EXIT_POLL_INTERVAL_S)
 
     async def kill(self) -> None:
         self.send_signal(signal.SIGKILL)
-        while self._poll_exit_code() is None and self._child:
+        while self.pid and self._poll_exit_code() is None:
             await asyncio.sleep(EXIT_POLL_INTERVAL_S)
+
+    def has_crashed(self) -> bool:
+        return self._poll_exit_code() is not None and not self._is_killed
 
     def check_exit(self) -> None:
         """Raise an error with the end of the log if the process has exited without being killed."""
-        exit_code = self._poll_exit_code()
-        if exit_code is None or self._is_killed:
+        if not self.has_crashed():
             return
+        exit_code = self._poll_exit_code()
         if self._log_thread:
             self._log_thread.join(LOG_FLUSH_TIMEOUT_S)
         with self.log_path.open("rb") as log:
@@ -100,8 +111,10 @@ class Process:
         if self._child is None:
             return None
         if self._child.returncode is None:
-            pid, wait_status, usage = os.wait4(self._child.pid, os.WNOHANG)
-            if pid:
+            pid, wait_status, usage = os.wait4(self._child.pid, os.WNOHANG | os.WUNTRACED)
+            if pid and os.WIFSTOPPED(wait_status):
+                self._is_stopped = True
+            elif pid:
                 self._child.returncode = os.waitstatus_to_exitcode(wait_status)
                 self.cpu_s += usage.ru_utime + usage.ru_stime
         return self._child.returncode
@@ -127,7 +140,7 @@ class ProcessGroup:
 
 @contextlib.asynccontextmanager
 async def open_process_group(log_directory: Path) -> AsyncIterator[ProcessGroup]:
-    """Yield a group whose processes and their descendants are killed when the context or this process exits."""
+    """Yield a group that is killed, descendants included, when the context or this process exits."""
     log_directory.mkdir(parents=True, exist_ok=True)
     parent = SHARED_MEMORY_DIRECTORY if os.access(SHARED_MEMORY_DIRECTORY, os.W_OK) else None
     runtime_directory = tempfile.mkdtemp(prefix="skyledger-", dir=parent)

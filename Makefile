@@ -1,0 +1,29 @@
+PYTHON ?= python3
+BIN := .venv/bin
+# An end-to-end test starts about 25 processes, so more pytest workers only add contention.
+MAX_TEST_PROCESSES ?= 8
+
+.PHONY: demo test lint
+
+demo: .venv/installed
+	$(BIN)/skyledger demo
+
+test: .venv/installed-test
+	$(BIN)/pytest --numprocesses auto --maxprocesses $(MAX_TEST_PROCESSES) --dist loadgroup
+
+lint: .venv/installed-lint
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+$(BIN)/pip:
+	$(PYTHON) -m venv .venv
+
+.venv/installed: pyproject.toml | $(BIN)/pip
+	$(BIN)/pip install --quiet --editable .
+	touch $@
+
+.venv/installed-%: pyproject.toml | $(BIN)/pip
+	$(BIN)/pip install --quiet --editable '.[$*]'
+	touch $@

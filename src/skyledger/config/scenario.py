@@ -1,0 +1,186 @@
+"""The scenario file: a campaign, the testbed that runs it and the faults to inject."""
+
+import enum
+from pathlib import Path
+from typing import Annotated, Literal, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from skyledger.config.campaign import (
+    CampaignConfig,
+    Fraction,
+    PositiveInt,
+    PositiveSeconds,
+    Seconds,
+    Section,
+    load_campaign,
+)
+from skyledger.config.cluster import Role
+from skyledger.config.loading import convert_document, read_toml
+
+SITE_COUNT = 3
+
+Bandwidth = Annotated[float, Meta(ge=0.001, le=1e6)]
+
+
+class Action(enum.StrEnum):
+    ISOLATE_SITE = "isolate_site"
+    CUT_LINK = "cut_link"
+    LIMIT_LINK = "limit_link"
+    RESET_LINK = "reset_link"
+    KILL_SITE = "kill_site"
+    DESTROY_SITE = "destroy_site"
+    KILL = "kill"
+    PAUSE = "pause"
+    WIPE_DISK = "wipe_disk"
+    ROLLBACK_DISK = "rollback_disk"
+    CORRUPT_DISK = "corrupt_disk"
+    FILL_DISK = "fill_disk"
+    ISOLATE_NODE = "isolate_node"
+
+
+class FaultRole(enum.StrEnum):
+    REGISTRY_LEADER = "registry_leader"
+    REGISTRY_FOLLOWER = "registry_follower"
+    STORE = "store"
+    WORKER = "worker"
+
+    @property
+    def node_role(self) -> Role:
+        return Role(self.partition("_")[0])
+
+
+class _ActionKeys(NamedTuple):
+    required: tuple[str, ...]
+    optional: tuple[str, ...]
+
+
+_NODE_KEYS = _ActionKeys(("role",), ("duration_s", "count"))
+_ACTION_KEYS = {
+    Action.ISOLATE_SITE: _ActionKeys((), ("duration_s", "until_done_jobs")),
+    Action.CUT_LINK: _ActionKeys(("peer",), ("duration_s", "one_way")),
+    Action.LIMIT_LINK: _ActionKeys(("peer", "mbit_s"), ("duration_s",)),
+    Action.RESET_LINK: _ActionKeys(("peer", "every_s"), ("duration_s",)),
+    Action.KILL_SITE: _ActionKeys((), ("duration_s",)),
+    Action.DESTROY_SITE: _ActionKeys((), ()),
+    Action.KILL: _ActionKeys(("role",), ("duration_s", "count", "reboot")),
+    Action.PAUSE: _NODE_KEYS,
+    Action.WIPE_DISK: _NODE_KEYS,
+    Action.ROLLBACK_DISK: _NODE_KEYS,
+    Action.CORRUPT_DISK: _NODE_KEYS,
+    Action.FILL_DISK: _NODE_KEYS,
+    Action.ISOLATE_NODE: _NODE_KEYS,
+}
+
+
+class Trigger(NamedTuple):
+    """Exactly one field is set."""
+
+    at_progress: float | None = None
+    at_s: float | None = None
+    at_event: str | None = None
+
+
+class Fault(Section, frozen=True):
+    action: Action
+    site: str
+    at_progress: Fraction | None = None
+    at_s: Seconds | None = None
+    at_event: Literal["publish"] | None = None
+    duration_s: Seconds | None = None
+    until_done_jobs: PositiveInt | None = None
+    peer: str | None = None
+    one_way: bool = False
+    mbit_s: Bandwidth | None = None
+    every_s: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None
+    role: FaultRole | None = None
+    count: PositiveInt = 1
+    reboot: bool = False  # Also deletes the node's runtime directory, which forces a cold restart (R12).
+
+    def __post_init__(self) -> None:
+        keys = [
+            field.name for field in msgspec.structs.fields(self) if getattr(self, field.name) != field.default
+        ]
+        if sum(key in Trigger._fields for key in keys) != 1:
+            raise ValueError("set exactly one of at_progress, at_s and at_event")
+        required, optional = _ACTION_KEYS[self.action]
+        for key in required:
+            if key not in keys:
+                raise ValueError(f'action = "{self.action}" requires the key {key}')
+        for key in keys:
+            if key not in ("action", "site", *Trigger._fields, *required, *optional):
+                raise ValueError(f'action = "{self.action}" does not accept the key {key}')
+        if self.duration_s is not None and self.until_done_jobs is not None:
+            raise ValueError("set at most one of duration_s and until_done_jobs")
+        if self.peer == self.site:
+            raise ValueError(f"peer = {self.peer!r} must differ from site")
+
+    @property
+    def trigger(self) -> Trigger:
+        return Trigger(self.at_progress, self.at_s, self.at_event)
+
+
+class TestbedConfig(Section, frozen=True):
+    workers: dict[str, Annotated[int, Meta(ge=0, le=1000)]] = msgspec.field(default_factory=dict)
+    slots_per_worker: Annotated[int, Meta(ge=1, le=1_000_000)] = 1
+    registry_nodes: Literal[3, 5] = 3
+    store_nodes: Annotated[int, Meta(ge=2, le=64)] = 3
+    round_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 150.0
+    link_mbit_s: Bandwidth = 1000.0
+    timeout_s: PositiveSeconds = 600.0
+
+    def count_nodes(self, site: str, role: Role) -> int:
+        if role == Role.WORKER:
+            return self.workers.get(site, 1)
+        return self.registry_nodes if role == Role.REGISTRY else self.store_nodes
+
+
+class Scenario(Section, frozen=True):
+    campaign: CampaignConfig
+    directory: str  # Of the scenario file. Workers import pipeline modules from it.
+    testbed: TestbedConfig = TestbedConfig()
+    faults: tuple[Fault, ...] = ()
+
+    def __post_init__(self) -> None:
+        if len(self.sites) != SITE_COUNT:
+            raise ValueError(f"shares must name {SITE_COUNT} sites, not {len(self.sites)}; a share may be 0")
+        for site in self.testbed.workers:
+            self._check_site("testbed.workers", site)
+        if self.slot_count == 0:
+            raise ValueError("testbed.workers must give at least one site a worker")
+        for index, fault in enumerate(self.faults):
+            self._check_fault(f"faults[{index}]", fault)
+
+    @property
+    def sites(self) -> list[str]:
+        return list(self.campaign.shares)
+
+    @property
+    def slot_count(self) -> int:
+        worker_count = sum(self.testbed.count_nodes(site, Role.WORKER) for site in self.sites)
+        return worker_count * self.testbed.slots_per_worker
+
+    def _check_site(self, key: str, site: str) -> None:
+        if site not in self.sites:
+            raise ValueError(f"{key}: {site!r} is not one of the sites in shares: {', '.join(self.sites)}")
+
+    def _check_fault(self, key: str, fault: Fault) -> None:
+        self._check_site(f"{key}.site", fault.site)
+        if fault.peer is not None:
+            self._check_site(f"{key}.peer", fault.peer)
+        if fault.role is None:
+            return
+        node_count = self.testbed.count_nodes(fault.site, fault.role.node_role)
+        if fault.role == FaultRole.REGISTRY_FOLLOWER:
+            node_count -= 1
+        if fault.count > node_count:
+            raise ValueError(
+                f"{key}.count = {fault.count}, but {fault.site} has {node_count} of role {fault.role}"
+            )
+
+
+def load_scenario(path: str | Path) -> Scenario:
+    document = {key: value for key, value in read_toml(path).items() if key in ("testbed", "faults")}
+    document.update(campaign=load_campaign(path), directory=str(Path(path).absolute().parent))
+    return convert_document(document, Scenario, path)

@@ -1,0 +1,97 @@
+"""What each fault action does to processes, disks and links, and how it is undone."""
+
+import asyncio
+from pathlib import Path
+from random import Random
+
+from skyledger.config.scenario import Action, Fault
+from skyledger.testbed.cluster import Testbed
+from skyledger.testbed.emulator.messages import Conditions
+from skyledger.testbed.links import Link
+from skyledger.testbed.nodes import Effect, LocalNode
+from skyledger.testbed.targets import list_candidates
+
+_NODE_EFFECTS = {
+    Action.KILL_SITE: Effect.DOWN,
+    Action.DESTROY_SITE: Effect.DOWN,
+    Action.KILL: Effect.DOWN,
+    Action.WIPE_DISK: Effect.DOWN,
+    Action.ROLLBACK_DISK: Effect.DOWN,
+    Action.PAUSE: Effect.PAUSED,
+    Action.FILL_DISK: Effect.DISK_FULL,
+    Action.ISOLATE_NODE: Effect.ISOLATED,
+}
+
+
+class FaultAction:
+    """One occurrence of a fault. `index` is unique within the testbed, and seeds the corruption."""
+
+    def __init__(self, testbed: Testbed, fault: Fault, index: int) -> None:
+        self._testbed = testbed
+        self._fault = fault
+        self._index = index
+        self._nodes: list[LocalNode] = []
+
+    async def copy_disks(self) -> None:
+        """Prepare a `rollback_disk`. Nodes are copied in turn, so that the site keeps its quorum."""
+        for node in list_candidates(self._testbed, self._fault):
+            await node.copy_disk(self._get_copy_directory(node))
+
+    async def apply_fault(self, nodes: list[LocalNode]) -> None:
+        self._nodes = nodes
+        if effect := _NODE_EFFECTS.get(self._fault.action):
+            for node in nodes:
+                node.add_effect(effect)
+        if conditions := self._build_conditions():
+            await asyncio.gather(*(link.add_conditions(conditions) for link in self._list_links()))
+        for node in nodes:
+            if effect == Effect.DOWN:
+                await node.process.kill()
+            await self._modify_disk(node)
+
+    async def repeat_resets(self, interval_s: float) -> None:
+        while True:
+            for link in self._list_links():
+                await link.reset_connections()
+            await asyncio.sleep(interval_s)
+
+    async def undo_fault(self) -> None:
+        if conditions := self._build_conditions():
+            await asyncio.gather(*(link.remove_conditions(conditions) for link in self._list_links()))
+        if effect := _NODE_EFFECTS.get(self._fault.action):
+            for node in self._nodes:
+                node.remove_effect(effect)
+
+    async def _modify_disk(self, node: LocalNode) -> None:
+        action = self._fault.action
+        if self._fault.reboot or action in (Action.KILL_SITE, Action.DESTROY_SITE):
+            node.delete_runtime_directory()
+        if action in (Action.WIPE_DISK, Action.DESTROY_SITE):
+            await node.replace_disk(None)
+        elif action == Action.ROLLBACK_DISK:
+            await node.replace_disk(self._get_copy_directory(node))
+        elif action == Action.CORRUPT_DISK:
+            await node.corrupt_disk(Random(f"{self._index}-{node.name}"))
+
+    def _get_copy_directory(self, node: LocalNode) -> Path:
+        return self._testbed.paths.disk_copies / f"{self._index}-{node.name}"
+
+    def _list_links(self) -> list[Link]:
+        fault = self._fault
+        links = [link for link in self._testbed.links if fault.site in link.sites]
+        if fault.action == Action.ISOLATE_NODE:
+            return links
+        return [link for link in links if not link.is_local and fault.peer in (None, *link.sites)]
+
+    def _build_conditions(self) -> Conditions | None:
+        match self._fault.action:
+            case Action.CUT_LINK if self._fault.one_way:
+                return Conditions(cut_sources=(self._fault.site,))
+            case Action.CUT_LINK | Action.ISOLATE_SITE:
+                return Conditions(cut_sources=tuple(self._testbed.scenario.sites))
+            case Action.LIMIT_LINK:
+                return Conditions(limit_mbit_s=self._fault.mbit_s)
+            case Action.ISOLATE_NODE:
+                return Conditions(isolated_nodes=tuple(node.name for node in self._nodes))
+            case _:
+                return None

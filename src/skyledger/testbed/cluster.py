@@ -1,0 +1,152 @@
+"""A three-site cluster on one machine, started with the same commands as a deployment."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from skyledger.client.operator import OperatorClient
+from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, write_cluster
+from skyledger.config.scenario import Action, Scenario
+from skyledger.net.rpc import Identity, Network
+from skyledger.net.transport import open_network
+from skyledger.node.setup import initialize_cluster
+from skyledger.system.clock import get_time
+from skyledger.testbed.disks import measure_disk_usage, remove_path
+from skyledger.testbed.links import Link, open_link
+from skyledger.testbed.nodes import LocalNode
+from skyledger.testbed.output import OutputPaths, lock_output_directory
+from skyledger.testbed.ports import reserve_address
+from skyledger.testbed.processes import PYTHON_MODULE_COMMAND, ProcessGroup, open_process_group
+
+SKYLEDGER_COMMAND = (*PYTHON_MODULE_COMMAND, "skyledger")
+SUPERVISION_INTERVAL_S = 0.2
+DISK_SAMPLE_INTERVAL_S = 2.0
+MAX_DISK_SAMPLE_DUTY_CYCLE = 0.05
+LOCAL_LINK_MBIT_S = 100_000
+
+
+@dataclass(frozen=True)
+class TestbedOptions:
+    keep_data: bool = False
+    worker_command: Sequence[str] = SKYLEDGER_COMMAND  # "node worker --cluster ..." is appended.
+    wrap_network: Callable[[Network], Network] | None = None  # Wraps each operator's, to observe its calls.
+
+
+DEFAULT_OPTIONS = TestbedOptions()
+
+
+class Testbed:
+    def __init__(self, scenario: Scenario, paths: OutputPaths, cluster: ClusterConfig) -> None:
+        self.scenario = scenario
+        self.paths = paths
+        self.cluster = cluster
+        self.nodes: list[LocalNode] = []
+        self.links: list[Link] = []
+        self.operators: dict[str, OperatorClient] = {}  # By site.
+        self.peak_disk_bytes = 0
+
+    def list_nodes(self, site: str, role: Role | None = None) -> list[LocalNode]:
+        return [node for node in self.nodes if node.site == site and role in (None, node.role)]
+
+    async def supervise_processes(self) -> None:
+        """Run until a process exits unexpectedly, then raise an error with the end of its log."""
+        while True:
+            for node in self.nodes:
+                node.supervise_process()
+            for link in self.links:
+                link.process.check_exit()
+            await asyncio.sleep(SUPERVISION_INTERVAL_S)
+
+    async def track_disk_usage(self) -> None:
+        while True:
+            started_at = get_time()
+            await self.sample_disk_usage()
+            await asyncio.sleep(
+                max(DISK_SAMPLE_INTERVAL_S, (get_time() - started_at) / MAX_DISK_SAMPLE_DUTY_CYCLE)
+            )
+
+    async def sample_disk_usage(self) -> None:
+        used_bytes = await asyncio.to_thread(measure_disk_usage, self.paths.data)
+        self.peak_disk_bytes = max(self.peak_disk_bytes, used_bytes)
+
+
+@contextlib.asynccontextmanager
+async def open_testbed(
+    scenario: Scenario, output_directory: Path, options: TestbedOptions = DEFAULT_OPTIONS
+) -> AsyncIterator[Testbed]:
+    """Yield a testbed whose processes are started, but may not answer yet. All are killed on exit."""
+    async with contextlib.AsyncExitStack() as stack:
+        paths = stack.enter_context(lock_output_directory(output_directory))
+        stack.callback(remove_path, paths.disk_copies)
+        if not options.keep_data:
+            stack.callback(remove_path, paths.cluster)
+        cluster = _build_cluster(scenario, lambda: stack.enter_context(reserve_address()))
+        paths.cluster.mkdir()
+        write_cluster(cluster, paths.cluster_file)
+        initialize_cluster(paths.cluster_file)
+
+        testbed = Testbed(scenario, paths, cluster)
+        group = await stack.enter_async_context(open_process_group(paths.logs))
+        for proxy in cluster.proxies:
+            is_local = proxy.sites[0] == proxy.sites[1]
+            round_trip_ms = 0 if is_local else scenario.testbed.round_trip_ms
+            mbit_s = LOCAL_LINK_MBIT_S if is_local else scenario.testbed.link_mbit_s
+            link = open_link(group, cluster, proxy, round_trip_ms=round_trip_ms, mbit_s=mbit_s)
+            testbed.links.append(await stack.enter_async_context(link))
+        for role, site in itertools.product((Role.REGISTRY, Role.STORE, Role.WORKER), scenario.sites):
+            for index in range(scenario.testbed.count_nodes(site, role)):
+                testbed.nodes.append(_start_node(testbed, group, options, Identity(site, role), index))
+        for site in scenario.sites:
+            network: Network = await stack.enter_async_context(
+                open_network(cluster, paths.cluster, Identity(site, Role.OPERATOR), f"{site}-operator")
+            )
+            if options.wrap_network:
+                network = options.wrap_network(network)
+            testbed.operators[site] = OperatorClient(network, cluster)
+        yield testbed
+
+
+def _build_cluster(scenario: Scenario, allocate_address: Callable[[], str]) -> ClusterConfig:
+    pipeline = scenario.campaign.pipeline
+    references = [
+        stage.function or stage.batch_function for stage in (pipeline.image, pipeline.patch) if stage
+    ]
+    modules = sorted({reference.partition(":")[0] for reference in references if reference})
+    sites = {
+        site: SiteConfig(
+            registry=tuple(allocate_address() for _ in range(scenario.testbed.registry_nodes)),
+            stores=tuple(allocate_address() for _ in range(scenario.testbed.store_nodes)),
+            allowed_pipelines=tuple(modules),
+        )
+        for site in scenario.sites
+    }
+    # A proxy inside a site costs CPU time and latency, so only `isolate_node` gets one.
+    local_pairs = {
+        (fault.site, fault.site) for fault in scenario.faults if fault.action == Action.ISOLATE_NODE
+    }
+    pairs = [*itertools.combinations(scenario.sites, 2), *sorted(local_pairs)]
+    return ClusterConfig(sites=sites, proxies=tuple(ProxyConfig(pair, allocate_address()) for pair in pairs))
+
+
+def _start_node(
+    testbed: Testbed, group: ProcessGroup, options: TestbedOptions, identity: Identity, index: int
+) -> LocalNode:
+    site, role, scenario = identity.site, identity.role, testbed.scenario
+    name = f"{site}-{role}-{index}"
+    data_directory, runtime_directory = testbed.paths.data / name, group.runtime_directory / name
+    command = list(options.worker_command if role == Role.WORKER else SKYLEDGER_COMMAND)
+    command += ["node", role, "--cluster", str(testbed.paths.cluster_file), "--name", name]
+    if role == Role.WORKER:
+        command += ["--site", site, "--slots", str(scenario.testbed.slots_per_worker)]
+        if scenario.campaign.pipeline.synthetic is None:
+            command += ["--pipeline-path", scenario.directory]
+    else:
+        command += ["--data-directory", str(data_directory)]
+    if role == Role.REGISTRY:
+        command += ["--runtime-directory", str(runtime_directory)]
+    process = group.add_process(name, command)
+    process.start()
+    return LocalNode(site, role, process, data_directory, runtime_directory)

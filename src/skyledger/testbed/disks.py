@@ -1,0 +1,61 @@
+"""Blocking operations on the data directory of a node that may be running."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from random import Random
+
+MAX_CORRUPTED_FILES = 100
+TIMESTAMP_RESOLUTION_S = 1.0
+
+
+def list_files(directory: Path) -> list[Path]:
+    """Return sorted paths relative to `directory`, which may be absent."""
+    return sorted(
+        Path(parent, name).relative_to(directory) for parent, _, names in os.walk(directory) for name in names
+    )
+
+
+def remove_path(path: Path) -> None:
+    """Remove a file or a directory tree, if it exists."""
+    if path.is_dir() and not path.is_symlink():
+        shutil.rmtree(path)
+    else:
+        path.unlink(missing_ok=True)
+
+
+def corrupt_files(directory: Path, random: Random) -> None:
+    """Invert one byte in each of up to `MAX_CORRUPTED_FILES` random files."""
+    paths = list_files(directory)
+    for path in random.sample(paths, min(len(paths), MAX_CORRUPTED_FILES)):
+        with contextlib.suppress(FileNotFoundError), (directory / path).open("r+b", buffering=0) as file:
+            offset = int(random.random() * file.seek(0, os.SEEK_END))
+            if original := os.pread(file.fileno(), 1, offset):
+                os.pwrite(file.fileno(), bytes([original[0] ^ 0xFF]), offset)
+
+
+def mirror_directory(source: Path, target: Path, mirrored_at: float = 0.0) -> None:
+    """Make `target` equal to `source`. `mirrored_at` is the Unix time at which the previous call started."""
+    try:
+        entries = {entry.name: entry for entry in os.scandir(source)}
+    except FileNotFoundError:
+        entries = {}
+    target.mkdir(parents=True, exist_ok=True)
+    for path in list(target.iterdir()):
+        if path.name not in entries:
+            remove_path(path)
+    for name, entry in entries.items():
+        if entry.is_dir():
+            mirror_directory(source / name, target / name, mirrored_at)
+            continue
+        with contextlib.suppress(FileNotFoundError):
+            if entry.stat().st_ctime >= mirrored_at - TIMESTAMP_RESOLUTION_S or not (target / name).exists():
+                shutil.copyfile(entry, target / name)
+
+
+def measure_disk_usage(directory: Path) -> int:
+    """Return allocated bytes. `du` tolerates files that vanish, and does not hold the interpreter lock."""
+    output = subprocess.run(["du", "-sk", directory], capture_output=True, check=False).stdout
+    return int(output.split()[0]) * 1024 if output else 0

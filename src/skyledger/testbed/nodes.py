@@ -1,0 +1,113 @@
+"""One node of the testbed: its process, its directories and the effects of the faults that hit it."""
+
+import asyncio
+import enum
+import logging
+import resource
+import signal
+import time
+from pathlib import Path
+from random import Random
+
+from skyledger.config.cluster import Role
+from skyledger.testbed.disks import corrupt_files, mirror_directory, remove_path
+from skyledger.testbed.processes import Process
+
+logger = logging.getLogger(__name__)
+
+
+class Effect(enum.Enum):
+    DOWN = enum.auto()
+    PAUSED = enum.auto()
+    DISK_FULL = enum.auto()
+    ISOLATED = enum.auto()  # The link emulators enforce it.
+
+
+class LocalNode:
+    """Effects are counted, so a node that two faults hit recovers only when both have ended."""
+
+    def __init__(
+        self, site: str, role: Role, process: Process, data_directory: Path, runtime_directory: Path
+    ) -> None:
+        self.name = process.name
+        self.site = site
+        self.role = role
+        self.process = process
+        self.data_directory = data_directory
+        self.effects: list[Effect] = []
+        self._runtime_directory = runtime_directory
+        self._disk_lock = asyncio.Lock()
+        self._is_copying_disk = False
+        self._is_corrupted = False
+
+    @property
+    def is_responsive(self) -> bool:
+        return all(effect == Effect.DISK_FULL for effect in self.effects)
+
+    def add_effect(self, effect: Effect) -> None:
+        self.effects.append(effect)
+        self._apply_effect(effect)
+
+    def remove_effect(self, effect: Effect) -> None:
+        """Undo `add_effect`. For DOWN, `process.kill` must have returned."""
+        self.effects.remove(effect)
+        self._apply_effect(effect)
+        if self.process.pid is None and Effect.DOWN not in self.effects:
+            self._restart_process()
+
+    def supervise_process(self) -> None:
+        """Raise an error if the node has exited, unless it had a disk fault, on which R12 lets it stop."""
+        if not self.process.has_crashed() or Effect.DISK_FULL in self.effects or Effect.DOWN in self.effects:
+            return
+        if not self._is_corrupted:
+            self.process.check_exit()
+        logger.info("restarting %s, which stopped on its corrupt disk", self.name)
+        self._is_corrupted = False
+        self._restart_process()
+
+    def delete_runtime_directory(self) -> None:
+        remove_path(self._runtime_directory)
+
+    async def corrupt_disk(self, random: Random) -> None:
+        async with self._disk_lock:
+            self._is_corrupted = True
+            await asyncio.to_thread(corrupt_files, self.data_directory, random)
+
+    async def copy_disk(self, copy_directory: Path) -> None:
+        """Take a consistent copy. The node is stopped only for the files that change during a first pass."""
+        async with self._disk_lock:
+            started_at = time.time()
+            await asyncio.to_thread(mirror_directory, self.data_directory, copy_directory)
+            self._is_copying_disk = True
+            try:
+                self._apply_effect(Effect.PAUSED)
+                await self.process.wait_until_stopped()
+                await asyncio.to_thread(mirror_directory, self.data_directory, copy_directory, started_at)
+            finally:
+                self._is_copying_disk = False
+                self._apply_effect(Effect.PAUSED)
+
+    async def replace_disk(self, copy_directory: Path | None) -> None:
+        """Replace the disk of a node that is down with `copy_directory`, or with an empty one."""
+        async with self._disk_lock:
+            await asyncio.to_thread(remove_path, self.data_directory)
+            if copy_directory is not None:
+                copy_directory.rename(self.data_directory)
+
+    def _restart_process(self) -> None:
+        self.process.start()
+        for effect in (*self.effects, Effect.PAUSED):
+            self._apply_effect(effect)
+
+    def _apply_effect(self, effect: Effect) -> None:
+        """Set the process's state according to whether `effect` is active."""
+        is_active = effect in self.effects
+        if effect == Effect.DOWN and is_active:
+            self.process.send_signal(signal.SIGKILL)
+        elif effect == Effect.PAUSED:
+            self.process.send_signal(signal.SIGSTOP if is_active or self._is_copying_disk else signal.SIGCONT)
+        elif effect == Effect.DISK_FULL and self.process.pid is not None:
+            soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_FSIZE)
+            resource.prlimit(
+                self.process.pid, resource.RLIMIT_FSIZE, (0 if is_active else soft_limit, hard_limit)
+            )

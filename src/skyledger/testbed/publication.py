@@ -1,0 +1,99 @@
+"""Publishes and exports through whichever site is live, as an operator would during faults."""
+
+import asyncio
+import logging
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.records import Release
+from skyledger.release.export import export_release
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
+from skyledger.testbed.cluster import Testbed
+from skyledger.testbed.monitor import StatusMonitor
+
+logger = logging.getLogger(__name__)
+
+RETRY_DELAY_S = 0.2
+
+
+class Publisher:
+    """Retries without a limit of its own; the run's timeout bounds it."""
+
+    def __init__(self, testbed: Testbed, monitor: StatusMonitor) -> None:
+        self.last_error: SkyledgerError | None = None
+        self._testbed = testbed
+        self._monitor = monitor
+        self._campaign = testbed.scenario.campaign.name
+        self._failure_counts = dict.fromkeys(testbed.scenario.sites, 0)
+
+    async def publish_campaign(self) -> Release:
+        """Return the committed release, or raise a permanent `ReleaseRefusedError`."""
+        while True:
+            site = await self.wait_for_final_state()
+            try:
+                return await self._publish_while_live(site)
+            except (RpcError, ReleaseRefusedError) as error:
+                await self._handle_failure("publication", site, error)
+
+    async def export_campaign(self) -> None:
+        while True:
+            site = await self._monitor.wait_until(self._select_export_site)
+            try:
+                await export_release(
+                    self._testbed.operators[site], self._testbed.paths.release, self._campaign
+                )
+                return
+            except (RpcError, ReleaseRefusedError) as error:
+                await self._handle_failure("export", site, error)
+
+    async def wait_for_final_state(self) -> str:
+        """Return a live site that reports that no more jobs will run."""
+        return await self._monitor.wait_until(lambda: self._select_site(self._list_publication_sites()))
+
+    def _list_publication_sites(self) -> list[str]:
+        statuses = self._monitor.statuses
+        return [
+            site
+            for site in self._monitor.list_live_sites()
+            if statuses[site].state not in ("none", "running")
+        ]
+
+    def _select_export_site(self) -> str | None:
+        statuses = self._monitor.statuses
+        return self._select_site([site for site in self._monitor.list_live_sites() if statuses[site].release])
+
+    def _select_site(self, sites: list[str]) -> str | None:
+        return min(sites, key=self._failure_counts.__getitem__, default=None)
+
+    async def _publish_while_live(self, site: str) -> Release:
+        """Abandon the attempt, without waiting for its timeouts, once only other sites are live."""
+
+        def is_superseded() -> bool:
+            sites = self._list_publication_sites()
+            return bool(sites) and site not in sites
+
+        attempt = asyncio.create_task(self._publish_at_site(site))
+        superseded = asyncio.create_task(self._monitor.wait_until(is_superseded))
+        try:
+            await asyncio.wait((attempt, superseded), return_when=asyncio.FIRST_COMPLETED)
+            if attempt.done():
+                return attempt.result()
+            raise RpcError(ErrorCode.UNREACHABLE, f"{site} has no ledger quorum")
+        finally:
+            attempt.cancel()
+            superseded.cancel()
+
+    async def _publish_at_site(self, site: str) -> Release:
+        operator = self._testbed.operators[site]
+        if self._monitor.statuses[site].state == "blocked":
+            await operator.commit_release(self._campaign, None)  # Raises with every reason.
+        return await publish_release(operator, self._campaign)
+
+    async def _handle_failure(self, operation: str, site: str, error: SkyledgerError) -> None:
+        if isinstance(error, ReleaseRefusedError) and error.is_permanent:
+            raise error
+        if str(error) != str(self.last_error):
+            logger.info("retrying the %s, which failed at %s: %s", operation, site, error)
+        self.last_error = error
+        self._failure_counts[site] += 1
+        await asyncio.sleep(RETRY_DELAY_S)

@@ -1,0 +1,129 @@
+"""The contents of report.json."""
+
+import math
+import resource
+import sys
+import time
+from collections import Counter
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from skyledger.config.scenario import Scenario
+from skyledger.protocol.operator import SiteStatus, SlotUsage, Status
+from skyledger.testbed.cluster import Testbed
+from skyledger.testbed.faults import FaultRecord
+
+REPORT_FORMAT_VERSION = 1
+
+
+class RoleUsage(msgspec.Struct):
+    process_count: int
+    cpu_s: float  # Of all its processes, start-up included.
+    max_cpu_s: float  # Of the busiest process.
+    peak_rss_bytes: int  # Of the largest process.
+
+
+class Report(msgspec.Struct, kw_only=True):
+    """docs/testbed.md defines each key. A run that fails early leaves the defaults."""
+
+    format_version: int = REPORT_FORMAT_VERSION
+    campaign: str
+    published: bool = False
+    release: str | None = None
+    verified: bool | None = None
+    refusal_reasons: list[str] = []
+    error: str | None = None
+    submitted_at: float | None = None
+    makespan_s: float | None = None
+    accepted_jobs_per_s: float | None = None
+    ideal_s: float | None = None
+    efficiency: float | None = None
+    image_job_count: int = 0
+    patch_job_count: int = 0
+    output_row_count: int = 0
+    catalog_row_count: int = 0
+    accepted_job_count: int = 0
+    reassigned_job_count: int = 0
+    rebalanced_job_count: int = 0
+    failed_job_count: int = 0
+    refused_job_count: int = 0
+    refused_file_count: int = 0
+    refused_checkpoint_count: int = 0
+    ledger_write_count: int = 0
+    slot_count: int
+    slot_seconds: dict[str, float] = {}
+    link_bytes: dict[str, int] = {}
+    transfer_bytes: dict[str, int] = {}
+    phases: dict[str, float] = {}
+    resources: dict[str, RoleUsage] = {}
+    peak_disk_bytes: int = 0
+    faults: list[FaultRecord] = []
+
+    def record_statuses(self, latest: Status, statuses: Mapping[str, Status]) -> None:
+        """Take the ledger's counters from `latest`, and each site's from its own entry in `statuses`."""
+        self.output_row_count = latest.output_row_count
+        self.catalog_row_count = latest.catalog_row_count
+        self.accepted_job_count = latest.accepted_job_count
+        self.reassigned_job_count = latest.reassigned_job_count
+        self.rebalanced_job_count = latest.rebalanced_job_count
+        self.refused_checkpoint_count = latest.refused_checkpoint_count
+        self.ledger_write_count = latest.ledger_write_count
+        sites = [statuses.get(site, latest).sites[site] for site in latest.sites]
+        self.failed_job_count = sum(site.failed_job_count for site in sites)
+        self.refused_job_count = sum(site.refused_job_count for site in sites)
+        self.refused_file_count = sum(site.refused_file_count for site in sites)
+        self.transfer_bytes = _sum_transfer_bytes(sites)
+        self.slot_seconds = {
+            use: sum(getattr(site.slot_seconds, use) for site in sites) for use in SlotUsage.__struct_fields__
+        }
+
+    def record_rates(self, scenario: Scenario) -> None:
+        """Derive the figures that depend on the makespan."""
+        if not self.makespan_s:
+            return
+        self.accepted_jobs_per_s = self.accepted_job_count / self.makespan_s
+        self.slot_seconds["idle"] = self.slot_count * self.makespan_s - sum(self.slot_seconds.values())
+        self.ideal_s = compute_ideal_seconds(scenario, self.image_job_count, self.patch_job_count)
+        if self.published and self.ideal_s:
+            self.efficiency = self.ideal_s / self.makespan_s
+
+    def record_resources(self, testbed: Testbed) -> None:
+        """Call this after the testbed has stopped: a process's CPU time is known once it has exited."""
+        processes = {"link": [link.process for link in testbed.links]}
+        for node in testbed.nodes:
+            processes.setdefault(node.role.value, []).append(node.process)
+        for role, group in processes.items():
+            cpu_times_s = [process.cpu_s for process in group]
+            peak_rss_bytes = max(process.peak_rss_bytes for process in group)
+            self.resources[role] = RoleUsage(len(group), sum(cpu_times_s), max(cpu_times_s), peak_rss_bytes)
+        rss_unit_bytes = 1 if sys.platform == "darwin" else 1024
+        peak_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * rss_unit_bytes
+        cpu_s = time.process_time()
+        self.resources["runner"] = RoleUsage(1, cpu_s, cpu_s, peak_rss_bytes)
+        self.peak_disk_bytes = testbed.peak_disk_bytes
+        for link in testbed.links:
+            if not link.is_local:
+                self.link_bytes.update(link.byte_counts)
+
+    def write_json(self, path: Path) -> None:
+        path.write_bytes(msgspec.json.format(msgspec.json.encode(self)) + b"\n")
+
+
+def compute_ideal_seconds(scenario: Scenario, image_job_count: int, patch_job_count: int) -> float | None:
+    """Return the expected sleep of one normal attempt of every job, divided by the slot count."""
+    synthetic = scenario.campaign.pipeline.synthetic
+    if synthetic is None:
+        return None
+    median_total_s = image_job_count * synthetic.image_seconds + patch_job_count * synthetic.patch_seconds
+    mean_over_median = math.exp(synthetic.duration_sigma**2 / 2)
+    return median_total_s * mean_over_median / scenario.slot_count
+
+
+def _sum_transfer_bytes(sites: list[SiteStatus]) -> dict[str, int]:
+    totals: Counter[str] = Counter()
+    for site in sites:
+        for counters in site.inbound_links.values():
+            totals.update(counters)
+    return {name.removesuffix("_bytes"): count for name, count in totals.items() if name != "backlog_bytes"}

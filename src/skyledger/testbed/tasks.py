@@ -1,0 +1,29 @@
+"""Background tasks that last as long as a block of code."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any
+
+TaskStarter = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
+
+
+@contextlib.asynccontextmanager
+async def open_background_tasks() -> AsyncIterator[TaskStarter]:
+    """Like `asyncio.TaskGroup`, but cancel the tasks on exit, and raise the first failure unwrapped."""
+    tasks: list[asyncio.Task[None]] = []
+
+    def start_task(coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        tasks.append(group.create_task(coroutine))
+        return tasks[-1]
+
+    try:
+        async with asyncio.TaskGroup() as group:
+            yield start_task
+            for task in tasks:
+                task.cancel()
+    except ExceptionGroup as errors:
+        error: Exception = errors
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        raise error from error.__cause__

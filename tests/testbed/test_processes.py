@@ -1,0 +1,88 @@
+import asyncio
+import contextlib
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.testbed import ports
+from skyledger.testbed.output import lock_output_directory
+from skyledger.testbed.processes import open_process_group
+from tests.testbed.process_table import assert_session_ends, list_session_processes, requires_proc
+
+PARENT_SCRIPT = """
+import asyncio, pathlib, signal, sys
+from skyledger.testbed.processes import open_process_group
+
+async def main():
+    async with open_process_group(pathlib.Path(sys.argv[1])) as group:
+        group.add_process("with-child", ["sh", "-c", "sleep 100 & wait"]).start()
+        paused = group.add_process("paused", ["sleep", "100"])
+        paused.start()
+        paused.send_signal(signal.SIGSTOP)
+        await paused.wait_until_stopped()
+        print(group.runtime_directory, flush=True)
+        await asyncio.sleep(100)
+
+asyncio.run(main())
+"""
+
+
+@requires_proc
+def test_killing_the_parent_ends_all_descendants(tmp_path):
+    command = [sys.executable, "-c", PARENT_SCRIPT, tmp_path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True) as parent:
+        runtime_directory = Path(parent.stdout.readline().strip())
+        process_count = len(list_session_processes(parent.pid))
+        parent.kill()
+    assert process_count >= 4
+    assert_session_ends(parent.pid)
+    assert not runtime_directory.exists()
+
+
+@pytest.mark.parametrize(("exit_code", "expected_exit_code"), [(0, 1), (1, 1), (2, 2)])
+def test_unexpected_exit_raises_with_the_log_tail(tmp_path, exit_code, expected_exit_code):
+    async def run_process():
+        async with open_process_group(tmp_path) as group:
+            process = group.add_process("node", ["sh", "-c", f"seq 10000; echo cause >&2; exit {exit_code}"])
+            process.start()
+            while True:
+                process.check_exit()
+                await asyncio.sleep(0.01)
+
+    with pytest.raises(SkyledgerError, match=rf"(?s)node exited with code {exit_code}.*cause$") as raised:
+        asyncio.run(run_process())
+    assert raised.value.exit_code == expected_exit_code
+    assert len(str(raised.value)) < 5000
+
+
+def test_reserved_port_is_usable_but_never_reserved_twice(monkeypatch):
+    with contextlib.ExitStack() as stack:
+        host, port = stack.enter_context(ports.reserve_address()).split(":")
+        socket.create_server((host, int(port))).close()
+        monkeypatch.setattr(ports, "PORT_RANGE", [int(port)])
+        monkeypatch.setattr(ports, "MAX_ATTEMPTS", 1)
+        with pytest.raises(SkyledgerError, match="no free port"):
+            stack.enter_context(ports.reserve_address())
+
+
+def test_rerun_deletes_only_the_earlier_results(tmp_path):
+    (tmp_path / "notes.txt").touch()
+    with lock_output_directory(tmp_path) as paths:
+        paths.release.mkdir()
+        with pytest.raises(InputError, match="another run"), lock_output_directory(tmp_path):
+            pass
+        assert paths.release.exists()
+    with lock_output_directory(tmp_path):
+        assert not paths.release.exists()
+        assert (tmp_path / "notes.txt").exists()
+
+
+def test_output_directory_with_a_users_release_is_refused(tmp_path):
+    (tmp_path / "release").mkdir()
+    with pytest.raises(InputError, match="not from an earlier run"), lock_output_directory(tmp_path):
+        pass
+    assert [path.name for path in tmp_path.iterdir()] == ["release"]
