@@ -14,13 +14,20 @@ RETRYABLE_CODES = (ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE, ErrorCode.UNAVAI
 class LeaderClient:
     """Remembers the last leader, follows redirections, and tries the nodes in turn."""
 
-    def __init__(self, network: Network, nodes: Sequence[str]) -> None:
+    def __init__(self, network: Network, nodes: Sequence[str], *, fallback: str | None = None) -> None:
+        """`fallback` is a nearby member to ask after a failure, instead of trying each node in turn."""
         self._network = network
         self._nodes = list(nodes)
-        self.target = self._nodes[0]
+        self._fallback = fallback
+        self.target = fallback or self._nodes[0]
 
     async def call_once(
-        self, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float, lane: int = CONTROL_LANE
+        self,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_s: float,
+        lane: int = CONTROL_LANE,
     ) -> ReplyT:
         """Make one attempt. After a failure, the next attempt goes to a more likely node."""
         target = self.target
@@ -32,18 +39,31 @@ class LeaderClient:
                 if error.leader is not None and error.leader != target and error.leader in self._nodes:
                     self.target = error.leader
                 else:
-                    self.target = self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
+                    self.target = (
+                        self._fallback or self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
+                    )
             raise
 
     async def call(
-        self, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float, lane: int = CONTROL_LANE
+        self,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_s: float,
+        call_timeout_s: float | None = None,
+        lane: int = CONTROL_LANE,
     ) -> ReplyT:
-        """Retry passing failures for `timeout_s` in all. The request must be safe to repeat."""
+        """Retry passing failures for `timeout_s` in all. The request must be safe to repeat.
+
+        `call_timeout_s` lets an attempt that a leader is working on outlast `timeout_s`.
+        """
         deadline = get_time() + timeout_s
         delay_s = 0.0
         while True:
             try:
-                return await self.call_once(method, request, timeout_s=deadline - get_time(), lane=lane)
+                return await self.call_once(
+                    method, request, timeout_s=call_timeout_s or deadline - get_time(), lane=lane
+                )
             except RpcError as error:
                 if error.code not in RETRYABLE_CODES or get_time() + delay_s + RETRY_DELAY_S >= deadline:
                     raise

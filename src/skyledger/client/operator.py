@@ -1,0 +1,72 @@
+"""An operator's access to the cluster, through the registry and the stores of the operator's site."""
+
+import asyncio
+
+from skyledger.config.campaign import CampaignConfig
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.plan.partition import assign_blocks
+from skyledger.plan.plan import Plan, encode_plan
+from skyledger.protocol import operator
+from skyledger.protocol.files import describe_document
+from skyledger.protocol.operator import CampaignQuery, CampaignRecords, NodeStatus, Status
+from skyledger.protocol.records import CampaignSpec, Release
+from skyledger.store.client import StoreClient
+from skyledger.system.errors import InputError, ReleaseRefusedError
+
+COMMAND_TIMEOUT_S = 600.0
+LEADER_TIMEOUT_S = 10.0
+
+
+class OperatorClient:
+    def __init__(self, network: Network, cluster: ClusterConfig) -> None:
+        self.site = network.identity.site
+        self.cluster = cluster
+        self.stores = StoreClient(network, cluster)
+        self._network = network
+        self._registry = LeaderClient(network, cluster.list_nodes(self.site, Role.REGISTRY))
+
+    async def submit_campaign(self, config: CampaignConfig, plan: Plan) -> None:
+        for site in config.shares:
+            if site not in self.cluster.sites:
+                raise InputError(f"shares.{site}: the cluster's sites are {', '.join(self.cluster.sites)}")
+        contents, owners = await asyncio.gather(
+            asyncio.to_thread(encode_plan, plan), asyncio.to_thread(assign_blocks, plan.graph, config.shares)
+        )
+        file = describe_document(config.name, contents)
+        await self.stores.put_files([(file, contents)])
+        spec = CampaignSpec(config.name, file, plan.graph, plan.pipeline, config.policy, config.shares)
+        request = operator.SubmitRequest(spec, owners)
+        try:
+            await self._registry.call(
+                operator.SUBMIT_CAMPAIGN,
+                request,
+                timeout_s=LEADER_TIMEOUT_S,
+                call_timeout_s=COMMAND_TIMEOUT_S,
+            )
+        except RpcError as error:
+            if error.code == ErrorCode.INVALID:
+                raise InputError(str(error)) from error
+            raise
+
+    async def get_status(self, campaign: str | None = None, *, timeout_s: float = LEADER_TIMEOUT_S) -> Status:
+        return await self._registry.call(operator.GET_STATUS, CampaignQuery(campaign), timeout_s=timeout_s)
+
+    async def get_records(self, campaign: str | None = None) -> CampaignRecords:
+        """Return this site's copy of the ledger's records."""
+        return await self._registry.call(
+            operator.GET_RECORDS, CampaignQuery(campaign), timeout_s=LEADER_TIMEOUT_S
+        )
+
+    async def get_node_status(self, node: str, *, timeout_s: float = 2.0) -> NodeStatus:
+        return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=timeout_s)
+
+    async def commit_release(self, campaign: str, release: Release | None) -> None:
+        """Publish `release`, or only check if it is None. After an `RpcError` the result is unknown."""
+        request = operator.PublishRequest(campaign, release)
+        reply = await self._registry.call(
+            operator.PUBLISH_RELEASE, request, timeout_s=LEADER_TIMEOUT_S, call_timeout_s=COMMAND_TIMEOUT_S
+        )
+        if reply.refusal_reasons:
+            raise ReleaseRefusedError(reply.refusal_reasons, is_permanent=reply.is_permanent)

@@ -1,0 +1,137 @@
+"""The ledger's replicated state machine. Every command is safe to repeat."""
+
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from skyledger.ledger import rules
+from skyledger.ledger.state import Campaign, Ledger
+from skyledger.protocol.codec import Codec
+from skyledger.protocol.ledger import (
+    AddHolder,
+    Checkpoint,
+    CreateCampaign,
+    Decision,
+    LedgerDelta,
+    Proposal,
+    Publish,
+    Reassign,
+    Rejoin,
+)
+from skyledger.protocol.records import BlockRecord, MoveReason, OwnershipEvent
+
+PROPOSAL_CODEC = Codec[Proposal]("ledger entry", Proposal, version=1)
+SNAPSHOT_CODEC = Codec[LedgerDelta]("ledger snapshot", LedgerDelta, version=1)
+FIRST_EPOCH = 1
+
+
+class _RefusalError(Exception):
+    def __init__(self, reason: str, blocks: Sequence[int] = ()) -> None:
+        super().__init__(reason)
+        self.blocks = tuple(blocks)
+
+
+class LedgerMachine:
+    def __init__(self) -> None:
+        self.ledger = Ledger()
+        self.on_change: Callable[[], None] = lambda: None
+
+    def apply(self, index: int, data: bytes) -> Decision:
+        self.ledger.sequence = index
+        try:
+            self._execute_proposal(PROPOSAL_CODEC.decode(data))
+            decision = Decision(index)
+        except _RefusalError as refusal:
+            decision = Decision(index, str(refusal), refusal.blocks)
+        if campaign := self.ledger.latest_campaign:
+            campaign.header = replace(campaign.header, write_count=campaign.header.write_count + 1)
+        self.on_change()
+        return decision
+
+    def take_snapshot(self) -> bytes:
+        return SNAPSHOT_CODEC.encode(self.ledger.build_delta(0))
+
+    def restore(self, snapshot: bytes) -> None:
+        self.ledger = Ledger()
+        self.ledger.apply_delta(SNAPSHOT_CODEC.decode(snapshot))
+        self.on_change()
+
+    def _execute_proposal(self, proposal: Proposal) -> None:
+        match command := proposal.command:
+            case CreateCampaign():
+                self._create_campaign(command)
+            case Checkpoint():
+                self._accept_checkpoint(proposal.site, command)
+            case AddHolder():
+                self._add_holder(proposal.site, command)
+            case Reassign():
+                self._reassign_blocks(proposal, command)
+            case Rejoin():
+                self.ledger.fenced_sites = tuple(sorted(set(self.ledger.fenced_sites) - {proposal.site}))
+            case Publish():
+                self._publish_release(proposal.time, command)
+
+    def _get_campaign(self, name: str) -> Campaign:
+        if name not in self.ledger.campaigns:
+            raise _RefusalError(f"campaign {name!r} does not exist")
+        return self.ledger.campaigns[name]
+
+    def _create_campaign(self, command: CreateCampaign) -> None:
+        spec, latest = command.spec, self.ledger.latest_campaign
+        if existing := self.ledger.campaigns.get(spec.name):
+            if (existing.spec.plan, existing.spec.policy) != (spec.plan, spec.policy):
+                raise _RefusalError(f"name: campaign {spec.name!r} exists with another plan or policy")
+            return
+        if latest is not None and latest.header.release is None:
+            raise _RefusalError(f"campaign {latest.name!r} is not yet published")
+        campaign = self.ledger.campaigns[spec.name] = Campaign(spec, self.ledger.sequence)
+        for block, owner in enumerate(command.owners):
+            campaign.put_record(BlockRecord(block, owner, FIRST_EPOCH), self.ledger.sequence)
+
+    def _accept_checkpoint(self, site: str, command: Checkpoint) -> None:
+        campaign = self._get_campaign(command.campaign)
+        checkpoint = {item.seal.manifest.block: item for item in command.blocks}
+        if offending_blocks := rules.find_offending_blocks(campaign, site, checkpoint):
+            refused_count = campaign.header.refused_checkpoint_count + 1
+            campaign.header = replace(campaign.header, refused_checkpoint_count=refused_count)
+            raise _RefusalError(
+                "blocks are revoked, or lack an accepted input or a receipt", offending_blocks
+            )
+        for block, item in checkpoint.items():
+            if campaign.records[block].seal != item.seal:
+                record = replace(campaign.records[block], seal=item.seal, holders=(site, item.receipt.site))
+                campaign.put_record(record, self.ledger.sequence)
+
+    def _add_holder(self, site: str, command: AddHolder) -> None:
+        campaign = self._get_campaign(command.campaign)
+        for block in command.blocks:
+            if (held := campaign.records.get(block)) and held.seal and site not in held.holders:
+                campaign.put_record(replace(held, holders=(*held.holders, site)), self.ledger.sequence)
+
+    def _reassign_blocks(self, proposal: Proposal, command: Reassign) -> None:
+        campaign, previous_owner = self._get_campaign(command.campaign), command.previous_owner
+        if command.reason != MoveReason.FENCE and proposal.site != previous_owner:
+            raise _RefusalError(f"{proposal.site} cannot give up the blocks of {previous_owner}")
+        stale = [move.block for move in command.moves if not rules.is_movable(campaign, previous_owner, move)]
+        if stale:
+            raise _RefusalError("blocks were accepted or reassigned meanwhile", stale)
+        if command.reason == MoveReason.FENCE:
+            self.ledger.fenced_sites = tuple(sorted({*self.ledger.fenced_sites, previous_owner}))
+        owners = rules.close_downstream(campaign, previous_owner, command.moves)
+        records = [
+            BlockRecord(block, owners[block], campaign.records[block].epoch + 1) for block in sorted(owners)
+        ]
+        for record in records:
+            campaign.put_record(record, self.ledger.sequence)
+        if records:
+            event = OwnershipEvent(proposal.time, command.reason, previous_owner, records)
+            campaign.append_event(event, self.ledger.sequence)
+
+    def _publish_release(self, time: float, command: Publish) -> None:
+        campaign = self._get_campaign(command.campaign)
+        if reasons := rules.list_unaccepted_work(campaign):
+            raise _RefusalError("; ".join(reasons))
+        if (release := campaign.header.release) is None:
+            campaign.header = replace(campaign.header, release=command.release, published_at=time)
+        elif release != command.release:
+            raise _RefusalError(f"campaign {campaign.name!r} is published as {release.root_digest.hex()}")

@@ -1,0 +1,110 @@
+"""The conditions for accepting, revoking, deleting and publishing (R5 to R8, R10)."""
+
+from collections.abc import Mapping, Sequence
+
+from skyledger.ledger.state import Campaign
+from skyledger.protocol.files import hash_manifests
+from skyledger.protocol.ledger import CheckpointBlock, Move
+from skyledger.protocol.records import BlockRecord
+from skyledger.protocol.storage import Retention
+
+CheckpointBlocks = Mapping[int, CheckpointBlock]
+
+
+def find_offending_blocks(campaign: Campaign, site: str, checkpoint: CheckpointBlocks) -> list[int]:
+    """Return the blocks that prevent the ledger from applying `site`'s checkpoint."""
+    return [block for block in checkpoint if not is_acceptable(campaign, site, checkpoint, block)]
+
+
+def select_acceptable_blocks(
+    campaign: Campaign, site: str, candidates: CheckpointBlocks
+) -> list[CheckpointBlock]:
+    """Return the largest subset of `candidates` that has no offending block."""
+    selected = dict(candidates)
+    unchecked = list(selected)
+    while unchecked:
+        block = unchecked.pop()
+        if block in selected and not is_acceptable(campaign, site, selected, block):
+            del selected[block]
+            unchecked += [*campaign.graph.inputs[block], *campaign.graph.readers[block]]
+    return list(selected.values())
+
+
+def is_acceptable(campaign: Campaign, site: str, checkpoint: CheckpointBlocks, block: int) -> bool:
+    return (
+        is_current(campaign, site, checkpoint[block])
+        and is_closed_upstream(campaign, checkpoint, block)
+        and is_held_elsewhere(campaign, site, checkpoint, block)
+    )
+
+
+def is_current(campaign: Campaign, site: str, item: CheckpointBlock) -> bool:
+    """R5: `site` owns the block at the manifest's epoch, and no other manifest is accepted."""
+    manifest = item.seal.manifest
+    record = campaign.records.get(manifest.block)
+    return (
+        record is not None
+        and (campaign.name, record.owner, record.epoch) == (manifest.campaign, site, manifest.epoch)
+        and record.seal in (None, item.seal)
+    )
+
+
+def is_closed_upstream(campaign: Campaign, checkpoint: CheckpointBlocks, block: int) -> bool:
+    """R5: every input manifest that the block names is accepted, already or in this checkpoint."""
+    manifests = []
+    for source in campaign.graph.inputs[block]:
+        seal = checkpoint[source].seal if source in checkpoint else campaign.records[source].seal
+        if seal is None:
+            return False
+        manifests.append(seal.manifest)
+    return hash_manifests(manifests) == checkpoint[block].seal.inputs_digest
+
+
+def is_held_elsewhere(campaign: Campaign, site: str, checkpoint: CheckpointBlocks, block: int) -> bool:
+    """R6: a second site holds every file of the block that is still needed after this checkpoint."""
+    item = checkpoint[block]
+    needs_inputs = any(reader not in checkpoint for reader in campaign.list_unaccepted_readers(block))
+    return (
+        item.receipt.seal == item.seal
+        and item.receipt.site != site
+        and (item.receipt.has_inputs or not needs_inputs)
+    )
+
+
+def is_movable(campaign: Campaign, previous_owner: str, move: Move) -> bool:
+    """R7: the block is unaccepted, with the expected owner and epoch."""
+    return campaign.records.get(move.block) == BlockRecord(move.block, previous_owner, move.expected_epoch)
+
+
+def close_downstream(campaign: Campaign, previous_owner: str, moves: Sequence[Move]) -> dict[int, str]:
+    """R7: return the new owner of every block whose epoch rises.
+
+    Only the previous owner can have read an unaccepted block (R4), so other sites' readers are unaffected.
+    """
+    owners = {
+        reader: previous_owner
+        for move in moves
+        for reader in campaign.graph.readers[move.block]
+        if campaign.records[reader].owner == previous_owner
+    }
+    return owners | {move.block: move.owner for move in moves}
+
+
+def describe_retention(campaign: Campaign, record: BlockRecord) -> Retention:
+    """R8: say which of a block's files may be deleted."""
+    drops_intermediates = (
+        not campaign.spec.policy.keep_intermediates
+        and record.seal is not None
+        and not campaign.list_unaccepted_readers(record.block)
+    )
+    manifest = record.seal.manifest if record.seal else None
+    return Retention(campaign.name, record.block, record.epoch, manifest, drops_intermediates)
+
+
+def list_unaccepted_work(campaign: Campaign) -> list[str]:
+    """R10: describe the jobs that prevent a release."""
+    return [
+        f"{totals.job_count - totals.accepted_job_count} of {site}'s {totals.job_count} jobs are not accepted"
+        for site, totals in sorted(campaign.totals.items())
+        if totals.accepted_job_count < totals.job_count
+    ]

@@ -1,0 +1,57 @@
+"""Serves one replica of the ledger."""
+
+import asyncio
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.ledger import (
+    PROPOSE_COMMAND,
+    READ_SEQUENCE,
+    CreateCampaign,
+    Decision,
+    Proposal,
+    Reassign,
+)
+from skyledger.raft.group import RaftGroup
+
+COMPACTION_CHECK_INTERVAL_S = 5.0
+ENTRIES_PER_SNAPSHOT = 5000
+
+
+class LedgerServer:
+    def __init__(
+        self, cluster: ClusterConfig, network: Network, group: RaftGroup[Decision], machine: LedgerMachine
+    ) -> None:
+        self._cluster = cluster
+        self._group = group
+        self._machine = machine
+        network.register_handler(PROPOSE_COMMAND, self._propose_command)
+        network.register_handler(READ_SEQUENCE, self._read_sequence)
+
+    async def run(self) -> None:
+        """Keep the log short."""
+        snapshot_index = 0
+        while True:
+            await asyncio.sleep(COMPACTION_CHECK_INTERVAL_S)
+            if self._group.applied_index - snapshot_index >= ENTRIES_PER_SNAPSHOT:
+                snapshot_index = self._group.applied_index
+                await self._group.compact(snapshot_index, self._machine.take_snapshot())
+
+    async def _propose_command(self, caller: Identity, proposal: Proposal) -> Decision:
+        if proposal.site != caller.site:
+            raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} cannot propose as site {proposal.site}")
+        match proposal.command:
+            case CreateCampaign(owners=owners):
+                self._check_owners(owners)
+            case Reassign(moves=moves):
+                self._check_owners([move.owner for move in moves])
+        return await self._group.propose(PROPOSAL_CODEC.encode(proposal))
+
+    async def _read_sequence(self, _caller: Identity, _request: None) -> int:
+        await self._group.confirm_leadership()
+        return self._machine.ledger.sequence
+
+    def _check_owners(self, owners: list[str]) -> None:
+        if unknown_sites := sorted(set(owners) - set(self._cluster.sites)):
+            raise RpcError(ErrorCode.INVALID, f"owners {unknown_sites} are not sites of this cluster")

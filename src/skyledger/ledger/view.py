@@ -1,0 +1,107 @@
+"""The global view (R9): ledger facts, with the sites' own reports beside them as provisional."""
+
+from collections.abc import Iterator, Mapping
+
+from skyledger.ledger.state import Campaign, Ledger, SiteTotals
+from skyledger.protocol.ledger import CampaignHeader
+from skyledger.protocol.operator import CampaignState, SiteStatus, SlotUsage, Status
+from skyledger.protocol.records import MoveReason
+from skyledger.protocol.sites import AgedReport, SiteReport
+
+STALE_AFTER_S = 2.0
+
+
+def iterate_done_blocks(campaign: Campaign, report: SiteReport) -> Iterator[tuple[int, int]]:
+    """Yield (block, done job count) for the unaccepted blocks that the site owns at the reported epoch."""
+    if report.campaign == campaign.name:
+        for block, epoch, job_count in report.done_blocks:
+            record = campaign.records[block]
+            if record.seal is None and (record.owner, record.epoch) == (report.site, epoch):
+                yield block, job_count
+
+
+def build_status(
+    ledger: Ledger, campaign: Campaign | None, reports: Mapping[str, AgedReport], observer: str, time: float
+) -> Status:
+    """Return the view of a site that has a ledger quorum. `reports` has every site."""
+    sites = {site: _describe_site(ledger, campaign, aged) for site, aged in reports.items()}
+    header = campaign.header if campaign else CampaignHeader()
+    moved_job_counts = dict(campaign.moved_job_counts) if campaign else {}
+    rebalanced_job_count = moved_job_counts.pop(MoveReason.REBALANCE, 0)
+    problems = list(dict.fromkeys(problem for aged in reports.values() for problem in aged.report.problems))
+    return Status(
+        time=time,
+        observer=observer,
+        stale=False,
+        campaign=campaign.name if campaign else None,
+        state=_classify_campaign(ledger, campaign, reports),
+        total_job_count=sum(site.owned_job_count for site in sites.values()),
+        accepted_job_count=sum(site.accepted_job_count for site in sites.values()),
+        done_job_count=sum(site.done_job_count for site in sites.values()),
+        local_done_job_count=sites[observer].done_job_count,
+        reassigned_job_count=sum(moved_job_counts.values()),
+        rebalanced_job_count=rebalanced_job_count,
+        output_row_count=campaign.output_row_count if campaign else 0,
+        catalog_row_count=campaign.catalog_row_count if campaign else 0,
+        ledger_write_count=header.write_count,
+        refused_checkpoint_count=header.refused_checkpoint_count,
+        release=header.release.root_digest.hex() if header.release else None,
+        problems=problems,
+        sites=sites,
+    )
+
+
+def freeze_status(current: Status, frozen: Status) -> None:
+    """Mark `current` as served without a ledger quorum, and give it the global counts of `frozen`."""
+    current.stale = True
+    current.state, current.release = frozen.state, frozen.release
+    current.accepted_job_count, current.done_job_count = frozen.accepted_job_count, frozen.done_job_count
+    for name, site in current.sites.items():
+        site.owned_job_count = frozen.sites[name].owned_job_count
+        site.accepted_job_count = frozen.sites[name].accepted_job_count
+        site.done_job_count = frozen.sites[name].done_job_count
+
+
+def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:
+    report = aged.report
+    totals = campaign.totals[report.site] if campaign else SiteTotals()
+    unaccepted_count = sum(count for _, count in iterate_done_blocks(campaign, report)) if campaign else 0
+    return SiteStatus(
+        stale=aged.age_s > STALE_AFTER_S or report.version == (0, 0),
+        age_s=round(aged.age_s, 3),
+        fenced=report.site in ledger.fenced_sites,
+        owned_job_count=totals.job_count,
+        accepted_job_count=totals.accepted_job_count,
+        done_job_count=totals.accepted_job_count + unaccepted_count,
+        refused_job_count=report.refused_job_count,
+        refused_file_count=report.refused_file_count,
+        failed_job_count=report.failed_job_count,
+        worker_count=report.capacity.worker_count,
+        slot_count=report.capacity.slot_count,
+        store_count=report.capacity.store_count,
+        slot_seconds=report.slot_seconds or SlotUsage(),
+        inbound_links=report.inbound_links,
+    )
+
+
+def _classify_campaign(
+    ledger: Ledger, campaign: Campaign | None, reports: Mapping[str, AgedReport]
+) -> CampaignState:
+    if campaign is None:
+        return "none"
+    if campaign.header.release is not None:
+        return "published"
+    if campaign.is_complete:
+        return "complete"
+    unfinished = [
+        reports[site]
+        for site, totals in campaign.totals.items()
+        if totals.accepted_job_count < totals.job_count
+    ]
+    is_quiescent = all(
+        aged.age_s <= STALE_AFTER_S
+        and aged.report.is_quiescent
+        and aged.report.ledger_sequence == ledger.sequence
+        for aged in unfinished
+    )
+    return "blocked" if is_quiescent and any(aged.report.problems for aged in unfinished) else "running"

@@ -1,0 +1,93 @@
+"""A registry node: one member of its site's Raft group, and one member of the ledger's."""
+
+import asyncio
+import logging
+from random import Random
+from typing import Any
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.ledger.machine import LedgerMachine
+from skyledger.ledger.server import LedgerServer
+from skyledger.net.rpc import Identity, Network
+from skyledger.protocol.operator import GET_NODE_STATUS, GroupStatus, NodeStatus
+from skyledger.raft.group import RaftGroup, RestartRequiredError, Timing, initialize_group
+from skyledger.registry.compaction import run_compaction
+from skyledger.registry.machine import RegistryMachine
+from skyledger.registry.server import RegistryServer
+from skyledger.system.disk import Disk
+
+logger = logging.getLogger(__name__)
+
+REGISTRY_GROUP, LEDGER_GROUP = "registry", "ledger"
+REGISTRY_TIMING = Timing(heartbeat_s=0.1, election_timeout_s=0.5)
+LEDGER_TIMING = Timing(heartbeat_s=0.2, election_timeout_s=1.0)
+
+
+def initialize_registry(disk: Disk) -> None:
+    for name in (REGISTRY_GROUP, LEDGER_GROUP):
+        initialize_group(disk, name)
+
+
+async def run_registry(
+    name: str, cluster: ClusterConfig, network: Network, disk: Disk, runtime_disk: Disk, random: Random
+) -> None:
+    while True:
+        try:
+            await RegistryNode(name, cluster, network, disk, runtime_disk, random).run()
+        except* RestartRequiredError as errors:
+            logger.error("restarting to repair the log from peers: %s", errors.exceptions[0])
+
+
+class RegistryNode:
+    def __init__(
+        self,
+        name: str,
+        cluster: ClusterConfig,
+        network: Network,
+        disk: Disk,
+        runtime_disk: Disk,
+        random: Random,
+    ) -> None:
+        site = cluster.nodes[name].site
+        members = {each: cluster.list_nodes(each, Role.REGISTRY) for each in cluster.sites}
+        host: dict[str, Any] = {
+            "network": network,
+            "disk": disk,
+            "runtime_disk": runtime_disk,
+            "random": random,
+        }
+        self.registry, self.ledger = RegistryMachine(site), LedgerMachine()
+        self.registry_group = RaftGroup(
+            name=REGISTRY_GROUP,
+            node=name,
+            sites={site: members[site]},
+            state_machine=self.registry,
+            timing=REGISTRY_TIMING,
+            **host,
+        )
+        self.ledger_group = RaftGroup(
+            name=LEDGER_GROUP,
+            node=name,
+            sites=members,
+            state_machine=self.ledger,
+            timing=LEDGER_TIMING,
+            **host,
+        )
+        self._registry_server = RegistryServer(
+            name, cluster, network, self.registry_group, self.registry, self.ledger
+        )
+        self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
+        network.register_handler(GET_NODE_STATUS, self._get_status)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for part in (self.registry_group, self.ledger_group, self._registry_server, self._ledger_server):
+                tasks.create_task(part.run())
+            tasks.create_task(run_compaction(self.registry_group, self.registry))
+
+    async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:
+        return NodeStatus(_describe_group(self.registry_group), _describe_group(self.ledger_group))
+
+
+def _describe_group(group: RaftGroup[Any]) -> GroupStatus:
+    return GroupStatus(group.leader, group.term, group.is_voter, group.list_awaited_nodes())

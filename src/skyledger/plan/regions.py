@@ -1,0 +1,56 @@
+"""Orderings of shards that keep each site's remaining sky compact."""
+
+import statistics
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyledger.plan.graph import BlockGraph
+
+DEEP_FIELD_FACTOR = 3.0
+
+
+def compute_depth(graph: BlockGraph, shard: int) -> float:
+    """Return the shard's input images per patch job, to which a patch job's work is proportional."""
+    return sum(graph.job_counts[block] for block in graph.inputs[shard]) / graph.job_counts[shard]
+
+
+def order_for_sweep(
+    graph: BlockGraph, shards: Sequence[int], other_regions: Sequence[Sequence[int]]
+) -> list[int]:
+    """Put deep fields first, then close in on the point nearest to all `other_regions`.
+
+    What remains at any time is compact and adjoins the other sites, which can therefore take it over.
+    """
+    if not shards:
+        return []
+    separations = np.zeros(len(shards))
+    for region in other_regions:
+        separations += _measure_distances(graph, shards, region)
+    distances = _measure_distances(graph, shards, [shards[int(np.argmin(separations))]])
+    depths = [compute_depth(graph, shard) for shard in shards]
+    is_shallow = np.array(depths) <= DEEP_FIELD_FACTOR * statistics.median(depths)
+    return [shards[index] for index in np.lexsort((-distances, is_shallow))]
+
+
+def order_by_affinity(
+    graph: BlockGraph, shards: Sequence[int], near: Sequence[int], far: Sequence[int] = ()
+) -> list[int]:
+    """Put first the shards that are closest to the region `near` and farthest from the region `far`."""
+    if not shards:
+        return []
+    scores = _measure_distances(graph, shards, near) - _measure_distances(graph, shards, far)
+    return [shards[index] for index in np.argsort(scores, kind="stable")]
+
+
+def _measure_distances(
+    graph: BlockGraph, shards: Sequence[int], region: Sequence[int]
+) -> NDArray[np.float64]:
+    """Return the angle from each of `shards` to the nearest shard of `region`, or pi if it is empty."""
+    centers = np.array(graph.shard_centers)
+    origins = centers[list(shards)]
+    cosines = np.full(len(shards), -1.0)
+    for start in range(0, len(region), 256):  # Bounds the size of the matrix.
+        cosines = np.maximum(cosines, (origins @ centers[list(region[start : start + 256])].T).max(axis=1))
+    return np.arccos(np.minimum(cosines, 1.0))

@@ -1,0 +1,34 @@
+"""Versioned MessagePack for the entries and snapshots of the replicated state machines."""
+
+from typing import Any, Generic, TypeVar
+
+import msgspec
+from pyroaring import BitMap
+
+from skyledger.system.errors import SkyledgerError
+
+ValueT = TypeVar("ValueT")
+
+
+class Codec(Generic[ValueT]):
+    """One version byte, then the value. A `BitMap` is stored in its portable serialization."""
+
+    def __init__(self, name: str, value_type: Any, version: int) -> None:
+        self._name = name
+        self._version = version
+        self._encoder = msgspec.msgpack.Encoder(enc_hook=serialize_jobs)
+        self._decoder = msgspec.msgpack.Decoder(value_type, dec_hook=lambda _, data: BitMap.deserialize(data))
+
+    def encode(self, value: ValueT) -> bytes:
+        return bytes([self._version]) + self._encoder.encode(value)
+
+    def decode(self, data: bytes) -> ValueT:
+        if data[0] != self._version:
+            raise SkyledgerError(f"{self._name} has format version {data[0]}; expected {self._version}")
+        value: ValueT = self._decoder.decode(memoryview(data)[1:])
+        return value
+
+
+def serialize_jobs(jobs: BitMap) -> bytes:
+    jobs.run_optimize()
+    return jobs.serialize()

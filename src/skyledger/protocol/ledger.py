@@ -1,0 +1,105 @@
+"""Commands that a site's registry leader proposes to the ledger, and the changes that result."""
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import Message, Seal
+from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent, Release
+
+
+class Receipt(Message, frozen=True, tag="receipt"):
+    """`site` has stored the manifest and published outputs, and the INPUT packs if `has_inputs` (R6)."""
+
+    seal: Seal
+    site: str
+    has_inputs: bool
+
+
+class CreateCampaign(Message, frozen=True, tag="create"):
+    spec: CampaignSpec
+    owners: list[str]
+
+
+class CheckpointBlock(Message, frozen=True):
+    seal: Seal
+    receipt: Receipt
+
+
+class Checkpoint(Message, frozen=True, tag="checkpoint"):
+    campaign: str
+    blocks: list[CheckpointBlock]
+
+
+class AddHolder(Message, frozen=True, tag="hold"):
+    """The proposer has stored the still needed files of these accepted blocks."""
+
+    campaign: str
+    blocks: list[int]
+
+
+class Move(Message, frozen=True):
+    block: int
+    expected_epoch: int
+    owner: str
+
+
+class Reassign(Message, frozen=True, tag="reassign"):
+    campaign: str
+    reason: MoveReason
+    previous_owner: str
+    moves: list[Move]
+
+
+class Rejoin(Message, frozen=True, tag="rejoin"):
+    """The proposer has caught up with the ledger, and is no longer fenced."""
+
+
+class Publish(Message, frozen=True, tag="publish"):
+    campaign: str
+    release: Release
+
+
+Command = CreateCampaign | Checkpoint | AddHolder | Reassign | Rejoin | Publish
+
+
+class Proposal(Message, frozen=True):
+    """One entry of the ledger's log."""
+
+    site: str
+    time: float
+    command: Command
+
+
+class Decision(Message, frozen=True):
+    sequence: int
+    refusal: str | None = None
+    offending_blocks: tuple[int, ...] = ()
+
+
+class CampaignHeader(Message, frozen=True):
+    write_count: int = 0
+    refused_checkpoint_count: int = 0
+    release: Release | None = None
+    published_at: float | None = None
+
+
+class CampaignDelta(Message, frozen=True):
+    name: str
+    spec: CampaignSpec | None  # Set if the receiver may not have it.
+    header: CampaignHeader
+    blocks: list[BlockRecord]
+    history_offset: int
+    history: list[OwnershipEvent]
+
+
+class LedgerDelta(Message, frozen=True, tag="ledger"):
+    """Takes any copy of the ledger at `base_sequence` or later to `sequence`."""
+
+    base_sequence: int
+    sequence: int
+    fenced_sites: tuple[str, ...]
+    campaigns: list[CampaignDelta]
+
+
+_REGISTRY = (Role.REGISTRY,)
+PROPOSE_COMMAND = Method("ledger.propose", Proposal, Decision, _REGISTRY, _REGISTRY)
+READ_SEQUENCE = Method("ledger.read_sequence", type(None), int, _REGISTRY, _REGISTRY)

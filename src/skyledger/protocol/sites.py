@@ -1,0 +1,73 @@
+"""Between the registry leaders of different sites."""
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import FileRef, Message, Seal
+from skyledger.protocol.ledger import Receipt
+from skyledger.protocol.operator import SlotUsage
+from skyledger.protocol.storage import Availability
+
+OFFER_HOLD_S = 3.0
+
+
+class Capacity(Message, frozen=True):
+    worker_count: int = 0
+    slot_count: int = 0
+    store_count: int = 0
+    can_work: bool = False  # It has slots, and enough writable stores.
+    is_known: bool = False  # False while a new leader waits for its workers.
+    has_runnable_jobs: bool = False
+    image_seconds: float | None = None  # Mean slot-seconds per job, once observed.
+    patch_seconds: float | None = None
+
+
+class SiteReport(Message, frozen=True):
+    """What a site says about itself. It is a hint: only the ledger decides."""
+
+    site: str
+    version: tuple[int, int] = (0, 0)  # The leader's term and a counter.
+    ledger_sequence: int = 0
+    campaign: str | None = None
+    done_blocks: tuple[tuple[int, int, int], ...] = ()  # Unaccepted (block, epoch, done job count).
+    capacity: Capacity = Capacity()
+    is_quiescent: bool = False  # Nothing is running or can be started, sealed, fetched or proposed.
+    problems: tuple[str, ...] = ()
+    refused_job_count: int = 0
+    refused_file_count: int = 0
+    failed_job_count: int = 0
+    slot_seconds: SlotUsage | None = None
+    inbound_links: dict[str, dict[str, int]] = {}
+
+
+class AgedReport(Message, frozen=True):
+    report: SiteReport
+    age_s: float
+
+
+class Offer(Message, frozen=True):
+    """A request for a receipt. The receiver answers within OFFER_HOLD_S."""
+
+    seal: Seal
+    with_inputs: bool
+
+
+class OfferReply(Message, frozen=True):
+    """Both fields are None while the transfer is still running."""
+
+    receipt: Receipt | None = None
+    failure: Availability | None = None
+
+
+class ConfirmRequest(Message, frozen=True):
+    """Find at the receiving site, or else fetch, these documents, manifests and published outputs."""
+
+    documents: list[FileRef]
+    seals: list[Seal]
+
+
+_REGISTRY = (Role.REGISTRY,)
+# The reply also has the third site's report, so a site is silent only if neither other site hears it.
+GET_REPORTS = Method("site.reports", type(None), list[AgedReport], remote_roles=_REGISTRY)
+OFFER_BLOCK = Method("site.offer", Offer, OfferReply, remote_roles=_REGISTRY)
+PREFETCH_PACKS = Method("site.prefetch", list[FileRef], type(None), remote_roles=_REGISTRY)
+CONFIRM_FILES = Method("site.confirm", ConfirmRequest, list[Availability], remote_roles=_REGISTRY)

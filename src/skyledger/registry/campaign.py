@@ -1,0 +1,187 @@
+"""One site's part of one campaign."""
+
+from collections.abc import Sequence
+
+import msgspec
+from pyroaring import BitMap
+
+from skyledger.ledger.state import Campaign
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.files import FileRef, Seal, hash_manifests
+from skyledger.protocol.ledger import Move, Receipt
+from skyledger.protocol.operator import SlotUsage
+from skyledger.protocol.records import BlockRecord
+from skyledger.protocol.work import Completion, Failure, Verdict
+from skyledger.registry.progress import BlockProgress, RowsLocation
+
+
+class SiteFacts(msgspec.Struct, array_like=True):
+    """What the site's log says about a campaign, besides the copy of the ledger."""
+
+    has_plan: bool = False
+    progress: dict[int, BlockProgress] = {}  # Only of blocks that are owned, unaccepted and started.
+    receipts: dict[int, Receipt] = {}  # For other sites' blocks that this site holds.
+    refused_job_count: int = 0
+    slot_seconds: SlotUsage = msgspec.field(default_factory=SlotUsage)
+
+
+class SiteCampaign:
+    def __init__(self, site: str, ledger: Campaign, facts: SiteFacts) -> None:
+        self.site = site
+        self.ledger = ledger
+        self.facts = facts
+        self.name = ledger.name
+        self.graph = ledger.graph
+        self.policy = ledger.spec.policy
+        self.progress = facts.progress
+
+    def is_assigned(self, block: int, epoch: int | None = None) -> bool:
+        """Return whether this site is to produce `block`, under `epoch` if that is given."""
+        record, progress = self.ledger.records[block], self.progress.get(block)
+        return (
+            record.owner == self.site
+            and record.seal is None
+            and epoch in (None, record.epoch)
+            and (progress is None or progress.donated_to is None)
+        )
+
+    def get_local_seal(self, block: int) -> Seal | None:
+        """Return the seal of a block that is sealed here and not yet accepted."""
+        progress = self.progress.get(block)
+        return progress.seal if progress else None
+
+    def get_receipt(self, manifest: FileRef, *, with_inputs: bool) -> Receipt | None:
+        receipt = self.facts.receipts.get(manifest.block)
+        if receipt and receipt.seal.manifest == manifest and (receipt.has_inputs or not with_inputs):
+            return receipt
+        return None
+
+    def holds_accepted_block(self, record: BlockRecord, *, with_inputs: bool) -> bool:
+        return record.seal is not None and (
+            record.owner == self.site
+            or self.get_receipt(record.seal.manifest, with_inputs=with_inputs) is not None
+        )
+
+    def get_readable_manifest(self, block: int) -> FileRef | None:
+        """R4: a job may read a block that is accepted, or sealed here under the current epoch."""
+        record = self.ledger.records[block]
+        seal = (
+            record.seal if self.holds_accepted_block(record, with_inputs=True) else self.get_local_seal(block)
+        )
+        return seal.manifest if seal else None
+
+    def get_inputs(self, block: int) -> list[FileRef] | None:
+        """Return the manifests that `block` reads, or None until all are readable here."""
+        manifests = []
+        for source in self.graph.inputs[block]:
+            if (manifest := self.get_readable_manifest(source)) is None:
+                return None
+            manifests.append(manifest)
+        return manifests
+
+    def list_reader_sites(self, block: int) -> list[str]:
+        """Return the other sites that will read `block`."""
+        owners = {self.ledger.records[reader].owner for reader in self.ledger.list_unaccepted_readers(block)}
+        return sorted(owners - {self.site})
+
+    def is_ready_to_seal(self, block: int) -> bool:
+        progress = self.progress.get(block)
+        return (
+            progress is not None and not progress.seal and len(progress.done) == self.graph.job_counts[block]
+        )
+
+    def awaits_checkpoint(self, block: int) -> bool:
+        """Return whether `block` will be sealed or accepted without any further job."""
+        if self.get_local_seal(block) is None:
+            return self.is_ready_to_seal(block)
+        return self.graph.is_patch_block(block) or bool(self.list_reader_sites(block))
+
+    def list_donations(self) -> list[Move]:
+        """Return the moves that the site has committed to, and that the ledger has yet to make."""
+        return [
+            self.describe_move(block, item.donated_to)
+            for block, item in self.progress.items()
+            if item.donated_to
+        ]
+
+    def list_undeclared_holdings(self) -> list[int]:
+        """Return the accepted blocks that this site holds, and for which the ledger does not list it."""
+        return [
+            block
+            for block in self.facts.receipts
+            if self.site not in (record := self.ledger.records[block]).holders
+            and self.holds_accepted_block(
+                record, with_inputs=bool(self.ledger.list_unaccepted_readers(block))
+            )
+        ]
+
+    def exceeds_unaccepted_limit(self) -> bool:
+        """Count only sealed blocks, because a checkpoint can always bring their number down."""
+        sealed_blocks = (block for block, progress in self.progress.items() if progress.seal)
+        return sum(self.graph.job_counts[block] for block in sealed_blocks) > self.policy.max_unaccepted_jobs
+
+    def describe_move(self, block: int, owner: str) -> Move:
+        return Move(block, self.ledger.records[block].epoch, owner)
+
+    def record_completion(self, completion: Completion, location: RowsLocation) -> Verdict:
+        block, usage = completion.block, self.facts.slot_seconds
+        record, inputs = self.ledger.records[block], self.get_inputs(block)
+        if record.seal is not None and (record.owner, record.epoch) == (self.site, completion.epoch):
+            usage.speculative += completion.slot_seconds
+            return Verdict(is_revoked=False, duplicate_jobs=completion.jobs)
+        has_current_inputs = inputs is not None and hash_manifests(inputs) == completion.inputs_digest
+        if not (self.is_assigned(block, completion.epoch) and has_current_inputs):
+            usage.redone += completion.slot_seconds
+            return Verdict(is_revoked=True, duplicate_jobs=serialize_jobs(BitMap()))
+        progress = self._open_block(block)
+        previous_seconds = progress.slot_seconds
+        duplicates = progress.record_completion(completion, location)
+        useful_seconds = progress.slot_seconds - previous_seconds
+        usage.useful += useful_seconds
+        usage.speculative += max(0.0, completion.slot_seconds - useful_seconds)
+        return Verdict(is_revoked=False, duplicate_jobs=serialize_jobs(duplicates))
+
+    def record_failure(self, failure: Failure) -> None:
+        self.facts.slot_seconds.redone += failure.slot_seconds
+        if self.is_assigned(failure.block, failure.epoch):
+            self._open_block(failure.block).record_failure(failure, self.policy.max_attempts)
+
+    def record_seal(self, seal: Seal) -> None:
+        block = seal.manifest.block
+        if self.is_assigned(block, seal.manifest.epoch):
+            self.progress[block].record_seal(seal)
+
+    def record_receipt(self, receipt: Receipt) -> None:
+        manifest = receipt.seal.manifest
+        previous = self.facts.receipts.get(manifest.block)
+        if previous is None or (previous.seal.manifest.epoch, previous.has_inputs) < (
+            manifest.epoch,
+            receipt.has_inputs,
+        ):
+            self.facts.receipts[manifest.block] = receipt
+
+    def record_donation(self, moves: Sequence[Move]) -> None:
+        has_done_job = any(move.block in self.progress and self.progress[move.block].done for move in moves)
+        if not has_done_job and all(self.is_assigned(move.block, move.expected_epoch) for move in moves):
+            for move in moves:
+                self._open_block(move.block).donated_to = move.owner
+
+    def relocate_rows(self, block: int, previous_index: int, log_index: int) -> None:
+        for location in self.progress[block].rows if block in self.progress else ():
+            if location.log_index == previous_index:
+                location.log_index = log_index
+
+    def close_block(self, record: BlockRecord) -> None:
+        """Forget a block's progress just before `record`, which accepts or revokes it, enters the copy."""
+        if record.epoch > self.ledger.records[record.block].epoch:
+            if progress := self.progress.pop(record.block, None):
+                self.facts.refused_job_count += len(progress.done)
+                self.facts.slot_seconds.useful -= progress.slot_seconds
+                self.facts.slot_seconds.redone += progress.slot_seconds
+        elif record.seal is not None:
+            self.progress.pop(record.block, None)
+
+    def _open_block(self, block: int) -> BlockProgress:
+        if block not in self.progress:
+            self.progress[block] = BlockProgress()
+        return self.progress[block]

@@ -1,0 +1,142 @@
+"""Which sealed blocks to copy to which site, and which are ready for a checkpoint (R5, R6).
+
+Manifests and published outputs must cross a link in any case, so they go at once. INPUT packs that only
+this site reads go only if they lie on the frontier of a frozen *target* set of patch blocks. The next
+target is frozen when the last is accepted, so a slow link gets rare checkpoints with short frontiers.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from skyledger.ledger.rules import select_acceptable_blocks
+from skyledger.protocol.files import Seal
+from skyledger.protocol.ledger import CheckpointBlock, Receipt
+from skyledger.protocol.sites import Offer
+from skyledger.registry.campaign import SiteCampaign
+
+MAX_OFFERS_PER_SITE = 256
+FAILURE_BACKOFF_S = 1.0
+# A transfer cannot be recalled, and a frontier block stops being one when its last reader is sealed. So
+# only about this many seconds of frontier bytes are offered at a time.
+FRONTIER_WINDOW_S = 2.0
+MIN_FRONTIER_WINDOW_BYTES = 4 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class Handoff:
+    offer: Offer
+    site: str
+    is_frontier: bool
+    started_at: float
+
+    @property
+    def size(self) -> int:
+        seal = self.offer.seal
+        return seal.manifest.size + seal.published_bytes + (seal.input_bytes if self.offer.with_inputs else 0)
+
+
+class CheckpointPlanner:
+    def __init__(self, campaign: SiteCampaign) -> None:
+        self.campaign = campaign
+        self._handoffs: dict[Offer, Handoff] = {}
+        self._receipts: dict[Seal, Receipt] = {}
+        self._target: dict[int, Seal] = {}
+        self._frozen_at = float("-inf")
+        self._failed_at: dict[str, float] = {}
+        self._offer_counts: Counter[str] = Counter()
+        self._offered_bytes: Counter[str] = Counter()
+        self._frontier_bytes: Counter[str] = Counter()
+        self._frontier_windows: defaultdict[str, int] = defaultdict(lambda: MIN_FRONTIER_WINDOW_BYTES)
+
+    def start_handoffs(self, live_sites: Sequence[str], now: float) -> list[Handoff]:
+        sites = [
+            site for site in live_sites if now - self._failed_at.get(site, float("-inf")) > FAILURE_BACKOFF_S
+        ]
+        seals, graph = self._list_seals(), self.campaign.graph
+        frontier = self._find_frontier(seals, now)
+        started = []
+        for block, seal in seals.items():
+            if reader_sites := [site for site in self.campaign.list_reader_sites(block) if site in sites]:
+                started += self._start_handoff(Offer(seal, True), reader_sites, now, is_frontier=False)
+                continue
+            if graph.is_patch_block(block) or all(
+                reader in seals for reader in self.campaign.ledger.list_unaccepted_readers(block)
+            ):
+                started += self._start_handoff(Offer(seal, False), sites, now, is_frontier=False)
+            if block in frontier:
+                started += self._start_handoff(Offer(seal, True), sites, now, is_frontier=True)
+        return started
+
+    def finish_handoff(self, handoff: Handoff, receipt: Receipt | None, now: float) -> None:
+        """Record the end of a handoff; `receipt` is None if it failed."""
+        del self._handoffs[handoff.offer]
+        self._add_load(handoff, -1)
+        if receipt is None:
+            self._failed_at[handoff.site] = now
+            return
+        if receipt.has_inputs or handoff.offer.seal not in self._receipts:
+            self._receipts[handoff.offer.seal] = receipt
+        if handoff.is_frontier:
+            change = handoff.size if now - handoff.started_at < FRONTIER_WINDOW_S else -handoff.size // 2
+            window = self._frontier_windows[handoff.site] + change
+            self._frontier_windows[handoff.site] = max(window, MIN_FRONTIER_WINDOW_BYTES)
+
+    def select_checkpoint(self) -> list[CheckpointBlock]:
+        seals = self._list_seals().values()
+        self._receipts = {seal: self._receipts[seal] for seal in seals if seal in self._receipts}
+        candidates = {
+            seal.manifest.block: CheckpointBlock(seal, item) for seal, item in self._receipts.items()
+        }
+        return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)
+
+    def _list_seals(self) -> dict[int, Seal]:
+        return {block: progress.seal for block, progress in self.campaign.progress.items() if progress.seal}
+
+    def _find_frontier(self, seals: dict[int, Seal], now: float) -> set[int]:
+        """Return the image blocks whose INPUT packs must be copied before the target can be accepted."""
+        graph, ledger = self.campaign.graph, self.campaign.ledger
+        self._target = {block: seal for block, seal in self._target.items() if seals.get(block) == seal}
+        if not self._target and now - self._frozen_at >= self.campaign.policy.checkpoint_interval_s:
+            self._target = {block: seal for block, seal in seals.items() if graph.is_patch_block(block)}
+            if self._target:
+                self._frozen_at = now
+            elif self.campaign.exceeds_unaccepted_limit():
+                return set(seals)
+        return {
+            block
+            for shard in self._target
+            for block in graph.inputs[shard]
+            if any(reader not in self._target for reader in ledger.list_unaccepted_readers(block))
+        }
+
+    def _start_handoff(
+        self, offer: Offer, sites: Sequence[str], now: float, *, is_frontier: bool
+    ) -> list[Handoff]:
+        """Return a handoff of `offer` to the least loaded of `sites`, if one is needed and may start."""
+        receipt = self._receipts.get(offer.seal)
+        if (
+            not sites
+            or offer in self._handoffs
+            or (receipt and (receipt.has_inputs or not offer.with_inputs))
+        ):
+            return []
+        # A site that has the manifest, or is fetching it, is spared a second transfer.
+        partner = receipt or self._handoffs.get(Offer(offer.seal, not offer.with_inputs))
+        site = (
+            partner.site
+            if partner and partner.site in sites
+            else min(sites, key=self._offered_bytes.__getitem__)
+        )
+        if self._offer_counts[site] >= MAX_OFFERS_PER_SITE:
+            return []
+        if is_frontier and self._frontier_bytes[site] >= self._frontier_windows[site]:
+            return []
+        handoff = self._handoffs[offer] = Handoff(offer, site, is_frontier, now)
+        self._add_load(handoff, 1)
+        return [handoff]
+
+    def _add_load(self, handoff: Handoff, sign: int) -> None:
+        self._offer_counts[handoff.site] += sign
+        self._offered_bytes[handoff.site] += sign * handoff.size
+        self._frontier_bytes[handoff.site] += sign * handoff.size * handoff.is_frontier

@@ -1,0 +1,37 @@
+"""Keeps a site's log proportional to its work in progress.
+
+Rows stay in the log until their block is accepted. So each replica takes snapshots as it goes, and
+compacts to one only when no unaccepted block has rows before it.
+"""
+
+import asyncio
+
+from skyledger.protocol.work import Verdict
+from skyledger.raft.group import RaftGroup
+from skyledger.registry.machine import RegistryMachine
+
+CHECK_INTERVAL_S = 1.0
+MIN_BYTES_PER_SNAPSHOT = 32 << 20
+LOG_TO_SNAPSHOT_RATIO = 32
+MAX_PENDING_SNAPSHOTS = 8
+
+
+async def run_compaction(group: RaftGroup[Verdict | None], machine: RegistryMachine) -> None:
+    snapshots: list[tuple[int, bytes]] = []
+    previous_log_bytes, bytes_until_snapshot = 0, MIN_BYTES_PER_SNAPSHOT
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        bytes_until_snapshot -= max(0, group.log_bytes - previous_log_bytes)
+        if bytes_until_snapshot <= 0:
+            if len(snapshots) >= MAX_PENDING_SNAPSHOTS:
+                del snapshots[::2]
+            snapshot = machine.take_snapshot()
+            snapshots.append((group.applied_index, snapshot))
+            bytes_until_snapshot = max(MIN_BYTES_PER_SNAPSHOT, LOG_TO_SNAPSHOT_RATIO * len(snapshot))
+        first_needed = min(
+            (rows.log_index for rows in machine.iterate_rows()), default=group.applied_index + 1
+        )
+        if usable := [candidate for candidate in snapshots if candidate[0] < first_needed]:
+            del snapshots[: len(usable)]
+            await group.compact(*usable[-1])
+        previous_log_bytes = group.log_bytes

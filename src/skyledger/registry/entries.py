@@ -1,0 +1,72 @@
+"""The entries of a site's log."""
+
+from skyledger.protocol.codec import Codec
+from skyledger.protocol.files import Message, Seal
+from skyledger.protocol.ledger import LedgerDelta, Move, Receipt
+from skyledger.protocol.work import Completion, Failure
+
+
+class BlockSealed(Message, frozen=True, tag="sealed"):
+    seal: Seal
+
+
+class PlanHeld(Message, frozen=True, tag="plan"):
+    campaign: str
+
+
+class Donation(Message, frozen=True, tag="donation"):
+    """Refuse further outcomes for these blocks, so that moving them voids no done job."""
+
+    campaign: str
+    moves: list[Move]
+
+
+class SlotsUsed(Message, frozen=True, tag="slots"):
+    campaign: str
+    speculative: float = 0.0
+    waiting_for_inputs: float = 0.0
+
+
+class WorkerChange(Message, frozen=True, tag="worker"):
+    """Tells the next leader whose leases to wait for."""
+
+    worker: str
+    is_present: bool
+
+
+class StoresAudited(Message, frozen=True, tag="audited"):
+    """Every file had its copies when the stores had these contents tokens."""
+
+    tokens: dict[str, int]
+
+
+class Relocation(Message, frozen=True, tag="relocation"):
+    """A copy of the completion at `previous_index`, so that one slow block cannot prevent compaction."""
+
+    previous_index: int
+    completion: Completion
+
+
+Entry = (
+    Completion
+    | Failure
+    | BlockSealed
+    | Receipt
+    | LedgerDelta
+    | PlanHeld
+    | Donation
+    | SlotsUsed
+    | WorkerChange
+    | StoresAudited
+    | Relocation
+)
+ENTRY_CODEC = Codec[Entry]("registry entry", Entry, version=1)
+
+
+def decode_completion(data: bytes) -> Completion:
+    entry = ENTRY_CODEC.decode(data)
+    if isinstance(entry, Relocation):
+        return entry.completion
+    if not isinstance(entry, Completion):
+        raise ValueError(f"log entry is a {type(entry).__name__}; expected a completion")
+    return entry

@@ -1,0 +1,94 @@
+"""Gets receipts for sealed blocks from other sites, and proposes checkpoints."""
+
+import asyncio
+import logging
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.ledger import AddHolder, Checkpoint, LedgerDelta, Receipt
+from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S
+from skyledger.protocol.storage import Availability
+from skyledger.registry.checkpoints import CheckpointPlanner, Handoff
+from skyledger.registry.entries import BlockSealed
+from skyledger.registry.leader.context import LeaderContext, attempt_step, repeat_step
+from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.peers import POLL_INTERVAL_S, Peers
+from skyledger.system.clock import get_time
+
+logger = logging.getLogger(__name__)
+
+MIN_PROPOSAL_INTERVAL_S = 0.35  # Three sites stay under ten ledger writes per second.
+PLANNING_INTERVAL_S = 0.02
+HOLDINGS_INTERVAL_S = 5.0
+
+
+class Checkpointer:
+    """Idle while the site's copy of the ledger is stale, since its blocks may have been revoked."""
+
+    def __init__(
+        self, context: LeaderContext, link: LedgerLink, peers: Peers, suspect_blocks: set[int]
+    ) -> None:
+        self._context = context
+        self._link = link
+        self._peers = peers
+        self._suspect_blocks = suspect_blocks
+        self._planner: CheckpointPlanner | None = None
+        self._can_offer = context.watch_entries(BlockSealed, LedgerDelta)
+        self._can_propose = context.watch_entries(LedgerDelta)
+        context.start_task(repeat_step, self._start_handoffs, self._can_offer, POLL_INTERVAL_S)
+        context.start_task(repeat_step, self._propose_checkpoint, self._can_propose)
+        context.start_task(repeat_step, self._declare_holdings, None, HOLDINGS_INTERVAL_S)
+
+    def _get_planner(self) -> CheckpointPlanner | None:
+        campaign = self._context.machine.latest_campaign
+        if campaign is None or not self._link.is_fresh:
+            return None
+        if self._planner is None or self._planner.campaign is not campaign:
+            self._planner = CheckpointPlanner(campaign)
+        return self._planner
+
+    async def _start_handoffs(self) -> None:
+        if planner := self._get_planner():
+            for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time()):
+                self._context.start_task(self._run_handoff, planner, handoff)
+            await asyncio.sleep(PLANNING_INTERVAL_S)
+
+    async def _run_handoff(self, planner: CheckpointPlanner, handoff: Handoff) -> None:
+        receipt = await attempt_step(self._request_receipt, handoff)
+        planner.finish_handoff(handoff, receipt, get_time())
+        self._can_offer.set()
+        self._can_propose.set()
+
+    async def _request_receipt(self, handoff: Handoff) -> Receipt | None:
+        """Repeat the offer while the receiver is live: its transfer outlasts a reset connection."""
+        while self._peers.is_live(handoff.site):
+            try:
+                reply = await self._peers.call_leader(
+                    handoff.site, OFFER_BLOCK, handoff.offer, timeout_s=2 * OFFER_HOLD_S
+                )
+            except RpcError as error:
+                if error.code not in (ErrorCode.UNREACHABLE, ErrorCode.NOT_LEADER):
+                    raise
+                await asyncio.sleep(POLL_INTERVAL_S)
+                continue
+            if reply.failure == Availability.LOST:
+                self._suspect_blocks.add(handoff.offer.seal.manifest.block)
+            if reply.receipt or reply.failure:
+                return reply.receipt
+        return None
+
+    async def _propose_checkpoint(self) -> None:
+        planner = self._get_planner()
+        if planner and (blocks := planner.select_checkpoint()):
+            next_at = get_time() + MIN_PROPOSAL_INTERVAL_S
+            decision = await self._link.propose_command(Checkpoint(planner.campaign.name, blocks))
+            if decision.refusal:
+                # The site's copy now has the revocation, so the next checkpoint leaves those blocks out.
+                logger.info(
+                    "checkpoint refused for blocks %s: %s", decision.offending_blocks, decision.refusal
+                )
+            await asyncio.sleep(next_at - get_time())
+
+    async def _declare_holdings(self) -> None:
+        for campaign in list(self._context.machine.campaigns.values()):
+            if self._link.is_fresh and (blocks := campaign.list_undeclared_holdings()):
+                await self._link.propose_command(AddHolder(campaign.name, blocks))

@@ -1,0 +1,103 @@
+"""What the duties of one leader's term share."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import TypeVar, TypeVarTuple
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.net.leader import RETRYABLE_CODES
+from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.protocol.work import Verdict
+from skyledger.raft.group import RaftGroup
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import ENTRY_CODEC, Entry
+from skyledger.registry.machine import RegistryMachine
+from skyledger.store.client import StoreClient
+from skyledger.system.clock import wait_for_event
+
+logger = logging.getLogger(__name__)
+
+ArgumentsT = TypeVarTuple("ArgumentsT")
+ResultT = TypeVar("ResultT")
+
+RETRY_INTERVAL_S = 0.5
+
+
+@dataclass
+class LeaderContext:
+    node: str
+    site: str
+    term: int
+    cluster: ClusterConfig
+    network: Network
+    group: RaftGroup[Verdict | None]
+    machine: RegistryMachine
+    stores: StoreClient
+    tasks: asyncio.TaskGroup
+
+    @property
+    def is_current(self) -> bool:
+        return self.group.is_leader and self.group.term == self.term
+
+    @property
+    def other_sites(self) -> list[str]:
+        return [site for site in self.cluster.sites if site != self.site]
+
+    async def commit_entry(self, entry: Entry) -> Verdict | None:
+        self._check_term()
+        return await self.group.propose(ENTRY_CODEC.encode(entry))
+
+    def watch_entries(self, *entry_types: type[Entry]) -> asyncio.Event:
+        """Return an event that is set whenever an entry of one of these types has been applied."""
+        event = asyncio.Event()
+        self.machine.observers.append(lambda entry: event.set() if isinstance(entry, entry_types) else None)
+        return event
+
+    def start_task(
+        self, function: Callable[[*ArgumentsT], Awaitable[ResultT]], *arguments: *ArgumentsT
+    ) -> asyncio.Task[ResultT | None]:
+        """Run `function` until the term ends. The task's result is None if a call in it failed."""
+        self._check_term()
+        return self.tasks.create_task(attempt_step(function, *arguments))
+
+    def get_campaign(self, name: str | None) -> SiteCampaign:
+        """Return the campaign called `name`, or the latest."""
+        campaign = self.machine.latest_campaign if name is None else self.machine.campaigns.get(name)
+        if campaign is None:
+            raise RpcError(ErrorCode.NOT_FOUND, f"site {self.site} has no campaign {name or 'yet'}")
+        return campaign
+
+    def get_campaign_of_block(self, name: str, block: int) -> SiteCampaign:
+        campaign = self.get_campaign(name)
+        if block not in campaign.ledger.records:
+            raise RpcError(ErrorCode.INVALID, f"campaign {name} has no block {block}")
+        return campaign
+
+    def _check_term(self) -> None:
+        if not self.is_current:
+            raise RpcError(ErrorCode.NOT_LEADER, f"term {self.term} has ended", leader=self.group.leader)
+
+
+async def attempt_step(
+    function: Callable[[*ArgumentsT], Awaitable[ResultT]], *arguments: *ArgumentsT
+) -> ResultT | None:
+    """Every duty derives its next step from current state, so a failed step needs no cleanup."""
+    try:
+        return await function(*arguments)
+    except RpcError as error:
+        level = logging.DEBUG if error.code in RETRYABLE_CODES else logging.WARNING
+        logger.log(level, "a step will be retried after error %s: %s", error.code, error)
+        return None
+
+
+async def repeat_step(
+    function: Callable[[], Awaitable[object]],
+    event: asyncio.Event | None = None,
+    interval_s: float = RETRY_INTERVAL_S,
+) -> None:
+    """Run `function` whenever `event` is set, and at least every `interval_s`."""
+    while True:
+        await attempt_step(function)
+        await (asyncio.sleep(interval_s) if event is None else wait_for_event(event, interval_s))

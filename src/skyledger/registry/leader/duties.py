@@ -1,0 +1,43 @@
+"""Starts the duties of one term. They end with the context's task group."""
+
+from functools import partial
+
+from skyledger.ledger.machine import LedgerMachine
+from skyledger.registry.leader import relocation
+from skyledger.registry.leader.checkpointing import Checkpointer
+from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.holding import Holder
+from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.outcomes import OutcomeRecorder
+from skyledger.registry.leader.peers import Peers
+from skyledger.registry.leader.publishing import Publisher
+from skyledger.registry.leader.pushing import BorderPusher
+from skyledger.registry.leader.reassignment import Reassigner
+from skyledger.registry.leader.receiving import Receiver
+from skyledger.registry.leader.repair import Repairer
+from skyledger.registry.leader.reporting import Reporter
+from skyledger.registry.leader.sealing import Sealer
+from skyledger.registry.leader.stores import StoreMonitor
+
+
+class Duties:
+    def __init__(self, context: LeaderContext, ledger_replica: LedgerMachine) -> None:
+        self.context = context
+        link = LedgerLink(context, ledger_replica)
+        peers = Peers(context)
+        holder = Holder(context, peers)
+        self.monitor = StoreMonitor(context)
+        repairer = Repairer(context, link, holder, self.monitor)
+        self.dispatcher = Dispatcher(context, link, repairer.suspect_blocks)
+        self.recorder = OutcomeRecorder(context)
+        self.receiver = Receiver(context, holder, self.dispatcher.get_input_priority)
+        self.reporter = Reporter(context, link, peers, self.monitor, holder, self.dispatcher, self.receiver)
+        self.publisher = Publisher(context, link, peers, holder, self.reporter)
+        self.sealer = Sealer(context)
+        self.pusher = BorderPusher(context, peers)
+        self.checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)
+        self.reassigner = Reassigner(context, link, peers, self.dispatcher, self.reporter)
+        context.start_task(
+            repeat_step, partial(relocation.relocate_old_rows, context), None, relocation.INTERVAL_S
+        )

@@ -1,0 +1,61 @@
+"""Asks this site's stores to hold a block's files, and remembers which accepted files are lost."""
+
+from collections.abc import Sequence
+
+from skyledger.protocol.files import FileKind, FileRef, Seal
+from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Sourcing
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.peers import Peers
+
+
+def describe_block_files(seal: Seal, sourcing: Sourcing, *, with_inputs: bool) -> BlockFiles:
+    sizes = {FileKind.PUBLISHED: seal.published_bytes, FileKind.INPUT: seal.input_bytes if with_inputs else 0}
+    return BlockFiles(seal.manifest, tuple(kind for kind, size in sizes.items() if size), sourcing)
+
+
+def describe_loss(file: FileRef) -> str:
+    subject = f"{file}, or a needed output that it names," if file.kind == FileKind.MANIFEST else str(file)
+    return f"{subject} is gone from every site"
+
+
+class Holder:
+    def __init__(self, context: LeaderContext, peers: Peers) -> None:
+        self._context = context
+        self._peers = peers
+        self.lost_manifests: dict[FileRef, None] = {}
+
+    async def hold_block(
+        self,
+        campaign: SiteCampaign,
+        seal: Seal,
+        purpose: Purpose,
+        priority: float = 0.0,
+        *,
+        with_inputs: bool,
+    ) -> Availability:
+        record = campaign.ledger.records[seal.manifest.block]
+        holders = set(record.holders or [record.owner]) - {campaign.site}
+        sites = tuple(sorted(self._peers.list_live_sites(), key=lambda site: site not in holders))
+        files = describe_block_files(seal, Sourcing(sites, purpose, priority), with_inputs=with_inputs)
+        (availability,) = await self._context.stores.hold_blocks([files])
+        if availability != Availability.LOST:
+            self.lost_manifests.pop(seal.manifest, None)
+        elif not holders.issubset(sites):
+            return Availability.UNREACHABLE
+        elif record.seal == seal:
+            self.lost_manifests[seal.manifest] = None
+        return availability
+
+    async def hold_documents(self, documents: Sequence[FileRef]) -> list[Availability]:
+        sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.INPUT, priority=float("inf"))
+        return await self._context.stores.hold_files(documents, sourcing)
+
+    def list_losses(self, campaign: SiteCampaign) -> list[FileRef]:
+        """Return the accepted blocks that this site's patch jobs need and cannot get."""
+        return [
+            manifest
+            for manifest in self.lost_manifests
+            if manifest.campaign == campaign.name
+            and any(map(campaign.is_assigned, campaign.graph.readers[manifest.block]))
+        ]

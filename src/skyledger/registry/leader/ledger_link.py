@@ -1,0 +1,66 @@
+"""Copies the ledger into the site's log, and carries the site's commands to the ledger."""
+
+import asyncio
+import time
+
+from skyledger.config.cluster import Role
+from skyledger.ledger.machine import LedgerMachine
+from skyledger.ledger.view import STALE_AFTER_S
+from skyledger.net.leader import LeaderClient
+from skyledger.protocol.ledger import PROPOSE_COMMAND, READ_SEQUENCE, Command, Decision, LedgerDelta, Proposal
+from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.system.clock import get_time, wait_for_event
+
+CONFIRM_INTERVAL_S = 0.25
+COPY_TIMEOUT_S = 2.0
+PROPOSAL_TIMEOUT_S = 15.0
+
+
+class LedgerLink:
+    def __init__(self, context: LeaderContext, replica: LedgerMachine) -> None:
+        self._context = context
+        self._replica = replica
+        sites = [context.site, *context.other_sites]
+        self._client = LeaderClient(
+            context.network,
+            [node for site in sites for node in context.cluster.list_nodes(site, Role.REGISTRY)],
+            fallback=context.node,
+        )
+        self._confirmed_at = float("-inf")
+        self._copied = context.watch_entries(LedgerDelta)
+        replica_changed = asyncio.Event()
+        replica.on_change = replica_changed.set
+        context.start_task(repeat_step, self._copy_decisions, replica_changed)
+        context.start_task(repeat_step, self.confirm_copy, None, CONFIRM_INTERVAL_S)
+
+    @property
+    def is_fresh(self) -> bool:
+        """Whether the site's copy has every decision that was committed a moment ago."""
+        return get_time() - self._confirmed_at <= STALE_AFTER_S
+
+    async def propose_command(self, command: Command) -> Decision:
+        """Return the decision, normally once the site's copy has it. After an error it is unknown (R8)."""
+        proposal = Proposal(self._context.site, time.time(), command)
+        decision = await self._client.call(PROPOSE_COMMAND, proposal, timeout_s=PROPOSAL_TIMEOUT_S)
+        await self._wait_for_copy(decision.sequence)
+        return decision
+
+    async def confirm_copy(self) -> None:
+        """Compare the site's copy with a linearizable read of the ledger."""
+        started_at = get_time()
+        sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=STALE_AFTER_S)
+        if await self._wait_for_copy(sequence):
+            self._confirmed_at = max(self._confirmed_at, started_at)
+
+    async def _copy_decisions(self) -> None:
+        base_sequence = self._context.machine.ledger.sequence
+        if self._replica.ledger.sequence > base_sequence:
+            await self._context.commit_entry(self._replica.ledger.build_delta(base_sequence))
+
+    async def _wait_for_copy(self, sequence: int) -> bool:
+        deadline = get_time() + COPY_TIMEOUT_S
+        while self._context.machine.ledger.sequence < sequence:
+            if get_time() >= deadline:
+                return False
+            await wait_for_event(self._copied, deadline - get_time())
+        return True

@@ -1,0 +1,67 @@
+"""Collects the other sites' reports, and decides which sites are live and which are silent."""
+
+from functools import partial
+
+from skyledger.config.cluster import Role
+from skyledger.ledger.view import STALE_AFTER_S
+from skyledger.net.rpc import Method, ReplyT, RequestT
+from skyledger.protocol.sites import GET_REPORTS, AgedReport, SiteReport
+from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.system.clock import get_time
+
+POLL_INTERVAL_S = 0.25
+
+
+class Peers:
+    def __init__(self, context: LeaderContext) -> None:
+        self._context = context
+        self._reports = {site: SiteReport(site) for site in context.other_sites}
+        self._heard_at = dict.fromkeys(context.other_sites, get_time())
+        self._live_since: dict[str, float] = {}
+        self._leaders: dict[str, str] = {}
+        # Polling every node finds a new leader at once, so that a failover is never taken for silence.
+        for site in context.other_sites:
+            for node in context.cluster.list_nodes(site, Role.REGISTRY):
+                self._leaders.setdefault(site, node)
+                context.start_task(repeat_step, partial(self._poll_node, site, node), None, POLL_INTERVAL_S)
+
+    def is_live(self, site: str) -> bool:
+        return site in self._live_since and get_time() - self._heard_at[site] <= STALE_AFTER_S
+
+    def list_live_sites(self) -> list[str]:
+        return list(filter(self.is_live, self._reports))
+
+    def get_reports(self) -> dict[str, AgedReport]:
+        now = get_time()
+        return {
+            site: AgedReport(report, now - self._heard_at[site]) for site, report in self._reports.items()
+        }
+
+    def measure_silence(self, site: str) -> float:
+        """Return for how long this site has heard the third site while neither has heard `site`."""
+        witnesses = [other for other in self.list_live_sites() if other != site]
+        if self.is_live(site) or not witnesses:
+            return 0.0
+        return get_time() - max(self._heard_at[site], *(self._live_since[other] for other in witnesses))
+
+    async def call_leader(
+        self, site: str, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float
+    ) -> ReplyT:
+        return await self._context.network.call(self._leaders[site], method, request, timeout_s=timeout_s)
+
+    async def _poll_node(self, site: str, node: str) -> None:
+        sent_at = get_time()
+        aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=2 * STALE_AFTER_S)
+        self._leaders[site] = node
+        for aged in aged_reports:
+            subject = aged.report.site
+            if subject in self._reports and aged.report.version > self._reports[subject].version:
+                self._record_report(aged.report, sent_at - aged.age_s)
+
+    def _record_report(self, report: SiteReport, heard_at: float) -> None:
+        site = report.site
+        if site in self._live_since:
+            heard_at = max(heard_at, self._heard_at[site])
+        if not self.is_live(site):
+            self._live_since[site] = get_time()
+        self._reports[site], self._heard_at[site] = report, heard_at

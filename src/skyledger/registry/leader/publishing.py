@@ -1,0 +1,138 @@
+"""The two operator commands that need files at two sites first: submitting (R1) and publishing (R10)."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Sequence
+
+from skyledger.ledger.rules import list_unaccepted_work
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.files import FileRef, Seal
+from skyledger.protocol.ledger import CreateCampaign, Publish
+from skyledger.protocol.operator import PublishReply, PublishRequest, SubmitRequest
+from skyledger.protocol.sites import CONFIRM_FILES, ConfirmRequest
+from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.leader.context import LeaderContext, attempt_step
+from skyledger.registry.leader.holding import Holder, describe_block_files, describe_loss
+from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.peers import Peers
+from skyledger.registry.leader.reporting import Reporter
+from skyledger.registry.validation import validate_submission
+
+REQUIRED_SITES = 2
+CONFIRM_BATCH_SIZE = 2048
+CONFIRM_TIMEOUT_S = 60.0
+
+Findings = defaultdict[FileRef, dict[str, Availability]]
+
+
+class Publisher:
+    def __init__(
+        self, context: LeaderContext, link: LedgerLink, peers: Peers, holder: Holder, reporter: Reporter
+    ) -> None:
+        self._context = context
+        self._link = link
+        self._peers = peers
+        self._holder = holder
+        self._reporter = reporter
+
+    async def submit_campaign(self, _caller: Identity, request: SubmitRequest) -> None:
+        validate_submission(request)
+        plan = request.spec.plan
+        tasks = [
+            self._context.start_task(self._confirm_at_site, site, ConfirmRequest([plan], []))
+            for site in self._list_reachable_sites()
+        ]
+        holder_count = 0
+        for task in asyncio.as_completed(tasks):
+            holder_count += await task == [Availability.HELD]
+            if holder_count == REQUIRED_SITES:
+                break
+        else:
+            raise RpcError(
+                ErrorCode.UNAVAILABLE, f"the plan is at {holder_count} site(s); expected {REQUIRED_SITES}"
+            )
+        decision = await self._link.propose_command(CreateCampaign(request.spec, request.owners))
+        if decision.refusal:
+            raise RpcError(ErrorCode.INVALID, decision.refusal)
+
+    async def publish_release(self, _caller: Identity, request: PublishRequest) -> PublishReply:
+        campaign, release = self._context.get_campaign(request.campaign), request.release
+        if not campaign.ledger.is_complete:
+            await attempt_step(self._link.confirm_copy)
+        if reasons := list_unaccepted_work(campaign.ledger):
+            status = self._reporter.build_status(campaign)
+            return PublishReply([*status.problems, *reasons], is_permanent=status.state == "blocked")
+        if release is not None and release == campaign.ledger.header.release:
+            return PublishReply([], is_permanent=False)
+        documents = [*campaign.ledger.list_documents(), *(release.documents.values() if release else ())]
+        reply = judge_findings(campaign, await self._find_files(campaign, list(dict.fromkeys(documents))))
+        if release is None or reply.refusal_reasons:
+            return reply
+        decision = await self._link.propose_command(Publish(campaign.name, release))
+        return PublishReply([decision.refusal], is_permanent=True) if decision.refusal else reply
+
+    async def confirm_files(self, _caller: Identity, request: ConfirmRequest) -> list[Availability]:
+        sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.CHECKPOINT)
+        blocks = [describe_block_files(seal, sourcing, with_inputs=False) for seal in request.seals]
+        document_results, block_results = await asyncio.gather(
+            self._holder.hold_documents(request.documents), self._context.stores.hold_blocks(blocks)
+        )
+        return document_results + block_results
+
+    def _list_reachable_sites(self) -> list[str]:
+        return [self._context.site, *self._peers.list_live_sites()]
+
+    async def _find_files(self, campaign: SiteCampaign, documents: list[FileRef]) -> Findings:
+        """Ask two reachable sites for each block, its holders first, and the third site where that fails."""
+        sites = self._list_reachable_sites()
+        findings: Findings = defaultdict(dict)
+        candidates = {
+            record.seal: sorted(sites, key=record.holders.__contains__, reverse=True)
+            for record in campaign.ledger.records.values()
+            if record.seal
+        }
+
+        async def ask_site(site: str, documents: list[FileRef], seals: Sequence[Seal]) -> None:
+            while documents or seals:
+                request = ConfirmRequest(documents, list(seals[:CONFIRM_BATCH_SIZE]))
+                files = [*request.documents, *(seal.manifest for seal in request.seals)]
+                results = await attempt_step(self._confirm_at_site, site, request)
+                for index, file in enumerate(files):
+                    findings[file][site] = results[index] if results else Availability.UNREACHABLE
+                documents, seals = [], seals[CONFIRM_BATCH_SIZE:]
+
+        for choice in (slice(REQUIRED_SITES), slice(REQUIRED_SITES, None)):
+            unconfirmed = [seal for seal in candidates if not _is_confirmed(findings[seal.manifest])]
+            seals = {
+                site: [seal for seal in unconfirmed if site in candidates[seal][choice]] for site in sites
+            }
+            await asyncio.gather(*(ask_site(site, documents, seals[site]) for site in sites))
+            documents = []
+        return findings
+
+    async def _confirm_at_site(self, site: str, request: ConfirmRequest) -> list[Availability]:
+        if site == self._context.site:
+            return await self.confirm_files(self._context.network.identity, request)
+        return await self._peers.call_leader(site, CONFIRM_FILES, request, timeout_s=CONFIRM_TIMEOUT_S)
+
+
+def judge_findings(campaign: SiteCampaign, findings: Findings) -> PublishReply:
+    """R10: refuse unless this attempt found every file at two sites."""
+    reasons, is_permanent = [], False
+    for file, results in findings.items():
+        if _is_confirmed(results):
+            continue
+        record = campaign.ledger.records.get(file.block)
+        possible_holders = record.holders if record else campaign.ledger.totals
+        if all(results.get(site) == Availability.LOST for site in (*results, *possible_holders)):
+            reasons.append(describe_loss(file))
+            is_permanent = True
+        else:
+            answers = ", ".join(f"{site}: {result.name.lower()}" for site, result in sorted(results.items()))
+            reasons.append(f"{file} was not found whole at {REQUIRED_SITES} reachable sites ({answers})")
+    return PublishReply(reasons, is_permanent)
+
+
+def _is_confirmed(results: dict[str, Availability]) -> bool:
+    return list(results.values()).count(Availability.HELD) >= REQUIRED_SITES

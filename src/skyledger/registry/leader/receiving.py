@@ -1,0 +1,141 @@
+"""Takes in other sites' blocks: for their checkpoints, for this site's patch jobs, and to restore copies."""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.ledger import LedgerDelta, Receipt
+from skyledger.protocol.records import BlockRecord
+from skyledger.protocol.sites import OFFER_HOLD_S, Offer, OfferReply
+from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import PlanHeld
+from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.holding import Holder
+
+MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 32}
+MAX_PREFETCHES = 1024
+
+
+class Receiver:
+    def __init__(self, context: LeaderContext, holder: Holder, get_priority: Callable[[int], float]) -> None:
+        self._context = context
+        self._holder = holder
+        self._get_priority = get_priority
+        self._transfers: dict[Purpose, dict[Offer, asyncio.Task[Availability | None]]] = {
+            purpose: {} for purpose in Purpose
+        }
+        self._missing: dict[Purpose, dict[tuple[str, int], Offer]] = {purpose: {} for purpose in MAX_FETCHES}
+        self._scanned_sequence = 0
+        self._scanned_fences: tuple[str, ...] = ()
+        self._prefetch_count = 0
+        self.refused_file_count = 0
+        self._changed = context.watch_entries(LedgerDelta, Receipt)
+        context.start_task(repeat_step, self._fetch_plan, context.watch_entries(LedgerDelta))
+        context.start_task(repeat_step, self._fetch_missing_blocks, self._changed)
+
+    def list_missing_inputs(self) -> list[FileRef]:
+        """Return the accepted blocks that this site's patch jobs wait for."""
+        self._scan_ledger()
+        return [offer.seal.manifest for offer in self._missing[Purpose.INPUT].values()]
+
+    async def receive_offer(self, caller: Identity, offer: Offer) -> OfferReply:
+        manifest = offer.seal.manifest
+        campaign = self._admit_file(caller, manifest)
+        if not campaign.get_receipt(manifest, with_inputs=offer.with_inputs):
+            is_input = any(map(campaign.is_assigned, campaign.graph.readers[manifest.block]))
+            transfer = self._start_transfer(
+                campaign, offer, Purpose.INPUT if is_input else Purpose.CHECKPOINT
+            )
+            await asyncio.wait([transfer], timeout=OFFER_HOLD_S)
+            if transfer.done() and not transfer.cancelled() and transfer.result() != Availability.HELD:
+                return OfferReply(failure=transfer.result() or Availability.UNREACHABLE)
+        return OfferReply(campaign.get_receipt(manifest, with_inputs=offer.with_inputs))
+
+    async def prefetch_packs(self, caller: Identity, packs: list[FileRef]) -> None:
+        """Start on packs of blocks that are not yet sealed. Any that are skipped come with the offer."""
+        for pack in packs:
+            self._admit_file(caller, pack)
+        for block, group in itertools.groupby(packs, key=lambda pack: pack.block):
+            if self._prefetch_count < MAX_PREFETCHES:
+                sourcing = Sourcing((caller.site,), Purpose.INPUT, self._get_priority(block))
+                self._prefetch_count += 1
+                self._context.start_task(self._hold_packs, list(group), sourcing)
+
+    def _admit_file(self, caller: Identity, file: FileRef) -> SiteCampaign:
+        campaign = self._context.get_campaign_of_block(file.campaign, file.block)
+        record = campaign.ledger.records[file.block]
+        if campaign.ledger.is_revoked(file):
+            self.refused_file_count += 1
+            raise RpcError(ErrorCode.REVOKED, f"{file} is revoked; the block is at epoch {record.epoch}")
+        if file.epoch == record.epoch and caller.site != record.owner:
+            raise RpcError(ErrorCode.FORBIDDEN, f"{file} belongs to site {record.owner}, not {caller.site}")
+        return campaign
+
+    async def _hold_packs(self, packs: list[FileRef], sourcing: Sourcing) -> None:
+        try:
+            await self._context.stores.hold_files(packs, sourcing)
+        finally:
+            self._prefetch_count -= 1
+
+    def _start_transfer(
+        self, campaign: SiteCampaign, offer: Offer, purpose: Purpose
+    ) -> asyncio.Task[Availability | None]:
+        transfers = self._transfers[purpose]
+        if offer not in transfers:
+            transfers[offer] = self._context.start_task(self._transfer_block, campaign, offer, purpose)
+        return transfers[offer]
+
+    async def _transfer_block(self, campaign: SiteCampaign, offer: Offer, purpose: Purpose) -> Availability:
+        seal, block = offer.seal, offer.seal.manifest.block
+        # Within a checkpoint's share, manifests go before frontier packs, which may become unnecessary.
+        priority = self._get_priority(block) if purpose == Purpose.INPUT else float(not offer.with_inputs)
+        try:
+            result = await self._holder.hold_block(
+                campaign, seal, purpose, priority, with_inputs=offer.with_inputs
+            )
+            if result == Availability.HELD:
+                await self._context.commit_entry(Receipt(seal.manifest, campaign.site, offer.with_inputs))
+            return result
+        finally:
+            del self._transfers[purpose][offer]
+            self._classify_block(campaign, campaign.ledger.records[block])
+
+    async def _fetch_plan(self) -> None:
+        campaign = self._context.machine.latest_campaign
+        if campaign and not campaign.facts.has_plan:
+            (availability,) = await self._holder.hold_documents([campaign.ledger.spec.plan])
+            if availability == Availability.HELD:
+                await self._context.commit_entry(PlanHeld(campaign.name))
+
+    async def _fetch_missing_blocks(self) -> None:
+        self._scan_ledger()
+        for purpose, limit in MAX_FETCHES.items():
+            for (name, _), offer in self._missing[purpose].items():
+                if len(self._transfers[purpose]) >= limit:
+                    break
+                self._start_transfer(self._context.get_campaign(name), offer, purpose)
+
+    def _scan_ledger(self) -> None:
+        ledger = self._context.machine.ledger
+        for campaign in self._context.machine.campaigns.values():
+            base_sequence = self._scanned_sequence if ledger.fenced_sites == self._scanned_fences else 0
+            for record in campaign.ledger.list_changed_records(base_sequence):
+                for block in (record.block, *campaign.graph.inputs[record.block]):
+                    self._classify_block(campaign, campaign.ledger.records[block])
+        self._scanned_sequence, self._scanned_fences = ledger.sequence, ledger.fenced_sites
+
+    def _classify_block(self, campaign: SiteCampaign, record: BlockRecord) -> None:
+        """Put an accepted block that this site should hold, and does not, at the end of its queue."""
+        key = (campaign.name, record.block)
+        for missing in self._missing.values():
+            missing.pop(key, None)
+        readers = campaign.ledger.list_unaccepted_readers(record.block)
+        if record.seal is None or campaign.holds_accepted_block(record, with_inputs=bool(readers)):
+            return
+        if any(map(campaign.is_assigned, readers)):
+            self._missing[Purpose.INPUT][key] = Offer(record.seal, with_inputs=True)
+        elif len(set(record.holders).difference(self._context.machine.ledger.fenced_sites)) < 2:
+            self._missing[Purpose.REPAIR][key] = Offer(record.seal, with_inputs=bool(readers))

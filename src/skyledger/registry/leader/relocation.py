@@ -1,0 +1,23 @@
+"""Moves the rows of slow blocks to the end of the log, so that the log before them can be compacted."""
+
+from skyledger.registry.entries import Relocation, decode_completion
+from skyledger.registry.leader.context import LeaderContext
+
+INTERVAL_S = 5.0
+MAX_BYTES_PER_ROUND = 64 << 20
+MIN_GARBAGE_BYTES = 1 << 30
+MAX_LOG_TO_ROWS_RATIO = 4
+
+
+async def relocate_old_rows(context: LeaderContext) -> None:
+    group, rows = context.group, list(context.machine.iterate_rows())
+    if not rows or group.log_bytes < MIN_GARBAGE_BYTES + MAX_LOG_TO_ROWS_RATIO * sum(
+        item.size for item in rows
+    ):
+        return
+    log_indexes = sorted(item.log_index for item in rows)
+    old_indexes = [index for index in log_indexes if index <= (log_indexes[0] + group.applied_index) // 2]
+    for index, data in zip(
+        old_indexes, await group.read_entries(old_indexes, MAX_BYTES_PER_ROUND), strict=False
+    ):
+        await context.commit_entry(Relocation(index, decode_completion(data)))

@@ -1,0 +1,111 @@
+"""Restores the copies of what this site holds, after a store was restarted, damaged or lost (R2, R6)."""
+
+import asyncio
+import logging
+
+from skyledger.protocol.files import FileKind, Seal
+from skyledger.protocol.ledger import Reassign
+from skyledger.protocol.records import MoveReason
+from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Sourcing
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import StoresAudited, decode_completion
+from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.holding import Holder
+from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.stores import StoreMonitor
+
+logger = logging.getLogger(__name__)
+
+AUDIT_INTERVAL_S = 1.0
+AUDIT_CONCURRENCY = 32
+READ_BATCH_BYTES = 8 << 20
+LOCAL_SOURCING = Sourcing((), Purpose.REPAIR)
+PACK_KINDS = (FileKind.PUBLISHED, FileKind.INPUT, FileKind.INTERMEDIATE)
+SETTLED = (Availability.HELD, Availability.LOST)
+
+
+class Repairer:
+    def __init__(
+        self, context: LeaderContext, link: LedgerLink, holder: Holder, monitor: StoreMonitor
+    ) -> None:
+        self._context = context
+        self._link = link
+        self._holder = holder
+        self._monitor = monitor
+        self._audit_tokens: dict[str, int] | None = None
+        self._unaudited: dict[tuple[SiteCampaign, int], None] = {}
+        self.suspect_blocks: set[int] = set()  # Of the latest campaign: a read or a handoff of them failed.
+        context.start_task(repeat_step, self._audit_stores, None, AUDIT_INTERVAL_S)
+        context.start_task(repeat_step, self._repair_suspect_blocks)
+
+    async def _repair_suspect_blocks(self) -> None:
+        for block in sorted(self.suspect_blocks):
+            if await self._repair_block(self._context.get_campaign(None), block) <= Availability.DEGRADED:
+                self.suspect_blocks.discard(block)
+
+    async def _audit_stores(self) -> None:
+        machine, tokens = self._context.machine, self._monitor.get_contents_tokens()
+        if tokens == machine.audited_tokens:
+            return
+        campaigns = list(machine.campaigns.values())
+        if tokens != self._audit_tokens:
+            self._audit_tokens = tokens
+            self._unaudited = dict.fromkeys(
+                (item, block) for item in campaigns for block in item.ledger.records
+            )
+        documents = [document for campaign in campaigns for document in campaign.ledger.list_documents()]
+        has_documents = all(result in SETTLED for result in await self._holder.hold_documents(documents))
+        pending = iter(list(self._unaudited))
+
+        async def audit_blocks() -> None:
+            for campaign, block in pending:
+                if await self._repair_block(campaign, block) in SETTLED:
+                    del self._unaudited[campaign, block]
+
+        await asyncio.wait([self._context.start_task(audit_blocks) for _ in range(AUDIT_CONCURRENCY)])
+        if has_documents and not self._unaudited:
+            await self._context.commit_entry(StoresAudited(tokens))
+
+    async def _repair_block(self, campaign: SiteCampaign, block: int) -> Availability:
+        record, receipt = campaign.ledger.records[block], campaign.facts.receipts.get(block)
+        has_readers = bool(campaign.ledger.list_unaccepted_readers(block))
+        if block in campaign.progress:
+            return await self._repair_unaccepted_block(campaign, block)
+        if record.seal is not None and record.owner == campaign.site:
+            availability = await self._holder.hold_block(
+                campaign, record.seal, Purpose.REPAIR, with_inputs=has_readers
+            )
+            if campaign.policy.keep_intermediates and await self._repair_packs(record.seal) not in SETTLED:
+                return max(availability, Availability.DEGRADED)
+            return availability
+        if receipt is not None and not campaign.ledger.is_revoked(receipt.seal.manifest):
+            with_inputs = has_readers and receipt.has_inputs
+            return await self._holder.hold_block(
+                campaign, receipt.seal, Purpose.REPAIR, with_inputs=with_inputs
+            )
+        return Availability.HELD
+
+    async def _repair_unaccepted_block(self, campaign: SiteCampaign, block: int) -> Availability:
+        """Repair the block from this site's copies, or have it redone if a file has no copy left."""
+        move, seal = campaign.describe_move(block, campaign.site), campaign.get_local_seal(block)
+        availability = await (
+            self._repair_packs(seal) if seal else self._repair_unsealed_packs(campaign, block)
+        )
+        if availability == Availability.LOST and campaign.is_assigned(block, move.expected_epoch):
+            logger.warning("block %d lost every copy of a file and will be redone", block)
+            await self._link.propose_command(Reassign(campaign.name, MoveReason.LOSS, campaign.site, [move]))
+        return availability
+
+    async def _repair_packs(self, seal: Seal) -> Availability:
+        return max(
+            await self._context.stores.hold_blocks([BlockFiles(seal.manifest, PACK_KINDS, LOCAL_SOURCING)])
+        )
+
+    async def _repair_unsealed_packs(self, campaign: SiteCampaign, block: int) -> Availability:
+        log_indexes = [rows.log_index for rows in campaign.progress[block].rows]
+        packs = []
+        while log_indexes:
+            entries = await self._context.group.read_entries(log_indexes, READ_BATCH_BYTES)
+            packs += [pack for data in entries for pack in decode_completion(data).packs]
+            del log_indexes[: len(entries)]
+        return max(await self._context.stores.hold_files(packs, LOCAL_SOURCING), default=Availability.HELD)

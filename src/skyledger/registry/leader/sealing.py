@@ -1,0 +1,64 @@
+"""Has a store build the manifest of each block whose jobs are all done, and commits its digest."""
+
+import asyncio
+
+from skyledger.config.cluster import Role
+from skyledger.protocol.storage import SealRequest
+from skyledger.protocol.work import Completion
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import BlockSealed, Entry
+from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, attempt_step
+
+SEALS_PER_STORE = 4
+
+
+class Sealer:
+    def __init__(self, context: LeaderContext) -> None:
+        self._context = context
+        self._started: set[tuple[int, int]] = set()
+        self._limit = asyncio.Semaphore(SEALS_PER_STORE * len(context.cluster.sites[context.site].stores))
+        nodes = context.cluster.list_nodes(context.site, Role.REGISTRY)
+        self._followers = [node for node in nodes if node != context.node]
+        context.machine.observers.append(self._observe_entry)
+        if campaign := context.machine.latest_campaign:
+            for block in campaign.progress:
+                self._start_if_ready(campaign, block)
+
+    def _observe_entry(self, entry: Entry) -> None:
+        if isinstance(entry, Completion) and self._context.is_current:
+            self._start_if_ready(self._context.get_campaign(entry.campaign), entry.block)
+
+    def _start_if_ready(self, campaign: SiteCampaign, block: int) -> None:
+        epoch = campaign.ledger.records[block].epoch
+        if campaign.is_ready_to_seal(block) and (block, epoch) not in self._started:
+            self._started.add((block, epoch))
+            self._context.start_task(self._seal_until_done, campaign, block, epoch)
+
+    async def _seal_until_done(self, campaign: SiteCampaign, block: int, epoch: int) -> None:
+        while not await attempt_step(self._seal_block, campaign, block, epoch):
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        self._started.remove((block, epoch))
+
+    async def _seal_block(self, campaign: SiteCampaign, block: int, epoch: int) -> bool:
+        async with self._limit:
+            if campaign.is_assigned(block, epoch):
+                seal = await self._context.stores.seal_block(self._build_request(campaign, block, epoch))
+                await self._context.commit_entry(BlockSealed(seal))
+        return True
+
+    def _build_request(self, campaign: SiteCampaign, block: int, epoch: int) -> SealRequest:
+        # Followers take turns to serve rows, because the leader's network already carries them three times.
+        self._followers = self._followers[1:] + self._followers[:1]
+        return SealRequest(
+            campaign=campaign.name,
+            block=block,
+            epoch=epoch,
+            site=campaign.site,
+            is_patch_block=campaign.graph.is_patch_block(block),
+            job_count=campaign.graph.job_counts[block],
+            plan_digest=campaign.ledger.spec.plan.digest,
+            pipeline=campaign.ledger.spec.pipeline,
+            inputs=campaign.get_inputs(block) or [],
+            log_indexes=[rows.log_index for rows in campaign.progress[block].rows],
+            registry_nodes=[*self._followers, self._context.node],
+        )

@@ -1,0 +1,105 @@
+"""A site's replicated state machine: its copy of the ledger, and the work done under that copy."""
+
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from skyledger.ledger.state import Ledger
+from skyledger.protocol.codec import Codec
+from skyledger.protocol.ledger import LedgerDelta, Receipt
+from skyledger.protocol.work import Completion, Failure, Verdict
+from skyledger.registry import entries
+from skyledger.registry.campaign import SiteCampaign, SiteFacts
+from skyledger.registry.entries import ENTRY_CODEC, Entry
+from skyledger.registry.progress import RowsLocation
+
+
+class _Snapshot(msgspec.Struct, array_like=True):
+    ledger: LedgerDelta
+    campaigns: dict[str, SiteFacts]
+    workers: list[str]
+    audited_tokens: dict[str, int]
+
+
+_SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, version=1)
+
+
+class RegistryMachine:
+    def __init__(self, site: str) -> None:
+        self.site = site
+        self.ledger = Ledger()
+        self.campaigns: dict[str, SiteCampaign] = {}
+        self.workers: set[str] = set()
+        self.audited_tokens: dict[str, int] = {}
+        self.observers: list[Callable[[Entry], None]] = []
+
+    @property
+    def latest_campaign(self) -> SiteCampaign | None:
+        return next(reversed(self.campaigns.values()), None)
+
+    def iterate_rows(self) -> Iterator[RowsLocation]:
+        """Yield the log entries that must be kept, because their blocks are not yet accepted."""
+        for campaign in self.campaigns.values():
+            for progress in campaign.progress.values():
+                yield from progress.rows
+
+    def apply(self, index: int, data: bytes) -> Verdict | None:
+        verdict = None
+        match entry := ENTRY_CODEC.decode(data):
+            case Completion():
+                verdict = self.campaigns[entry.campaign].record_completion(
+                    entry, RowsLocation(index, len(data))
+                )
+            case Failure():
+                self.campaigns[entry.campaign].record_failure(entry)
+            case entries.BlockSealed(seal):
+                self.campaigns[seal.manifest.campaign].record_seal(seal)
+            case Receipt():
+                self.campaigns[entry.seal.manifest.campaign].record_receipt(entry)
+            case LedgerDelta() if self.ledger.can_apply(entry):
+                self._copy_ledger(entry)
+            case entries.PlanHeld(campaign):
+                self.campaigns[campaign].facts.has_plan = True
+            case entries.Donation(campaign, moves):
+                self.campaigns[campaign].record_donation(moves)
+            case entries.SlotsUsed():
+                usage = self.campaigns[entry.campaign].facts.slot_seconds
+                usage.speculative += entry.speculative
+                usage.waiting_for_inputs += entry.waiting_for_inputs
+            case entries.WorkerChange(worker, is_present=True):
+                self.workers.add(worker)
+            case entries.WorkerChange(worker, is_present=False):
+                self.workers.discard(worker)
+            case entries.StoresAudited(tokens):
+                self.audited_tokens = tokens
+            case entries.Relocation(previous_index, completion):
+                self.campaigns[completion.campaign].relocate_rows(completion.block, previous_index, index)
+        for observer in self.observers:
+            observer(entry)
+        return verdict
+
+    def take_snapshot(self) -> bytes:
+        facts = {name: campaign.facts for name, campaign in self.campaigns.items()}
+        snapshot = _Snapshot(self.ledger.build_delta(0), facts, sorted(self.workers), self.audited_tokens)
+        return _SNAPSHOT_CODEC.encode(snapshot)
+
+    def restore(self, snapshot: bytes) -> None:
+        state = _SNAPSHOT_CODEC.decode(snapshot)
+        self.ledger = Ledger()
+        self.ledger.apply_delta(state.ledger)
+        self.campaigns = {
+            name: SiteCampaign(self.site, self.ledger.campaigns[name], facts)
+            for name, facts in state.campaigns.items()
+        }
+        self.workers = set(state.workers)
+        self.audited_tokens = state.audited_tokens
+
+    def _copy_ledger(self, delta: LedgerDelta) -> None:
+        for change in delta.campaigns:
+            if campaign := self.campaigns.get(change.name):
+                for record in change.blocks:
+                    campaign.close_block(record)
+        self.ledger.apply_delta(delta)
+        for name, records in self.ledger.campaigns.items():
+            if name not in self.campaigns:
+                self.campaigns[name] = SiteCampaign(self.site, records, SiteFacts())

@@ -1,0 +1,1 @@
+"""Decisions about which jobs run where. Synchronous, with time as an argument."""

@@ -1,0 +1,161 @@
+"""Which blocks should move between sites. Every move is a reassignment under R7."""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+
+from skyledger.ledger.view import iterate_done_blocks
+from skyledger.plan.regions import order_by_affinity
+from skyledger.protocol.ledger import Move
+from skyledger.protocol.sites import SiteReport
+from skyledger.registry.campaign import SiteCampaign
+
+# A site gives up work only if another would finish this much sooner. Small differences are noise, and
+# those that are real grow, relative to the remaining time, until they pass this ratio.
+IMBALANCE_RATIO = 0.85
+MIN_GAIN_S = 1.0
+SPEED_NOISE_RATIO = 1.5
+ON_DEMAND_SHARE = 0.25
+
+
+@dataclass(frozen=True, slots=True)
+class Backlog:
+    """Work is measured in image jobs."""
+
+    work: float
+    work_per_s: float
+
+    @property
+    def duration_s(self) -> float:
+        return self.work / self.work_per_s if self.work_per_s else float("inf")
+
+
+class Balancer:
+    """One site's choices, from the reports of the sites that it hears, its own included."""
+
+    def __init__(self, campaign: SiteCampaign, reports: Mapping[str, SiteReport]) -> None:
+        self._campaign = campaign
+        self._graph = campaign.graph
+        self._ledger = campaign.ledger
+        self._reports = reports
+        capacities = [reports[campaign.site].capacity, *(report.capacity for report in reports.values())]
+        self._image_s = next((item.image_seconds for item in capacities if item.image_seconds), 1.0)
+        patch_s = next((item.patch_seconds for item in capacities if item.patch_seconds), self._image_s)
+        self._patch_work = patch_s / self._image_s
+        self._backlogs = {site: self._estimate_backlog(report) for site, report in reports.items()}
+
+    def plan_takeover(self, owner: str) -> list[Move]:
+        """Divide all of `owner`'s unaccepted blocks so that the other sites finish together."""
+        others = [site for site in self._backlogs if site != owner]
+        recipients = [site for site in others if self._backlogs[site].work_per_s] or others[:1]
+        blocks = self._ledger.list_unaccepted_blocks(owner)
+        if len(recipients) == 1:
+            return [self._campaign.describe_move(block, recipients[0]) for block in blocks]
+        first, second = (self._backlogs[site] for site in recipients)
+        total_work = first.work + second.work + self._measure_work(blocks)
+        quota = total_work * first.work_per_s / (first.work_per_s + second.work_per_s) - first.work
+        near, far = (self._ledger.list_shards(site) for site in recipients)
+        shards = order_by_affinity(self._graph, list(filter(self._graph.is_patch_block, blocks)), near, far)
+        taken = self._take_shards(shards, set(blocks), quota) | self._select_awaited_blocks(
+            blocks, recipients[0]
+        )
+        return [self._campaign.describe_move(block, recipients[block not in taken]) for block in blocks]
+
+    def plan_demand(self, owner: str) -> list[Move]:
+        """Take from a silent `owner` the inputs that this site waits for, and some shards to work on."""
+        site = self._campaign.site
+        capacity = self._reports[site].capacity
+        if capacity.has_runnable_jobs or not capacity.can_work:
+            return []
+        blocks = self._ledger.list_unaccepted_blocks(owner)
+        taken = self._select_awaited_blocks(blocks, site)
+        quota = max(capacity.slot_count, ON_DEMAND_SHARE * self._measure_work(blocks)) - self._measure_work(
+            taken
+        )
+        # The silent site sweeps towards its borders, so the nearest shards are the last in its schedule.
+        shards = list(filter(self._graph.is_patch_block, blocks))
+        shards = order_by_affinity(self._graph, shards, self._ledger.list_shards(site))
+        taken |= self._take_shards(shards, set(blocks), quota)
+        return [self._campaign.describe_move(block, site) for block in sorted(taken)]
+
+    def plan_donation(self, schedule: Sequence[int], is_untouched: Callable[[int], bool]) -> list[Move]:
+        """Give untouched shards of `schedule` to the site that would finish first, if that is much sooner."""
+        own = self._backlogs[self._campaign.site]
+        recipient = min(self._backlogs, key=lambda site: self._backlogs[site].duration_s)
+        other = self._backlogs[recipient]
+        if not other.work_per_s or other.duration_s >= IMBALANCE_RATIO * own.duration_s:
+            return []
+        if not own.work_per_s and self._reports[recipient].capacity.has_runnable_jobs:
+            return []  # This site's workers may yet arrive.
+        backlogs = self._backlogs.values()
+        common_s = sum(item.work for item in backlogs) / sum(item.work_per_s for item in backlogs)
+        quota = min(own.work - common_s * own.work_per_s, common_s * other.work_per_s - other.work)
+        moved: dict[int, None] = {}
+        moved_work = 0.0
+        for shard in self._list_donatable_shards(schedule, recipient, is_untouched):
+            blocks = [shard, *filter(is_untouched, self._list_departing_inputs(shard, moved))]
+            work = self._measure_work(blocks)
+            own_s = Backlog(own.work - moved_work, own.work_per_s).duration_s
+            other_s = Backlog(other.work + moved_work + work, other.work_per_s).duration_s
+            if moved_work + work / 2 > quota or other_s + MIN_GAIN_S > own_s:
+                break
+            moved |= dict.fromkeys(blocks)
+            moved_work += work
+        return [self._campaign.describe_move(block, recipient) for block in moved]
+
+    def _list_donatable_shards(
+        self, schedule: Sequence[int], recipient: str, is_untouched: Callable[[int], bool]
+    ) -> list[int]:
+        """Return the shards with nothing done but borders, nearest to `recipient` first."""
+        graph = self._graph
+        shards = [
+            shard
+            for shard in filter(graph.is_patch_block, schedule)
+            if is_untouched(shard)
+            and all(is_untouched(block) for block in graph.inputs[shard] if len(graph.readers[block]) == 1)
+        ]
+        nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient))
+        # A disc around one shard has a shorter border than a strip along the recipient's region.
+        return order_by_affinity(graph, nearest, nearest[:1])
+
+    def _list_departing_inputs(self, shard: int, moved: Collection[int]) -> list[int]:
+        """Return the inputs of `shard` that no shard staying at this site reads."""
+        return [
+            block
+            for block in self._graph.inputs[shard]
+            if all(
+                reader == shard or reader in moved or not self._campaign.is_assigned(reader)
+                for reader in self._graph.readers[block]
+            )
+        ]
+
+    def _select_awaited_blocks(self, blocks: Sequence[int], site: str) -> set[int]:
+        records, readers = self._ledger.records, self._graph.readers
+        return {block for block in blocks if any(records[reader].owner == site for reader in readers[block])}
+
+    def _take_shards(self, shards: Sequence[int], available: set[int], quota: float) -> set[int]:
+        """Return the first `shards`, with their `available` inputs, that add up to `quota`."""
+        taken: set[int] = set()
+        for shard in shards:
+            if quota <= 0:
+                break
+            blocks = {shard, *available.intersection(self._graph.inputs[shard])} - taken
+            quota -= self._measure_work(blocks)
+            taken |= blocks
+        return taken
+
+    def _measure_work(self, blocks: Collection[int]) -> float:
+        return sum(self._graph.job_counts[block] * self._get_work_per_job(block) for block in blocks)
+
+    def _get_work_per_job(self, block: int) -> float:
+        return self._patch_work if self._graph.is_patch_block(block) else 1.0
+
+    def _estimate_backlog(self, report: SiteReport) -> Backlog:
+        totals, capacity = self._ledger.totals[report.site], report.capacity
+        work = float(totals.image_job_count - totals.accepted_image_job_count)
+        work += (totals.patch_job_count - totals.accepted_patch_job_count) * self._patch_work
+        for block, job_count in iterate_done_blocks(self._ledger, report):
+            work -= job_count * self._get_work_per_job(block)
+        image_s = capacity.image_seconds or self._image_s
+        if 1 / SPEED_NOISE_RATIO < image_s / self._image_s < SPEED_NOISE_RATIO:
+            image_s = self._image_s
+        return Backlog(work, capacity.slot_count / image_s if capacity.can_work else 0.0)

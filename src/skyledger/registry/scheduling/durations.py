@@ -1,0 +1,78 @@
+"""Estimates of job durations, from what workers have recently observed."""
+
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from skyledger.plan.graph import BlockGraph
+from skyledger.plan.regions import compute_depth
+from skyledger.protocol.work import DurationSample
+
+MAX_SAMPLES = 1024
+MIN_DURATION_S = 1e-6
+
+
+class Estimate(NamedTuple):
+    """Slot-seconds per job."""
+
+    mean_s: float
+    p90_s: float
+
+
+class _StageDurations:
+    def __init__(self) -> None:
+        self.estimate: Estimate | None = None
+        self.mean_depth = 1.0
+        self._samples: deque[tuple[float, float, int]] = deque(maxlen=MAX_SAMPLES)
+        self._jobs_until_update = 0.0
+
+    def add_sample(self, slot_seconds: float, depth: float, job_count: int) -> None:
+        self._samples.append((slot_seconds, depth, job_count))
+        self._jobs_until_update -= job_count
+        if self._jobs_until_update <= 0:
+            seconds, depths, counts = np.array(self._samples).T
+            p90_s = np.quantile(seconds, 0.9, weights=counts, method="inverted_cdf")
+            self.estimate = Estimate(float(np.average(seconds, weights=counts)), float(p90_s))
+            self.mean_depth = float(np.average(depths, weights=counts))
+            self._jobs_until_update = counts.sum() / 4
+
+
+class DurationModel:
+    def __init__(self, graph: BlockGraph) -> None:
+        self._graph = graph
+        self._depths = [compute_depth(graph, shard) for shard in range(graph.shard_count)]
+        self._images = _StageDurations()
+        self._patches = _StageDurations()
+        self._shard_totals: dict[int, tuple[float, int]] = {}
+
+    @property
+    def image_seconds(self) -> float | None:
+        return self._images.estimate.mean_s if self._images.estimate else None
+
+    @property
+    def patch_seconds(self) -> float | None:
+        return self._patches.estimate.mean_s if self._patches.estimate else None
+
+    def add_sample(self, sample: DurationSample) -> None:
+        block, seconds, job_count = sample.block, max(sample.slot_seconds, MIN_DURATION_S), sample.job_count
+        if not self._graph.is_patch_block(block):
+            self._images.add_sample(seconds, 1.0, job_count)
+            return
+        self._patches.add_sample(seconds, self._depths[block], job_count)
+        total_seconds, total_count = self._shard_totals.get(block, (0.0, 0))
+        self._shard_totals[block] = (total_seconds + seconds * job_count, total_count + job_count)
+
+    def estimate_duration(self, block: int) -> Estimate | None:
+        """Return None until a job of the block's stage has finished."""
+        if not self._graph.is_patch_block(block):
+            return self._images.estimate
+        if (stage := self._patches.estimate) is None:
+            return None
+        if block in self._shard_totals:
+            total_seconds, job_count = self._shard_totals[block]
+            scale = total_seconds / job_count / stage.mean_s
+        else:
+            scale = max(1.0, self._depths[block] / self._patches.mean_depth)
+        # A shard's first jobs to finish are its fastest, so they never lower the percentile.
+        return Estimate(stage.mean_s * scale, stage.p90_s * max(1.0, scale))

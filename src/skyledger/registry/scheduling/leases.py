@@ -1,0 +1,77 @@
+"""Which worker holds which jobs. These are hints in the leader's memory, rebuilt from polls (R3)."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+
+@dataclass(slots=True)
+class ActiveLease:
+    lease_id: int
+    worker: str
+    block: int
+    epoch: int
+    jobs: BitMap  # Unfinished or unreported.
+    unfinished: BitMap
+    granted_at: float
+    attempt: int = 1
+    queue_s: float = 0.0  # The expected time from the grant until its last job starts.
+    generation: int = 0  # 1 for a speculative copy, 2 for a copy of that.
+    has_copy: bool = False
+    is_cancelled: bool = False
+
+
+@dataclass(slots=True)
+class WorkerState:
+    name: str
+    sequence: int = -1
+    slot_count: int = 0
+    polled_at: float = 0.0
+    leases: dict[int, ActiveLease] = field(default_factory=dict)
+
+
+class LeaseTable:
+    def __init__(self) -> None:
+        self.workers: dict[str, WorkerState] = {}
+        self.slot_count = 0
+        self._by_block: dict[int, dict[int, ActiveLease]] = {}
+
+    def __iter__(self) -> Iterator[ActiveLease]:
+        return (lease for leases in self._by_block.values() for lease in leases.values())
+
+    def update_worker(self, name: str, sequence: int, slot_count: int, now: float) -> WorkerState | None:
+        """Record a poll. Return None if a later one has already arrived."""
+        worker = self.workers.setdefault(name, WorkerState(name))
+        if sequence <= worker.sequence:
+            return None
+        self.slot_count += slot_count - worker.slot_count
+        worker.sequence, worker.slot_count, worker.polled_at = sequence, slot_count, now
+        return worker
+
+    def remove_worker(self, worker: WorkerState) -> None:
+        """Forget a worker that has no leases."""
+        self.slot_count -= self.workers.pop(worker.name).slot_count
+
+    def add_lease(self, lease: ActiveLease) -> None:
+        self.workers[lease.worker].leases[lease.lease_id] = lease
+        self._by_block.setdefault(lease.block, {})[lease.lease_id] = lease
+
+    def remove_lease(self, lease: ActiveLease) -> None:
+        del self.workers[lease.worker].leases[lease.lease_id]
+        del self._by_block[lease.block][lease.lease_id]
+        if not self._by_block[lease.block]:
+            del self._by_block[lease.block]
+
+    def is_leased(self, block: int) -> bool:
+        return block in self._by_block
+
+    def find_leased_jobs(self, block: int, epoch: int) -> BitMap:
+        leases = self._by_block.get(block, {}).values()
+        return BitMap.union(BitMap(), *(lease.jobs for lease in leases if lease.epoch == epoch))
+
+    def count_idle_slots(self) -> int:
+        return sum(
+            max(0, worker.slot_count - sum(len(lease.unfinished) for lease in worker.leases.values()))
+            for worker in self.workers.values()
+        )

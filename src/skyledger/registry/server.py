@@ -1,0 +1,109 @@
+"""Serves one replica of a site's registry, and takes up the leader's duties whenever it is elected."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.ledger.machine import LedgerMachine
+from skyledger.net.rpc import ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
+from skyledger.protocol import operator, sites, storage, work
+from skyledger.raft.group import RaftGroup
+from skyledger.registry.entries import decode_completion
+from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.duties import Duties
+from skyledger.registry.machine import RegistryMachine
+from skyledger.store.client import StoreClient
+
+logger = logging.getLogger(__name__)
+
+MAX_ROWS_REPLY_BYTES = 16 << 20
+CATCH_UP_TIMEOUT_S = 1.0
+
+
+class _TermEndedError(Exception):
+    """Cancels the duties' task group."""
+
+
+class RegistryServer:
+    def __init__(
+        self,
+        node: str,
+        cluster: ClusterConfig,
+        network: Network,
+        group: RaftGroup[work.Verdict | None],
+        machine: RegistryMachine,
+        ledger_replica: LedgerMachine,
+    ) -> None:
+        self._node = node
+        self._cluster = cluster
+        self._network = network
+        self._group = group
+        self._machine = machine
+        self._ledger_replica = ledger_replica
+        self._duties: Duties | None = None
+        network.register_handler(storage.READ_ROWS, self._read_rows)
+        self._route_to_leader(storage.SEND_HEARTBEAT, lambda duties: duties.monitor.receive_heartbeat)
+        self._route_to_leader(work.POLL_WORK, lambda duties: duties.dispatcher.poll_work)
+        self._route_to_leader(work.REPORT_WORK, lambda duties: duties.recorder.report_work)
+        self._route_to_leader(sites.GET_REPORTS, lambda duties: duties.reporter.get_reports)
+        self._route_to_leader(sites.OFFER_BLOCK, lambda duties: duties.receiver.receive_offer)
+        self._route_to_leader(sites.PREFETCH_PACKS, lambda duties: duties.receiver.prefetch_packs)
+        self._route_to_leader(sites.CONFIRM_FILES, lambda duties: duties.publisher.confirm_files)
+        self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda duties: duties.publisher.submit_campaign)
+        self._route_to_leader(operator.PUBLISH_RELEASE, lambda duties: duties.publisher.publish_release)
+        self._route_to_leader(operator.GET_STATUS, lambda duties: duties.reporter.get_status)
+        self._route_to_leader(operator.GET_RECORDS, lambda duties: duties.reporter.get_records)
+
+    async def run(self) -> None:
+        while True:
+            term = await self._group.wait_for_leadership()
+            logger.info("leading site %s in term %d", self._machine.site, term)
+            try:
+                await self._lead_term(term)
+            except* _TermEndedError:
+                logger.info("term %d ended", term)
+            finally:
+                self._duties = None
+                self._machine.observers.clear()
+
+    async def _lead_term(self, term: int) -> None:
+        cluster, network, machine = self._cluster, self._network, self._machine
+        async with asyncio.TaskGroup() as tasks:
+            stores = StoreClient(network, cluster)
+            context = LeaderContext(
+                self._node, machine.site, term, cluster, network, self._group, machine, stores, tasks
+            )
+            if context.is_current:
+                self._duties = Duties(context, self._ledger_replica)
+                await self._group.wait_for_step_down(term)
+            raise _TermEndedError
+
+    def _route_to_leader(
+        self,
+        method: Method[RequestT, ReplyT],
+        select_handler: Callable[[Duties], Callable[[Identity, RequestT], Awaitable[ReplyT]]],
+    ) -> None:
+        async def handle_call(caller: Identity, request: RequestT) -> ReplyT:
+            if self._duties is None or not self._duties.context.is_current:
+                raise RpcError(
+                    ErrorCode.NOT_LEADER, f"{self._node} is not the leader", leader=self._group.leader
+                )
+            return await select_handler(self._duties)(caller, request)
+
+        self._network.register_handler(method, handle_call)
+
+    async def _read_rows(self, _caller: Identity, request: storage.RowsRequest) -> storage.RowsReply:
+        if not request.log_indexes:
+            raise RpcError(ErrorCode.INVALID, "log_indexes is empty")
+        if not self._group.is_voter:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} is recovering")
+        try:
+            async with asyncio.timeout(CATCH_UP_TIMEOUT_S):
+                await self._group.wait_until_applied(max(request.log_indexes))
+        except TimeoutError:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} has not applied these entries") from None
+        entries = await self._group.read_entries(request.log_indexes, MAX_ROWS_REPLY_BYTES)
+        return storage.RowsReply([msgspec.msgpack.encode(decode_completion(data)) for data in entries])

@@ -1,0 +1,78 @@
+"""Checks requests before they reach the log or the scheduler, where they could not be refused."""
+
+import math
+
+from pyroaring import BitMap
+
+from skyledger.formats.rows_header import validate_completion
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.operator import SubmitRequest
+from skyledger.protocol.records import CampaignSpec
+from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, Completion, Failure, PollRequest
+
+
+def validate_submission(request: SubmitRequest) -> None:
+    spec, graph = request.spec, request.spec.graph
+    is_consistent = (
+        spec.plan.campaign == spec.name
+        and 0 < graph.shard_count < graph.block_count == len(graph.readers) == len(request.owners)
+        and min(graph.job_counts) > 0
+        and all(bool(readers) != graph.is_patch_block(block) for block, readers in enumerate(graph.readers))
+        and all(0 <= reader < graph.shard_count for readers in graph.readers for reader in readers)
+    )
+    if not is_consistent:
+        raise RpcError(ErrorCode.INVALID, f"the block graph of campaign {spec.name!r} is inconsistent")
+
+
+def validate_outcome(outcome: Completion | Failure, spec: CampaignSpec) -> None:
+    graph, block = spec.graph, outcome.block
+    try:
+        _check_seconds(outcome.slot_seconds)
+        if isinstance(outcome, Completion):
+            validate_completion(outcome, graph.job_counts[block], spec.pipeline, graph.is_patch_block(block))
+        elif len(_decode_jobs(graph, block, outcome.jobs)) != len(outcome.job_labels):
+            raise ValueError(f"job_labels has {len(outcome.job_labels)} items; expected one for each job")
+        elif outcome.attempt < 1 or len(outcome.message) > MAX_FAILURE_MESSAGE_LENGTH:
+            raise ValueError(f"attempt is below 1, or message is longer than {MAX_FAILURE_MESSAGE_LENGTH}")
+    except (ValueError, IndexError) as error:
+        raise RpcError(ErrorCode.INVALID, f"invalid report for block {block}: {error}") from error
+
+
+def validate_poll(request: PollRequest, graph: BlockGraph | None) -> None:
+    """`graph` is None if the worker has not loaded the running campaign, and its blocks are ignored."""
+    try:
+        if request.slot_count < 0:
+            raise ValueError(f"slot_count is {request.slot_count}")
+        if graph is None:
+            return
+        for lease in request.leases:
+            _decode_jobs(graph, lease.block, lease.unfinished_jobs)
+            _decode_jobs(graph, lease.block, lease.unreported_jobs)
+        for sample in request.samples:
+            _check_block(graph, sample.block)
+            _check_seconds(sample.slot_seconds)
+            if sample.job_count < 1:
+                raise ValueError(f"a sample's job_count is {sample.job_count}")
+        for block in request.unreadable_blocks:
+            _check_block(graph, block)
+    except (ValueError, IndexError) as error:
+        raise RpcError(ErrorCode.INVALID, f"invalid poll from {request.worker}: {error}") from error
+
+
+def _check_block(graph: BlockGraph, block: int) -> None:
+    if not 0 <= block < graph.block_count:
+        raise ValueError(f"block {block} is outside a plan of {graph.block_count} blocks")
+
+
+def _check_seconds(slot_seconds: float) -> None:
+    if not 0 <= slot_seconds < math.inf:
+        raise ValueError(f"slot_seconds is {slot_seconds}")
+
+
+def _decode_jobs(graph: BlockGraph, block: int, data: bytes) -> BitMap:
+    _check_block(graph, block)
+    jobs = BitMap.deserialize(data)
+    if jobs and jobs.max() >= graph.job_counts[block]:
+        raise ValueError(f"job {jobs.max()} is outside a block of {graph.job_counts[block]} jobs")
+    return jobs
