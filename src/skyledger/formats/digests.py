@@ -1,6 +1,7 @@
 """SHA-256 over columns. A column of digests is a numpy array of `DIGEST_DTYPE`."""
 
-from collections.abc import Mapping
+import io
+from collections.abc import Iterator, Mapping
 from hashlib import sha256
 from itertools import pairwise
 from typing import Any
@@ -10,8 +11,11 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from skyledger.formats.rows_header import DIGEST_BYTES
+from skyledger.system.disk import Buffer
 
 DIGEST_DTYPE = np.dtype((np.void, DIGEST_BYTES))
+# Copying a smaller value is faster than creating a memoryview of it (journal/rows-and-manifests.md).
+_MAX_COPIED_VALUE_BYTES = 512
 
 Digests = NDArray[np.void]
 Integers = NDArray[np.integer[Any]]
@@ -26,9 +30,13 @@ def get_value_buffers(values: pa.LargeBinaryArray) -> tuple[memoryview, NDArray[
 
 
 def hash_ranges(data: memoryview, offsets: Integers) -> Digests:
-    """Return the digest of `data[offsets[i] : offsets[i + 1]]` for each `i`."""
-    digests = [sha256(data[start:stop]).digest() for start, stop in pairwise(offsets.tolist())]
-    return np.frombuffer(b"".join(digests), DIGEST_DTYPE)
+    """Return the digest of `data[offsets[i] : offsets[i + 1]]` for each `i`. `offsets[0]` is 0."""
+    values: Iterator[Buffer]
+    if len(data) < _MAX_COPIED_VALUE_BYTES * len(offsets):
+        values = map(io.BytesIO(data).read, (offsets[1:] - offsets[:-1]).tolist())
+    else:
+        values = (data[start:stop] for start, stop in pairwise(offsets.tolist()))
+    return np.frombuffer(b"".join([sha256(value).digest() for value in values]), DIGEST_DTYPE)
 
 
 def compute_input_digests(

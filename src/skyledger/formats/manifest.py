@@ -20,6 +20,7 @@ from skyledger.protocol.work import Completion
 from skyledger.system.disk import Buffer
 
 HEADER_KEY = b"skyledger.manifest.v1"
+OUTCOMES = ("succeeded", "excluded")
 
 
 class ManifestHeader(msgspec.Struct, frozen=True):
@@ -55,6 +56,11 @@ class OutputLocations:
     packs: list[FileRef]
     is_excluded: NDArray[np.bool_]
     outputs: dict[str, OutputColumns]
+
+    def get_range(self, name: str, job: int) -> tuple[FileRef, int, int]:
+        """Return the pack, offset and size of one non-empty output."""
+        columns = self.outputs[name]
+        return self.packs[columns.pack_index[job]], int(columns.offset[job]), int(columns.size[job])
 
 
 class Manifest:
@@ -176,7 +182,7 @@ def _build_outcome_columns(
     reason_index[list(merged.exclusions)] = np.arange(len(merged.exclusions))
     versions = [rows.pipeline_version for rows in merged.sources]
     return {
-        "outcome": encode_strings(is_excluded.view(np.int8), ["succeeded", "excluded"]),
+        "outcome": encode_strings(is_excluded.view(np.int8), OUTCOMES),
         "exclusion_reason": encode_strings(reason_index, [*merged.exclusions.values(), ""], ~is_excluded),
         "site": encode_strings(np.zeros(request.job_count, np.int32), [request.site]),
         "epoch": convert_to_arrow(np.full(request.job_count, request.epoch, np.int32)),
@@ -210,7 +216,7 @@ def _write_parquet(table: pa.Table, header: ManifestHeader) -> bytes:
         table.schema,
         use_dictionary=strings,
         column_encoding=encodings,
-        compression=dict.fromkeys([*strings, *encodings], "zstd"),
+        compression={"finished_at": "zstd"},
         write_statistics=False,
         store_schema=False,
     ) as writer:

@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from pyroaring import BitMap
 
 from skyledger.config.campaign import PipelineSpec
+from skyledger.formats.columns import convert_to_arrow
 from skyledger.formats.digests import Digests, get_value_buffers, hash_ranges
 from skyledger.formats.rows_header import (
     MAX_OUTPUT_BYTES,
@@ -76,7 +77,7 @@ def build_completion(
         order = jobs.argsort()
         records = records.take(order)
         # A null index selects a null, which has no bytes.
-        selection = pa.array(order, mask=np.isin(jobs[order], list(outcomes.exclusions)))
+        selection = convert_to_arrow(order, np.isin(jobs[order], list(outcomes.exclusions)))
 
     segments: dict[FileKind, list[memoryview]] = {}
     for index, (name, kind) in enumerate(kinds.items()):

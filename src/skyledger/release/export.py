@@ -1,0 +1,182 @@
+"""Copies a committed release from the stores into one directory."""
+
+import asyncio
+import contextlib
+import hashlib
+from collections.abc import Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from skyledger.client.operator import OperatorClient
+from skyledger.formats.manifest import Manifest
+from skyledger.plan.plan import Plan, decode_plan
+from skyledger.protocol.operator import CampaignRecords
+from skyledger.protocol.records import Release
+from skyledger.release import layout
+from skyledger.release.accepted import (
+    BATCH_BYTES,
+    AcceptedBlock,
+    hash_release,
+    list_accepted_blocks,
+    read_manifests,
+)
+from skyledger.release.batches import run_pipelined, split_batches
+from skyledger.release.layout import PublishedOutput, ReleaseSummary
+from skyledger.release.staging import StagingDirectory
+from skyledger.release.verify import verify_release
+from skyledger.store.client import StoreClient
+from skyledger.system.disk import Buffer
+from skyledger.system.errors import InputError, SkyledgerError
+
+_WRITER_THREAD_COUNT = 2
+
+
+class _File(NamedTuple):
+    path: str
+    digest: bytes
+    contents: Buffer
+
+
+class _BatchLines(NamedTuple):
+    checksums: bytes
+    exclusions: bytes
+
+
+async def export_release(
+    client: OperatorClient, output_directory: Path, campaign: str | None = None
+) -> ReleaseSummary:
+    """Create `output_directory`, which must be absent, empty or an intact export of the same release."""
+    records = await client.get_records(campaign)
+    spec, release = records.spec, records.release
+    if release is None:
+        raise SkyledgerError(f"campaign {spec.name} has no release; run `skyledger release publish` first")
+    if hash_release(records, release.documents) != release.root_digest:
+        raise SkyledgerError(f"the accepted manifests do not have root digest {release.root_digest.hex()}")
+
+    references = {layout.PLAN_PATH: spec.plan, **dict(sorted(release.documents.items()))}
+    contents = await client.stores.read_files(list(references.values()), list(client.cluster.sites))
+    plan = await asyncio.to_thread(decode_plan, contents[0])
+    summary = _build_summary(records, release, plan)
+    encoded_summary = layout.encode_json(summary)
+    files = [
+        _File(path, file.digest, data)
+        for (path, file), data in zip(references.items(), contents, strict=True)
+    ]
+    files.append(_File(layout.SUMMARY_PATH, hashlib.sha256(encoded_summary).digest(), encoded_summary))
+
+    try:
+        if await asyncio.to_thread(_is_exported, output_directory, summary.root_digest):
+            return summary
+        # The executor exits first, so no thread writes after the staging directory is removed.
+        with (
+            contextlib.closing(StagingDirectory(output_directory.resolve())) as staging,
+            ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor,
+        ):
+            await _Exporter(client.stores, plan, staging, executor).export_files(
+                files, list_accepted_blocks(records)
+            )
+            await asyncio.get_running_loop().run_in_executor(executor, staging.commit)
+    except OSError as error:
+        raise SkyledgerError(f"cannot export to {output_directory}: {error}") from error
+    return summary
+
+
+def _is_exported(output_directory: Path, root_digest: str) -> bool:
+    if not output_directory.exists():
+        return False
+    if not output_directory.is_dir():
+        raise InputError(f"output directory {output_directory} is not a directory")
+    if not any(output_directory.iterdir()):
+        return False
+    problems = verify_release(output_directory, root_digest=root_digest).problems
+    if problems:
+        raise InputError(
+            f"output directory {output_directory} is neither empty nor this release: {problems[0]}"
+        )
+    return True
+
+
+def _build_summary(records: CampaignRecords, release: Release, plan: Plan) -> ReleaseSummary:
+    seals = [accepted.seal for accepted in list_accepted_blocks(records)]
+    return ReleaseSummary(
+        format=layout.FORMAT,
+        campaign=records.spec.name,
+        root_digest=release.root_digest.hex(),
+        plan_digest=records.spec.plan.digest.hex(),
+        exposure_count=plan.exposure_count,
+        image_job_count=plan.graph.image_job_count,
+        patch_job_count=plan.graph.patch_job_count,
+        excluded_job_count=sum(seal.excluded_job_count for seal in seals),
+        output_row_count=sum(seal.output_row_count for seal in seals),
+        catalog_row_count=sum(seal.catalog_row_count for seal in seals),
+    )
+
+
+@dataclass(frozen=True)
+class _Exporter:
+    stores: StoreClient
+    plan: Plan
+    staging: StagingDirectory
+    executor: Executor
+
+    async def export_files(self, documents: list[_File], blocks: list[AcceptedBlock]) -> None:
+        exclusions_hash = hashlib.sha256()
+        with (
+            open(self.staging.path / layout.CHECKSUMS_PATH, "xb") as checksums,
+            open(self.staging.path / layout.EXCLUSIONS_PATH, "xb") as exclusions,
+        ):
+
+            def append_lines(lines: _BatchLines) -> None:
+                checksums.write(lines.checksums)
+                exclusions.write(lines.exclusions)
+                exclusions_hash.update(lines.exclusions)
+
+            await self._write_files(documents)
+            checksums.write(layout.encode_checksums((file.path, file.digest) for file in documents))
+            batches = split_batches(
+                blocks,
+                lambda accepted: accepted.seal.manifest.size + accepted.seal.published_bytes,
+                BATCH_BYTES,
+            )
+            await run_pipelined(map(self._export_blocks, batches), append_lines)
+            checksums.write(layout.encode_checksums([(layout.EXCLUSIONS_PATH, exclusions_hash.digest())]))
+
+    async def _export_blocks(self, blocks: list[AcceptedBlock]) -> _BatchLines:
+        files, checksums, exclusions = [], [], []
+        outputs_by_holders: dict[tuple[str, ...], list[PublishedOutput]] = {}
+        for (block, seal, holders), contents in zip(
+            blocks, await read_manifests(self.stores, blocks), strict=True
+        ):
+            is_patch_block = self.plan.graph.is_patch_block(block)
+            path = layout.format_manifest_path(block, is_patch_block)
+            files.append(_File(path, seal.manifest.digest, contents))
+            checksums.append((path, seal.manifest.digest))
+            if seal.excluded_job_count:
+                exclusions.append(layout.encode_exclusions(Manifest(contents), is_patch_block))
+            if is_patch_block:
+                outputs = layout.list_published_outputs(Manifest(contents), self.plan.patch_order)
+                outputs_by_holders.setdefault(holders, []).extend(outputs)
+                checksums += [(output.path, output.digest) for output in outputs]
+        await self._write_files(files)
+        for holders, outputs in outputs_by_holders.items():
+            for batch in split_batches(outputs, lambda output: output.size, BATCH_BYTES):
+                await self._export_outputs(batch, holders)
+        return _BatchLines(layout.encode_checksums(checksums), b"".join(exclusions))
+
+    async def _export_outputs(self, outputs: list[PublishedOutput], holders: Sequence[str]) -> None:
+        ranges = [output.pack_range for output in outputs if output.pack_range]
+        values = iter(await self.stores.read_ranges(ranges, holders))
+        await self._write_files(
+            [_File(output.path, output.digest, next(values) if output.size else b"") for output in outputs]
+        )
+
+    async def _write_files(self, files: list[_File]) -> None:
+        def write_verified_files() -> None:
+            for path, digest, contents in files:
+                if hashlib.sha256(contents).digest() != digest:
+                    raise SkyledgerError(f"{path} was read with a SHA-256 other than {digest.hex()}")
+                self.staging.write_file(path, contents)
+
+        await asyncio.get_running_loop().run_in_executor(self.executor, write_verified_files)

@@ -1,0 +1,90 @@
+"""The files of an exported release, and the root digest that determines every byte of them."""
+
+import hashlib
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.formats.manifest import Manifest
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.release import hats
+
+FORMAT = "skyledger.release.v1"
+SUMMARY_PATH = "release.json"
+CHECKSUMS_PATH = "SHA256SUMS"
+PLAN_PATH = "plan.bin"
+OWNERSHIP_PATH = "ownership.json"
+EXCLUSIONS_PATH = "exclusions.jsonl"
+
+_ROOT_PATHS = (PLAN_PATH, OWNERSHIP_PATH, *hats.METADATA_PATHS)
+
+
+class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """The contents of release.json."""
+
+    format: str
+    campaign: str
+    root_digest: str
+    plan_digest: str
+    exposure_count: int
+    image_job_count: int
+    patch_job_count: int
+    excluded_job_count: int
+    output_row_count: int
+    catalog_row_count: int
+
+
+class PublishedOutput(NamedTuple):
+    path: str
+    digest: bytes
+    size: int
+    pack_range: tuple[FileRef, int, int] | None  # None if `size` is 0.
+
+
+def encode_json(value: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
+
+
+def encode_checksums(checksums: Iterable[tuple[str, bytes]]) -> bytes:
+    """Return the lines that `sha256sum` prints for these paths and digests."""
+    return "".join(f"{digest.hex()}  {path}\n" for path, digest in checksums).encode(errors="replace")
+
+
+def compute_root_digest(checksums: Mapping[str, bytes]) -> bytes:
+    """Hash the digests of the plan, manifests and documents. Every other file derives from these."""
+    paths = sorted(path for path in checksums if path.startswith("provenance/") or path in _ROOT_PATHS)
+    lines = encode_checksums((path, checksums[path]) for path in paths)
+    return hashlib.sha256(f"{FORMAT}\n".encode() + lines).digest()
+
+
+def format_manifest_path(block: int, is_patch_block: bool) -> str:
+    return f"provenance/{'patches' if is_patch_block else 'images'}/block-{block:07}.parquet"
+
+
+def list_published_outputs(manifest: Manifest, patch_order: int) -> list[PublishedOutput]:
+    """Return the files that a patch block contributes. Excluded jobs and empty catalogs have none."""
+    names = [name for name, kind in manifest.header.outputs.items() if kind == FileKind.PUBLISHED]
+    if not names:
+        return []
+    patches = manifest.read_columns(["patch"])["patch"].to_pylist()
+    locations = manifest.read_locations(names)
+    outputs = []
+    for name, columns in locations.outputs.items():
+        is_catalog = name == CATALOG_OUTPUT
+        for job in np.flatnonzero(columns.size if is_catalog else ~locations.is_excluded).tolist():
+            partition = hats.format_partition(patches[job], patch_order)
+            path = hats.format_leaf_path(partition) if is_catalog else f"outputs/{name}/{partition}.bin"
+            size = int(columns.size[job])
+            pack_range = locations.get_range(name, job) if size else None
+            outputs.append(PublishedOutput(path, columns.sha256[job].tobytes(), size, pack_range))
+    return outputs
+
+
+def encode_exclusions(manifest: Manifest, is_patch_block: bool) -> bytes:
+    """Return the block's lines of exclusions.jsonl."""
+    keys = ["patch"] if is_patch_block else ["exposure_id", "detector"]
+    table = manifest.read_columns([*keys, "exclusion_reason"]).rename_columns([*keys, "reason"])
+    return msgspec.json.Encoder().encode_lines(table.drop_null().to_pylist())
