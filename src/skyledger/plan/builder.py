@@ -1,0 +1,62 @@
+"""Builds a campaign's plan."""
+
+from collections import Counter
+
+import numpy as np
+
+from skyledger.config.campaign import CampaignConfig, PipelineSpec, SkyConfig, resolve_pipeline
+from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
+from skyledger.plan.camera import Camera
+from skyledger.plan.candidates import compute_cell_vectors
+from skyledger.plan.exposures import Exposures
+from skyledger.plan.footprints import list_extent_cells
+from skyledger.plan.graph import BlockGraph
+from skyledger.plan.plan import Plan
+from skyledger.plan.scan import ScanResult, scan_images
+from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
+from skyledger.plan.survey import load_survey
+
+
+def build_plan(config: CampaignConfig) -> Plan:
+    survey = load_survey(config.exposures, config.camera)
+    return assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline))
+
+
+def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec) -> Plan:
+    extent_order = choose_max_shard_order(sky, camera)
+    scan = scan_images(exposures, camera, sky.patch_order, extent_order)
+    cells = sort_unique(scan.patches >> (2 * (sky.patch_order - extent_order)))
+    shards = choose_shards(sky, camera, cells, _estimate_job_counts(scan, cells, extent_order))
+    graph = _build_graph(scan, shards, sky.patch_order, extent_order)
+    return Plan(graph, pipeline, sky.patch_order, camera, exposures, shards, scan.patches)
+
+
+def _estimate_job_counts(scan: ScanResult, cells: IntArray, extent_order: int) -> FloatArray:
+    """Divides each image equally between the observed `cells` of its extent."""
+    extent_index, extent_cells = list_extent_cells(list(scan.image_counts), extent_order)
+    cell_index = np.minimum(np.searchsorted(cells, extent_cells), len(cells) - 1)
+    is_observed = cells[cell_index] == extent_cells
+    weights = np.fromiter(scan.image_counts.values(), np.float64) / np.bincount(extent_index, is_observed)
+    return np.asarray(np.bincount(cell_index, weights[extent_index] * is_observed), np.float64)
+
+
+def _build_graph(scan: ScanResult, shards: Shards, patch_order: int, extent_order: int) -> BlockGraph:
+    image_counts: Counter[tuple[int, ...]] = Counter()
+    extent_readers = shards.find_readers(list(scan.image_counts), extent_order)
+    for readers, image_count in zip(extent_readers, scan.image_counts.values(), strict=True):
+        image_counts[readers] += image_count
+    block_readers = sorted(image_counts)
+    starts, stops = np.searchsorted(scan.patches, shards.compute_cell_ranges(patch_order))
+    no_readers: list[tuple[int, ...]] = [()] * len(shards)
+    return BlockGraph(
+        shard_centers=_compute_shard_centers(shards),
+        job_counts=(stops - starts).tolist() + [image_counts[readers] for readers in block_readers],
+        readers=no_readers + block_readers,
+    )
+
+
+def _compute_shard_centers(shards: Shards) -> list[tuple[float, float, float]]:
+    first_cells, _ = shards.compute_cell_ranges(shards.max_order)
+    half_sides = (1 << (shards.max_order - shards.orders)) / 2
+    vectors = compute_cell_vectors(first_cells, shards.max_order, half_sides, half_sides)
+    return [(x, y, z) for x, y, z in vectors.T.tolist()]

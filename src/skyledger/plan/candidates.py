@@ -1,0 +1,112 @@
+"""A spatial index that finds a superset of the images near some shards, without projecting any image."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from skyledger.plan.arrays import FloatArray, IntArray
+from skyledger.plan.camera import Camera
+from skyledger.plan.exposures import Exposures
+from skyledger.plan.healpix import compute_cylindrical_positions
+from skyledger.plan.sphere import (
+    ARCSECOND,
+    compute_dot_products,
+    compute_lengths,
+    compute_quad_centers,
+    compute_sine_cosine,
+    normalize_vectors,
+)
+
+# HEALPix grid lines meet at 52 degrees or more, so the bounding box of a circle in face coordinates lies
+# within 1 / sin(26 degrees) = 2.3 radii of its centre.
+_EXTENT_RADII = 2.6
+_NEAR_MISS_DISTANCE = 60 * ARCSECOND
+_SAMPLES_PER_EDGE = 64
+_CHUNK_IMAGES = 100_000
+_ZONES_PER_UNIT = 1 << 12
+
+
+class _CellBounds(NamedTuple):
+    """A circle and four half-spaces, `dot(normal, point) >= offset`, that each contain a cell."""
+
+    center: FloatArray
+    radius: float
+    normals: FloatArray
+    offsets: FloatArray
+
+
+class CandidateIndex:
+    """Keeps the boresights sorted into zones of declination."""
+
+    def __init__(self, exposures: Exposures, camera: Camera) -> None:
+        self._exposures = exposures
+        self._camera = camera
+        self._extent_radius = _EXTENT_RADII * camera.detector_radius + _NEAR_MISS_DISTANCE
+        boresights = exposures.compute_boresights()
+        zones = _compute_zones(boresights[2])
+        self._indexes = np.argsort(zones, kind="stable").astype(np.int32)
+        self._zones = zones[self._indexes]
+        self._boresights = boresights.take(self._indexes, axis=1)
+
+    def find_images(self, cells: Sequence[tuple[int, int]]) -> tuple[IntArray, IntArray]:
+        """Returns ascending (exposure index, detector) of the images whose extent may intersect all `cells`.
+
+        Each item of `cells` is (cell, order).
+        """
+        bounds = [_compute_cell_bounds(cell, order) for cell, order in cells]
+        indexes = self._find_exposures(bounds)
+        chunk_size = max(_CHUNK_IMAGES // self._camera.detector_count, 1)
+        normals = np.concatenate([cell.normals for cell in bounds], axis=1)
+        offsets = np.concatenate([cell.offsets for cell in bounds]) - self._extent_radius
+        # Rotating a few normals into each camera frame costs less than rotating every detector to the sky.
+        axes = self._exposures.compute_axes(indexes).swapaxes(0, 1)
+        camera_normals = compute_dot_products(axes, normals[:, :, None, None]).astype(np.float32)
+        centers = self._camera.center_vectors.astype(np.float32)
+        is_candidate = np.ones((len(indexes), self._camera.detector_count), np.bool_)
+        for start in range(0, len(indexes), chunk_size):
+            chunk = slice(start, start + chunk_size)
+            for normal, offset in zip(camera_normals, offsets.tolist(), strict=True):
+                is_candidate[chunk] &= compute_dot_products(normal[:, chunk, None], centers) >= offset
+        row, detector = np.divmod(np.flatnonzero(is_candidate), self._camera.detector_count)
+        return indexes[row], detector.astype(np.int16)
+
+    def _find_exposures(self, bounds: Sequence[_CellBounds]) -> IntArray:
+        margin = self._camera.field_radius + self._extent_radius
+        z_range = bounds[0].center[2] + np.array([-1, 1]) * (bounds[0].radius + margin)
+        first_zone, last_zone = _compute_zones(z_range)
+        start, stop = self._zones.searchsorted(first_zone), self._zones.searchsorted(last_zone, side="right")
+        indexes, boresights = self._indexes[start:stop], self._boresights[:, start:stop]
+        for cell in bounds:
+            distances = compute_lengths(boresights - cell.center.astype(np.float32)[:, None])
+            rows = np.flatnonzero(distances <= cell.radius + margin)
+            indexes, boresights = indexes[rows], boresights.take(rows, axis=1)
+        return np.sort(indexes)
+
+
+def compute_cell_vectors(cells: ArrayLike, order: int, dx: ArrayLike, dy: ArrayLike) -> FloatArray:
+    """Returns the unit vectors at the offsets `dx` and `dy` from each cell's origin, in units of its side."""
+    turns, axis_distance, z = compute_cylindrical_positions(cells, order, dx, dy)
+    sine, cosine = compute_sine_cosine(turns)
+    return np.array([axis_distance * cosine, axis_distance * sine, z])
+
+
+def _compute_cell_bounds(cell: int, order: int) -> _CellBounds:
+    steps = np.arange(_SAMPLES_PER_EDGE + 1) / _SAMPLES_PER_EDGE
+    zeros, ones = np.zeros_like(steps), np.ones_like(steps)
+    # The counterclockwise boundary, with shape (3, edge, sample).
+    boundary = compute_cell_vectors(
+        cell, order, [steps, ones, 1 - steps, zeros], [zeros, steps, ones, 1 - steps]
+    )
+    sampling_error = float(compute_lengths(np.diff(boundary)).max()) / 2
+    starts, ends = boundary[:, :, 0], boundary[:, :, -1]
+    center = compute_quad_centers(starts)
+    radius = float(compute_lengths(boundary - center[:, None, None]).max())
+    normals = normalize_vectors(starts[[1, 2, 0]] * ends[[2, 0, 1]] - starts[[2, 0, 1]] * ends[[1, 2, 0]])
+    offsets = compute_dot_products(normals[:, :, None], boundary.reshape(3, -1)).min(axis=1)
+    return _CellBounds(center, radius + sampling_error, normals, offsets - sampling_error)
+
+
+def _compute_zones(z: FloatArray) -> IntArray:
+    return np.asarray(np.floor(z * _ZONES_PER_UNIT), np.int16)

@@ -1,0 +1,177 @@
+"""Expands blocks to jobs and shards to patch inputs, identically on every machine (R1)."""
+
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from cachetools import LRUCache
+from numpy.typing import NDArray
+
+from skyledger.plan.arrays import IntArray, sort_unique
+from skyledger.plan.candidates import CandidateIndex
+from skyledger.plan.footprints import Footprints, compute_image_footprints
+from skyledger.plan.images import ImageColumns, describe_images
+from skyledger.plan.plan import Plan
+from skyledger.plan.raster import rasterize_quads
+from skyledger.system.errors import SkyledgerError
+
+__all__ = ["ImageColumns", "ImageJobs", "PlanExpander", "ShardInputs"]
+
+_CHUNK_IMAGES = 8192  # Keeps the temporary arrays in the CPU cache.
+_MAX_CACHED_JOBS = 4_000_000  # 24 MB
+_MAX_CACHED_INPUTS = 8_000_000  # About 60 MB
+_INDEX_BITS = 32
+_INDEX_MASK = (1 << _INDEX_BITS) - 1
+
+
+@dataclass(frozen=True, eq=False)
+class ImageJobs:
+    """The jobs of an image block, in job order."""
+
+    exposure_index: NDArray[np.int32]
+    detector: NDArray[np.int16]
+
+    def __len__(self) -> int:
+        return len(self.detector)
+
+
+@dataclass(frozen=True, eq=False)
+class ShardInputs:
+    """Patch job `j` is `patches[j]`, and reads the ascending `images[offsets[j] : offsets[j + 1]]`.
+
+    `images` indexes the columns `block`, `job`, `exposure_index` and `detector`. They have one row for each
+    image that overlaps the shard, sorted by (exposure_index, detector).
+    """
+
+    patches: NDArray[np.int64]
+    block: NDArray[np.int32]
+    job: NDArray[np.int32]
+    exposure_index: NDArray[np.int32]
+    detector: NDArray[np.int16]
+    offsets: NDArray[np.int64]
+    images: NDArray[np.int32]
+
+
+class PlanExpander:
+    """Thread-safe. Results are cached and shared between callers, which must not modify them."""
+
+    def __init__(self, plan: Plan) -> None:
+        self.plan = plan
+        # Each lock is held while its cache is filled, so concurrent requests compute a result once.
+        self._block_lock = threading.Lock()
+        self._shard_lock = threading.Lock()
+        self._blocks: LRUCache[int, ImageJobs] = LRUCache(
+            _MAX_CACHED_JOBS, lambda jobs: min(len(jobs), _MAX_CACHED_JOBS)
+        )
+        self._shards: LRUCache[int, ShardInputs] = LRUCache(
+            _MAX_CACHED_INPUTS, lambda inputs: min(len(inputs.images), _MAX_CACHED_INPUTS)
+        )
+
+    def expand_image_block(self, block: int) -> ImageJobs:
+        graph = self.plan.graph
+        if not graph.shard_count <= block < graph.block_count:
+            raise ValueError(f"block {block} is not an image block")
+        with self._block_lock:
+            if block in self._blocks:
+                return self._blocks[block]
+            expanded = self._expand_blocks_read_by(graph.readers[block])
+            self._blocks.update(expanded)
+            return expanded[block]
+
+    def describe_images(self, exposure_index: IntArray, detector: IntArray) -> ImageColumns:
+        return describe_images(self.plan.exposures, self.plan.camera, exposure_index, detector)
+
+    def list_patches(self, shard: int) -> NDArray[np.int64]:
+        if not 0 <= shard < self.plan.graph.shard_count:
+            raise ValueError(f"block {shard} is not a patch block")
+        cell, order = self.plan.shards.get_cell(shard)
+        shift = 2 * (self.plan.patch_order - order)
+        start, stop = np.searchsorted(self.plan.patches, [cell << shift, (cell + 1) << shift])
+        return self.plan.patches[start:stop].astype(np.int64)
+
+    def expand_shard(self, shard: int) -> ShardInputs:
+        with self._shard_lock:
+            if shard not in self._shards:
+                self._shards[shard] = self._compute_shard_inputs(shard)
+            return self._shards[shard]
+
+    @cached_property
+    def _candidate_index(self) -> CandidateIndex:
+        return CandidateIndex(self.plan.exposures, self.plan.camera)
+
+    def _expand_blocks_read_by(self, readers: tuple[int, ...]) -> dict[int, ImageJobs]:
+        """Expands every block that all of `readers` read, since the same candidates contain them all."""
+        graph, shards = self.plan.graph, self.plan.shards
+        blocks = {
+            graph.readers[block]: block
+            for block in graph.inputs[readers[0]]
+            if set(readers).issubset(graph.readers[block])
+        }
+        exposure_index, detector = self._candidate_index.find_images([shards.get_cell(s) for s in readers])
+        image_blocks = np.empty(len(detector), np.int32)
+        sort_keys = np.arange(len(detector))
+        for chunk, footprints in self._project_chunks(exposure_index, detector):
+            extents, labels = footprints.group_by_extent(shards.max_order)
+            extent_blocks = [blocks.get(key, -1) for key in shards.find_readers(extents, shards.max_order)]
+            image_blocks[chunk] = np.take(extent_blocks, labels)
+            sort_keys[chunk] |= footprints.compute_sort_keys() << _INDEX_BITS
+
+        expanded = {}
+        for block in blocks.values():
+            rows = np.sort(sort_keys.compress(image_blocks == block)) & _INDEX_MASK
+            if len(rows) != graph.job_counts[block]:
+                raise SkyledgerError(
+                    f"block {block} expands to {len(rows)} jobs, but the plan has {graph.job_counts[block]}"
+                )
+            expanded[block] = ImageJobs(exposure_index.take(rows), detector.take(rows))
+        return expanded
+
+    def _compute_shard_inputs(self, shard: int) -> ShardInputs:
+        patches = self.list_patches(shard)
+        graph = self.plan.graph
+        # Expanding the interior block first also caches the border blocks.
+        blocks = sorted(graph.inputs[shard], key=lambda block: len(graph.readers[block]))
+        block_jobs = [self.expand_image_block(block) for block in blocks]
+        exposure_index = np.concatenate([jobs.exposure_index for jobs in block_jobs])
+        detector = np.concatenate([jobs.detector for jobs in block_jobs])
+        rows = np.argsort(exposure_index.astype(np.int64) * self.plan.camera.detector_count + detector)
+
+        overlaps = self._find_overlaps(shard, exposure_index[rows], detector[rows])
+        starts, stops = np.searchsorted(overlaps, np.array([patches, patches + 1]) << _INDEX_BITS)
+        if (stops - starts).sum() != len(overlaps) or (starts == stops).any():
+            raise SkyledgerError(f"shard {shard} expands to other patches than those in the plan")
+        # A block's readers come from bounding boxes, so some of its images may not overlap this shard.
+        images = overlaps & _INDEX_MASK
+        is_input = np.zeros(len(rows), np.bool_)
+        is_input[images] = True
+        rows = rows[is_input]
+        return ShardInputs(
+            patches=patches,
+            block=np.repeat(np.array(blocks, np.int32), [len(jobs) for jobs in block_jobs])[rows],
+            job=np.concatenate([np.arange(len(jobs), dtype=np.int32) for jobs in block_jobs])[rows],
+            exposure_index=exposure_index[rows],
+            detector=detector[rows],
+            offsets=np.append(starts, len(overlaps)),
+            images=(np.cumsum(is_input, dtype=np.int32) - 1).take(images),
+        )
+
+    def _find_overlaps(self, shard: int, exposure_index: IntArray, detector: IntArray) -> IntArray:
+        """Returns ascending (patch, image) pairs, each packed into one integer."""
+        cell, order = self.plan.shards.get_cell(shard)
+        face = cell >> (2 * order)
+        overlaps: list[IntArray] = [np.empty(0, np.int64)]
+        for chunk, footprints in self._project_chunks(exposure_index, detector):
+            if face in footprints.quads:
+                images, patches = rasterize_quads(footprints.quads[face], self.plan.patch_order, cell, order)
+                overlaps.append((patches << _INDEX_BITS) | (images + chunk.start))
+        return sort_unique(np.concatenate(overlaps))
+
+    def _project_chunks(
+        self, exposure_index: IntArray, detector: IntArray
+    ) -> Iterator[tuple[slice, Footprints]]:
+        exposures, camera = self.plan.exposures, self.plan.camera
+        for start in range(0, len(detector), _CHUNK_IMAGES):
+            chunk = slice(start, start + _CHUNK_IMAGES)
+            yield chunk, compute_image_footprints(exposures, camera, exposure_index[chunk], detector[chunk])

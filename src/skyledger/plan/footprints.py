@@ -1,0 +1,126 @@
+"""The footprints of a batch of images, and their bounding boxes, which determine each image's block.
+
+A *box* is a rectangle of cells in one face, packed into an integer. An image's *extent* is the tuple of its
+boxes, one for each face that it may touch. Many images share an extent, so readers are computed per extent.
+"""
+
+import itertools
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+
+from skyledger.config.campaign import MAX_PATCH_ORDER
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray, expand_ranges, sort_unique
+from skyledger.plan.camera import Camera
+from skyledger.plan.exposures import Exposures
+from skyledger.plan.healpix import encode_cells
+from skyledger.plan.projection import Quads, find_candidate_faces, project_images
+from skyledger.plan.sphere import compute_dot_products
+
+Extent = tuple[int, ...]
+
+_NO_BOX = -1
+_COORDINATE_BITS = MAX_PATCH_ORDER
+_MAX_COORDINATE = (1 << _COORDINATE_BITS) - 1
+
+
+class Footprints:
+    """`quads` holds the projection of the images onto each face that they may touch."""
+
+    def __init__(self, corner_vectors: FloatArray, candidate_faces: BoolArray, exposure: IntArray) -> None:
+        """`candidate_faces` is a (face, exposure) mask, and `exposure` is each image's column in it."""
+        self.image_count = len(exposure)
+        self.quads: dict[int, Quads] = {}
+        for face in np.flatnonzero(candidate_faces.any(axis=1)).tolist():
+            if candidate_faces[face].all():
+                self.quads[face] = project_images(np.arange(self.image_count), corner_vectors, face)
+            else:
+                image = np.flatnonzero(candidate_faces[face].take(exposure))
+                self.quads[face] = project_images(image, corner_vectors.take(image, axis=-1), face)
+
+    def group_by_extent(self, order: int) -> tuple[list[Extent], IntArray]:
+        """Returns the distinct extents in cells of `order`, and each image's index into them."""
+        extents: list[Extent] = []
+        labels: IntArray = np.empty(0, np.int64)
+        for face, bounds in self._bounds.items():
+            boxes, box_labels = _factorize_values(_pack_boxes(face, bounds >> (_COORDINATE_BITS - order)))
+            suffixes = [() if box == _NO_BOX else (box,) for box in boxes]
+            if extents:
+                pairs, labels = _factorize_values(labels * len(boxes) + box_labels)
+                extents = [extents[pair // len(boxes)] + suffixes[pair % len(boxes)] for pair in pairs]
+            else:
+                extents, labels = list(suffixes), box_labels
+        return extents, labels
+
+    def compute_sort_keys(self) -> IntArray:
+        """Returns the cell at the centre of each image's bounding box, which defines the sky order."""
+        keys = np.zeros(self.image_count, np.int64)
+        for face, (lower, upper) in self._bounds.items():
+            x, y = (lower + upper) >> 1
+            keys = np.where(upper[0] >= 0, encode_cells(face, x, y, _COORDINATE_BITS), keys)
+        return keys
+
+    @cached_property
+    def _bounds(self) -> dict[int, IntArray]:
+        return {face: _compute_bounds(quads, self.image_count) for face, quads in self.quads.items()}
+
+
+def compute_exposure_footprints(exposures: Exposures, camera: Camera, indexes: IntArray) -> Footprints:
+    """Projects every detector of the exposures at `indexes`, in (exposure, detector) order."""
+    axes = exposures.compute_axes(indexes).astype(np.float32)
+    vectors = compute_dot_products(
+        axes[:, :, None, :, None], camera.corner_vectors.astype(np.float32)[:, :, None]
+    )
+    exposure = np.repeat(np.arange(len(indexes)), camera.detector_count)
+    return Footprints(vectors.reshape(3, 4, -1), find_candidate_faces(axes[2], camera.field_radius), exposure)
+
+
+def compute_image_footprints(
+    exposures: Exposures, camera: Camera, exposure_index: IntArray, detector: IntArray
+) -> Footprints:
+    """Projects single images, with results bit-identical to those of `compute_exposure_footprints`."""
+    indexes = sort_unique(exposure_index)
+    exposure = np.searchsorted(indexes, exposure_index)
+    axes = exposures.compute_axes(indexes).astype(np.float32)
+    corners = camera.corner_vectors.astype(np.float32).take(detector, axis=-1)
+    vectors = compute_dot_products(axes.take(exposure, axis=-1)[:, :, None], corners)
+    return Footprints(vectors, find_candidate_faces(axes[2], camera.field_radius), exposure)
+
+
+def list_extent_cells(extents: Sequence[Extent], order: int) -> tuple[IntArray, IntArray]:
+    """Returns (extent index, cell) for each cell of each extent, in ascending order of the index."""
+    boxes = np.fromiter(itertools.chain.from_iterable(extents), np.int64)
+    extent_index = np.repeat(np.arange(len(extents)), np.fromiter(map(len, extents), np.int64))
+    face, first_x, first_y, last_x, last_y = (
+        (boxes >> (field * _COORDINATE_BITS)) & _MAX_COORDINATE for field in reversed(range(5))
+    )
+    box, y = expand_ranges(first_y, last_y - first_y + 1)
+    row, x = expand_ranges(first_x[box], (last_x - first_x + 1)[box])
+    return extent_index[box][row], encode_cells(face[box][row], x, y[row], order)
+
+
+def _compute_bounds(quads: Quads, image_count: int) -> IntArray:
+    """Returns each image's first and last (x, y), with shape (2, 2, image). The last is -1 if it has none."""
+    scaled = np.array([quads.lower, quads.upper]) * (1 << _COORDINATE_BITS)
+    quad_bounds: IntArray = np.clip(scaled, 0, _MAX_COORDINATE).astype(np.int32)
+    if np.array_equal(quads.image, np.arange(image_count)):
+        return quad_bounds
+    bounds = np.empty((2, 2, image_count), np.int32)
+    bounds[0], bounds[1] = _MAX_COORDINATE, -1
+    for axis in range(2):
+        np.minimum.at(bounds[0, axis], quads.image, quad_bounds[0, axis])
+        np.maximum.at(bounds[1, axis], quads.image, quad_bounds[1, axis])
+    return bounds
+
+
+def _pack_boxes(face: int, bounds: IntArray) -> IntArray:
+    """Packs (face, first x, first y, last x, last y). A last y of -1 sets every bit, giving `_NO_BOX`."""
+    first, last = (bounds[:, 0] << _COORDINATE_BITS) | bounds[:, 1]
+    first |= face << (2 * _COORDINATE_BITS)
+    return np.asarray((first.astype(np.int64) << (2 * _COORDINATE_BITS)) | last)
+
+
+def _factorize_values(values: IntArray) -> tuple[list[int], IntArray]:
+    distinct = sort_unique(values)
+    return distinct.tolist(), np.searchsorted(distinct, values)
