@@ -1,0 +1,88 @@
+"""A simulated connection: ordered delivery, retransmission after a short outage, keepalives and resets."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import TYPE_CHECKING
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.system.clock import get_time
+from tests.simulation.links import Route, Stream, schedule_callback
+
+if TYPE_CHECKING:
+    from tests.simulation.network import SimulatedFabric, SimulatedNetwork
+
+KEEPALIVE_TIMEOUT_S = 2.0
+REQUEST, REPLY = DIRECTIONS = (0, 1)
+
+
+class Connection:
+    def __init__(
+        self, fabric: "SimulatedFabric", client: "SimulatedNetwork", target: str, via_site: str | None
+    ) -> None:
+        self.client = client
+        self.target = target
+        self.server = fabric.endpoints.get(target)
+        self.is_closed = False
+        self.pending_calls: dict[asyncio.Future[bytes | RpcError], None] = {}
+        self._fabric = fabric
+        self._via_site = via_site
+        self._sites = (client.identity.site, fabric.cluster.nodes[target].site)
+        self._streams = (Stream(), Stream())
+        self._backlogs: tuple[deque[tuple[int, Callable[[], None]]], ...] = (deque(), deque())
+        self._drops_in_flight = False
+        self._keepalive_timer: asyncio.TimerHandle | None = None
+        self.update_state()
+
+    @property
+    def queued_bytes(self) -> int:
+        return self._streams[REQUEST].queued_bytes
+
+    def send_frame(self, direction: int, size: int, deliver: Callable[[], None]) -> None:
+        if not self.is_closed:
+            self._backlogs[direction].append((size, partial(self._deliver_frame, deliver)))
+            self._flush_backlog(direction)
+
+    def update_state(self) -> None:
+        """React to a change of the topology or of either process."""
+        if self.is_closed or self.client.is_dead:
+            self.close("connection closed")
+            return
+        for direction in DIRECTIONS:
+            self._flush_backlog(direction)
+        if self.server is None or self.server.is_dead:
+            self.send_frame(REPLY, 1, lambda: self.close("connection refused"))
+        is_silent = not all(map(self._find_route, DIRECTIONS)) or (self.server and self.server.is_paused)
+        if is_silent and self._keepalive_timer is None:
+            deadline = get_time() + KEEPALIVE_TIMEOUT_S
+            self._keepalive_timer = schedule_callback(deadline, lambda: self.close("keepalive timeout"))
+        elif not is_silent and self._keepalive_timer is not None:
+            self._keepalive_timer.cancel()
+            self._keepalive_timer = None
+
+    def close(self, reason: str, *, drop_in_flight: bool = False) -> None:
+        if self.is_closed:
+            return
+        self.is_closed, self._drops_in_flight = True, drop_in_flight
+        for stream in self._streams:
+            stream.is_closed = True
+        for future in self.pending_calls:
+            if not future.done():
+                future.set_result(RpcError(ErrorCode.UNREACHABLE, f"{self.target}: {reason}"))
+
+    def _find_route(self, direction: int) -> Route | None:
+        names = (self.client.name, self.target)
+        if names[0] != names[1] and not self._fabric.isolated_nodes.isdisjoint(names):
+            return None
+        source, target = self._sites[direction], self._sites[1 - direction]
+        return self._fabric.topology.find_route(source, target, self._via_site)
+
+    def _flush_backlog(self, direction: int) -> None:
+        backlog = self._backlogs[direction]
+        while backlog and (route := self._find_route(direction)):
+            self._fabric.topology.transmit_frame(self._streams[direction], route, *backlog.popleft())
+
+    def _deliver_frame(self, deliver: Callable[[], None]) -> None:
+        if not self._drops_in_flight:
+            deliver()

@@ -1,0 +1,263 @@
+"""An in-memory `Disk` that tracks which changes are durable. It needs no event loop."""
+
+import contextlib
+import copy
+import errno
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from random import Random
+from typing import NamedTuple
+
+from skyledger.system.disk import Buffer
+from tests.simulation.loop import raise_if_killed
+
+SECTOR_BYTES = 512
+
+
+def _create_error(code: int, path: str) -> OSError:
+    return OSError(code, os.strerror(code), path)
+
+
+class _Change(NamedTuple):
+    offset: int
+    data: bytes | None  # None truncates to `offset`.
+    previous_data: bytearray
+    previous_size: int
+
+
+@dataclass(eq=False)
+class _Inode:
+    content: bytearray = field(default_factory=bytearray)
+    unsynced_changes: list[_Change] = field(default_factory=list)
+
+    def change_content(self, offset: int, data: bytes | None) -> None:
+        end = None if data is None else offset + len(data)
+        self.unsynced_changes.append(_Change(offset, data, self.content[offset:end], len(self.content)))
+        self._apply_change(offset, data)
+
+    def lose_power(self, random: Random, keep_probability: float) -> None:
+        changes, self.unsynced_changes = self.unsynced_changes, []
+        for change in reversed(changes):
+            self._apply_change(change.offset, change.previous_data)
+            self._apply_change(change.previous_size, None)
+        for offset, data, _, _ in changes:
+            if random.random() < keep_probability:
+                self._apply_change(offset, data)
+            elif data and random.random() < keep_probability:
+                self._tear_write(offset, data, random)
+
+    def _tear_write(self, offset: int, data: bytes, random: Random) -> None:
+        """Persist either a prefix of `data` or a random subset of its sectors."""
+        if random.random() < 0.5:
+            self._apply_change(offset, data[: random.randrange(len(data))])
+            return
+        for boundary in range(-(offset % SECTOR_BYTES), len(data), SECTOR_BYTES):
+            if random.random() < 0.5:
+                start = max(boundary, 0)
+                self._apply_change(offset + start, data[start : boundary + SECTOR_BYTES])
+
+    def _apply_change(self, offset: int, data: Buffer | None) -> None:
+        self.content.extend(bytes(max(0, offset - len(self.content))))
+        if data is None:
+            del self.content[offset:]
+        else:
+            self.content[offset : offset + len(data)] = data
+
+
+@dataclass(eq=False)
+class _Directory:
+    entries: dict[str, "_Directory | _Inode"] = field(default_factory=dict)
+
+    def walk_files(self, prefix: str = "") -> Iterator[tuple[str, _Inode]]:
+        for name, entry in sorted(self.entries.items()):
+            if isinstance(entry, _Directory):
+                yield from entry.walk_files(f"{prefix}{name}/")
+            else:
+                yield prefix + name, entry
+
+
+_Location = tuple[_Directory, str]
+_Entries = dict[_Location, _Directory | _Inode | None]
+
+
+class _Operation(NamedTuple):
+    """An atomic change of directory entries. None stands for an absent entry."""
+
+    entries: _Entries
+    previous_entries: _Entries
+
+
+def _apply_entries(entries: _Entries) -> None:
+    for (directory, name), entry in entries.items():
+        if entry is None:
+            directory.entries.pop(name, None)
+        else:
+            directory.entries[name] = entry
+
+
+class SimulatedFile:
+    def __init__(self, disk: "SimulatedDisk", path: str, inode: _Inode) -> None:
+        self._disk = disk
+        self._path = path
+        self._inode: _Inode | None = inode
+
+    def read(self, offset: int, size: int) -> bytes:
+        return bytes(memoryview(self._get_inode().content)[offset : offset + size])
+
+    def write(self, offset: int, data: Buffer) -> None:
+        inode, data = self._get_inode(), bytes(data)
+        size = len(inode.content)
+        growth = self._disk.allocate_bytes(max(0, offset + len(data) - size))
+        if prefix := data[: max(0, size + growth - offset)]:
+            inode.change_content(offset, prefix)
+        if len(prefix) < len(data):
+            raise _create_error(errno.ENOSPC, self._path)
+
+    def truncate(self, size: int) -> None:
+        self._get_inode().change_content(size, None)
+
+    def get_size(self) -> int:
+        return len(self._get_inode().content)
+
+    def sync(self) -> None:
+        self._get_inode().unsynced_changes.clear()
+
+    def close(self) -> None:
+        self._get_inode()
+        self._inode = None
+
+    def _get_inode(self) -> _Inode:
+        raise_if_killed()
+        if self._inode is None:
+            raise _create_error(errno.EBADF, self._path)
+        return self._inode
+
+
+class SimulatedDisk:
+    def __init__(self) -> None:
+        self._root = _Directory()
+        self._unsynced_operations: list[_Operation] = []
+        self._free_bytes: int | None = None  # None is unlimited.
+
+    def open_file(self, path: str, *, create: bool = False) -> SimulatedFile:
+        directory, name = self._locate_entry(path)
+        if create and name not in directory.entries:
+            self._change_entries({(directory, name): _Inode()})
+        return SimulatedFile(self, path, self._find_inode(path))
+
+    def list_directory(self, path: str) -> list[str]:
+        return sorted(self._find_directory(path).entries)
+
+    def make_directory(self, path: str) -> None:
+        names = [name for name in path.split("/") if name]
+        for depth in range(1, len(names) + 1):
+            directory, name = self._locate_entry("/".join(names[:depth]))
+            if name not in directory.entries:
+                if self._free_bytes == 0:
+                    raise _create_error(errno.ENOSPC, path)
+                self._change_entries({(directory, name): _Directory()})
+            elif depth == len(names) and isinstance(directory.entries[name], _Inode):
+                raise _create_error(errno.EEXIST, path)
+
+    def sync_directory(self, path: str) -> None:
+        """Persist the operations in `path`, and the earlier operations on the entries that they change."""
+        directory = self._find_directory(path)
+        synced: _Entries = {}
+        unsynced = []
+        for operation in reversed(self._unsynced_operations):
+            if any(location[0] is directory or location in synced for location in operation.entries):
+                synced |= operation.entries
+            else:
+                unsynced.append(operation)
+        self._unsynced_operations = unsynced[::-1]
+
+    def rename_file(self, source: str, target: str) -> None:
+        inode = self._find_inode(source)
+        with contextlib.suppress(FileNotFoundError):
+            self._find_inode(target)  # Raises EISDIR for a directory.
+        self._change_entries({self._locate_entry(source): None, self._locate_entry(target): inode})
+
+    def remove_file(self, path: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._find_inode(path)
+            self._change_entries({self._locate_entry(path): None})
+
+    def remove_directory(self, path: str) -> None:
+        self._find_directory(path)
+        self._change_entries({self._locate_entry(path): None})
+
+    def get_free_bytes(self) -> int:
+        return 1 << 40 if self._free_bytes is None else self._free_bytes
+
+    def allocate_bytes(self, size: int) -> int:
+        """Consume up to `size` free bytes and return how many were available."""
+        if self._free_bytes is not None:
+            size = min(size, self._free_bytes)
+            self._free_bytes -= size
+        return size
+
+    def list_files(self) -> list[str]:
+        """Return the paths of all files, recursively."""
+        return [path for path, _ in self._root.walk_files()]
+
+    def set_full(self, is_full: bool = True, *, free_bytes: int = 0) -> None:
+        """While `is_full`, files grow by `free_bytes` in total, and then writes fail with ENOSPC."""
+        self._free_bytes = free_bytes if is_full else None
+
+    def lose_power(self, random: Random) -> None:
+        """Keep, lose or tear each unsynced change. Kill the disk's process first."""
+        keep_probability = random.choice((0.0, 0.5, 0.5, 0.9))
+        operations, self._unsynced_operations = self._unsynced_operations, []
+        for operation in reversed(operations):
+            _apply_entries(operation.previous_entries)
+        lost: _Entries = {}
+        for entries, _ in operations:
+            if random.random() < keep_probability and lost.keys().isdisjoint(entries):
+                _apply_entries(entries)
+            else:
+                lost |= entries
+        for _, inode in self._root.walk_files():
+            inode.lose_power(random, keep_probability)
+
+    def copy(self) -> "SimulatedDisk":
+        """Return an independent disk with the same contents and the same unsynced changes."""
+        return copy.deepcopy(self)
+
+    def restore(self, snapshot: "SimulatedDisk") -> None:
+        """Roll back to `snapshot`, a result of `copy`, which stays reusable."""
+        snapshot = snapshot.copy()
+        self._root, self._unsynced_operations = snapshot._root, snapshot._unsynced_operations
+
+    def wipe(self) -> None:
+        self.restore(SimulatedDisk())
+
+    def flip_bytes(self, path: str, offset: int, size: int = 1) -> None:
+        content = self._find_inode(path).content
+        for index in range(offset, offset + size):
+            content[index] ^= 0xFF
+
+    def _find_directory(self, path: str) -> _Directory:
+        raise_if_killed()
+        directory = self._root
+        for name in filter(None, path.split("/")):
+            directory = directory.entries.get(name)
+            if not isinstance(directory, _Directory):
+                raise _create_error(errno.ENOENT if directory is None else errno.ENOTDIR, path)
+        return directory
+
+    def _locate_entry(self, path: str) -> _Location:
+        parent, _, name = path.rstrip("/").rpartition("/")
+        return self._find_directory(parent), name
+
+    def _find_inode(self, path: str) -> _Inode:
+        directory, name = self._locate_entry(path)
+        entry = directory.entries.get(name)
+        if not isinstance(entry, _Inode):
+            raise _create_error(errno.ENOENT if entry is None else errno.EISDIR, path)
+        return entry
+
+    def _change_entries(self, entries: _Entries) -> None:
+        previous_entries = {(directory, name): directory.entries.get(name) for directory, name in entries}
+        self._unsynced_operations.append(_Operation(entries, previous_entries))
+        _apply_entries(entries)

@@ -1,0 +1,120 @@
+"""The links under the simulated network: routes, delays, bandwidth and byte counters."""
+
+import asyncio
+import contextvars
+import itertools
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import Random
+
+from skyledger.system.clock import get_time
+
+LOCAL_DELAY_S = 0.0003
+REMOTE_DELAY_S = 0.075
+DETOUR_DELAY_S = 2.0
+QUANTUM_BYTES = 64 << 10
+
+SitePair = tuple[str, str]
+Route = list[SitePair]
+
+
+def schedule_callback(deadline: float, callback: Callable[[], None]) -> asyncio.TimerHandle:
+    """Run `callback` outside every process, so that no pause or kill affects it."""
+    return asyncio.get_running_loop().call_at(deadline, callback, context=contextvars.Context())
+
+
+@dataclass(eq=False)
+class Stream:
+    """One direction of a connection. Its frames arrive in order."""
+
+    queued_bytes: int = 0
+    last_arrival: float = 0.0
+    is_closed: bool = False
+    link: "_Link | None" = None  # The link that holds the queued frames.
+
+
+@dataclass
+class _Frame:
+    remaining_bytes: int
+    propagate: Callable[[], None]
+
+
+class _Link:
+    """One direction between two sites. Streams share its bandwidth by round robin."""
+
+    def __init__(self) -> None:
+        self.bytes_per_s = float("inf")
+        self._queues: dict[Stream, deque[_Frame]] = {}
+
+    def enqueue_frame(self, stream: Stream, frame: _Frame) -> None:
+        is_idle = not self._queues
+        stream.link = self
+        stream.queued_bytes += frame.remaining_bytes
+        self._queues.setdefault(stream, deque()).append(frame)
+        if is_idle:
+            self._start_quantum()
+
+    def _start_quantum(self) -> None:
+        stream = next(iter(self._queues))
+        size = min(QUANTUM_BYTES, stream.queued_bytes)
+        schedule_callback(get_time() + size / self.bytes_per_s, lambda: self._finish_quantum(stream, size))
+
+    def _finish_quantum(self, stream: Stream, size: int) -> None:
+        queue = self._queues.pop(stream)
+        if not stream.is_closed:
+            stream.queued_bytes -= size
+            while queue and queue[0].remaining_bytes <= size:
+                size -= queue[0].remaining_bytes
+                queue.popleft().propagate()
+            if queue:
+                queue[0].remaining_bytes -= size
+                self._queues[stream] = queue
+        if self._queues:
+            self._start_quantum()
+
+
+class Topology:
+    def __init__(self, sites: list[str], random: Random) -> None:
+        self._sites = sites
+        self._random = random
+        self.links: defaultdict[SitePair, _Link] = defaultdict(_Link)
+        self.cut_times: dict[SitePair, float] = {}
+        self.isolated_sites: set[str] = set()
+        self.byte_counts: Counter[SitePair] = Counter()
+
+    def find_route(self, source: str, target: str, via_site: str | None) -> Route | None:
+        if via_site not in (None, source, target):
+            relay_sites = [via_site]
+        elif source == target or self._is_link_up((source, target)):
+            return [(source, target)]
+        elif get_time() >= self.cut_times.get((source, target), float("inf")) + DETOUR_DELAY_S:
+            relay_sites = self._sites
+        else:
+            return None
+        routes = (list(itertools.pairwise((source, site, target))) for site in relay_sites)
+        return next((route for route in routes if all(map(self._is_link_up, route))), None)
+
+    def transmit_frame(self, stream: Stream, route: Route, size: int, deliver: Callable[[], None]) -> None:
+        """Call `deliver` after `size` bytes have passed the slowest link of `route` and all its delays."""
+
+        def propagate_frame() -> None:
+            arrival = get_time()
+            for source, target in route:
+                self.byte_counts[source, target] += size
+                if source == target:
+                    arrival += LOCAL_DELAY_S * self._random.uniform(0.5, 1.5)
+                else:
+                    arrival += REMOTE_DELAY_S * self._random.uniform(0.97, 1.03)
+            stream.last_arrival = max(stream.last_arrival, arrival)
+            schedule_callback(stream.last_arrival, deliver)
+
+        links = [stream.link] if stream.queued_bytes else [self.links[pair] for pair in route]
+        link = min(links, key=lambda link: link.bytes_per_s)
+        if stream.queued_bytes or link.bytes_per_s < float("inf"):
+            link.enqueue_frame(stream, _Frame(size, propagate_frame))
+        else:
+            propagate_frame()
+
+    def _is_link_up(self, pair: SitePair) -> bool:
+        return pair not in self.cut_times and self.isolated_sites.isdisjoint(pair)

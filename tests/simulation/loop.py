@@ -1,0 +1,228 @@
+"""A deterministic asyncio event loop on virtual time, with processes that can be paused and killed."""
+
+import asyncio
+import contextvars
+import heapq
+import itertools
+from collections.abc import Callable, Coroutine
+from random import Random
+from typing import Any, TypeVar
+from unittest import mock
+
+from skyledger.system.errors import SkyledgerError
+
+ResultT = TypeVar("ResultT")
+
+START_TIMESTAMP = 1_800_000_000.0
+EXCEPTION_RETRIEVAL_TIMEOUT_S = 60.0
+SLOW_EXECUTOR_PROBABILITY = 0.01
+MAX_INSTANT_ITERATIONS = 1_000
+MAX_BUSY_ITERATIONS = 500_000
+MAX_SHUTDOWN_ITERATIONS = 1_000
+
+_current_process: contextvars.ContextVar["SimulatedProcess"] = contextvars.ContextVar("process")
+
+
+class SimulationError(AssertionError):
+    """The simulation deadlocked, livelocked or exceeded its virtual timeout."""
+
+
+class SimulatedProcess:
+    """Owns the tasks that it creates, and every task, callback and executor call that those start."""
+
+    def __init__(self, name: str = "process") -> None:
+        self.name = name
+        self.is_paused = False
+        self.is_killed = False
+        self.state_listeners: list[Callable[[], None]] = []
+        self.deferred_handles: list[asyncio.Handle] = []
+        self.context = contextvars.Context()
+        self.context.run(_current_process.set, self)
+
+    def create_task(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
+        return asyncio.create_task(coroutine, name=self.name, context=self.context.copy())
+
+    def pause(self) -> None:
+        self.is_paused = not self.is_killed
+        self._notify_listeners()
+
+    def resume(self) -> None:
+        self.is_paused = False
+        asyncio.get_running_loop().requeue_handles(self.deferred_handles)
+        self.deferred_handles.clear()
+        self._notify_listeners()
+
+    def kill(self) -> None:
+        """Drop timers and executor calls, and cancel all tasks. They unwind without disk or network."""
+        self.is_killed = True
+        asyncio.get_running_loop().cancel_tasks(self)
+        self.resume()
+
+    def _notify_listeners(self) -> None:
+        for listener in self.state_listeners:
+            listener()
+
+
+def get_current_process() -> SimulatedProcess | None:
+    return _current_process.get(None)
+
+
+def raise_if_killed() -> None:
+    """Stop a killed process's `finally` blocks before they cause a side effect."""
+    if _is_killed(get_current_process()):
+        raise asyncio.CancelledError
+
+
+def _is_killed(process: SimulatedProcess | None) -> bool:
+    return process is not None and process.is_killed
+
+
+class SimulatedLoop(asyncio.BaseEventLoop):
+    def __init__(self, seed: int, timeout_s: float) -> None:
+        super().__init__()
+        self._random = Random(f"executor-{seed}")
+        self._timeout_s = timeout_s
+        self._now = 0.0
+        self._busy_iterations = 0
+        self._timers: list[tuple[float, int, asyncio.TimerHandle]] = []
+        self._timer_sequence = itertools.count()  # Timers with equal deadlines fire in creation order.
+        # Strong references, so that the garbage collector never decides when a `finally` block runs.
+        self._tasks: dict[asyncio.Task, SimulatedProcess | None] = {}
+        self._failed_tasks: dict[asyncio.Task, SimulatedProcess | None] = {}
+        self.failures: list[BaseException] = []
+
+    def time(self) -> float:
+        return self._now
+
+    def call_at(self, when, callback, *args, context=None):
+        timer = asyncio.TimerHandle(when, callback, args, self, context)
+        heapq.heappush(self._timers, (when, next(self._timer_sequence), timer))
+        return timer
+
+    def create_task(self, coro, *, context=None, **options):
+        task = super().create_task(coro, context=context, **options)
+        process = get_current_process() if context is None else context.get(_current_process)
+        self._tasks[task] = process
+        task.add_done_callback(self._finish_task, context=context)
+        if _is_killed(process):
+            task.cancel()
+        return task
+
+    def run_in_executor(self, executor, func, *args):
+        future = self.create_future()
+
+        def run_function() -> None:
+            try:
+                outcome, set_outcome = func(*args), future.set_result
+            except Exception as error:
+                outcome, set_outcome = error, future.set_exception
+            if not future.cancelled():
+                set_outcome(outcome)
+
+        max_delay_s = 0.05 if self._random.random() < SLOW_EXECUTOR_PROBABILITY else 0.001
+        self.call_later(self._random.uniform(0.00005, max_delay_s), run_function)
+        return future
+
+    def call_exception_handler(self, context) -> None:
+        error = context.get("exception") or SimulationError(context["message"])
+        # Abandoning a plain future that holds an expected error, such as a proposal's, is legitimate.
+        is_abandoned = "future" in context and isinstance(error, SkyledgerError)
+        if not is_abandoned and not _is_killed(get_current_process()):
+            self._record_failure(error, context["message"])
+
+    def requeue_handles(self, handles: list[asyncio.Handle]) -> None:
+        self._ready.extendleft(reversed(handles))
+
+    def cancel_tasks(self, process: SimulatedProcess | None) -> None:
+        for task, owner in self._tasks.items():
+            if owner is process and not task.done():
+                task.cancel()
+
+    def shut_down(self) -> None:
+        """Report unretrieved exceptions, then kill all processes and cancel the remaining tasks."""
+        for task, process in (self._failed_tasks | self._tasks).items():
+            self._check_retrieval(task, process)
+        for _ in range(MAX_SHUTDOWN_ITERATIONS):
+            if not self._tasks:
+                return
+            for process in dict.fromkeys(self._tasks.values()):
+                self.call_soon(process.kill if process else lambda: self.cancel_tasks(None))
+            self.stop()
+            self.run_forever()
+        self.failures.append(SimulationError(f"tasks ignore cancellation: {list(self._tasks)}"))
+
+    def _record_failure(self, error: BaseException, message: str) -> None:
+        error.add_note(f"{message} (virtual time {self._now:.6f} s)")
+        self.failures.append(error)
+        if self.is_running():
+            self.stop()
+
+    def _finish_task(self, task: asyncio.Task) -> None:
+        process = self._tasks.pop(task)
+        if _is_killed(process):
+            task._log_traceback = False
+        elif task._log_traceback:  # True while the task holds an exception that nobody has retrieved.
+            self._failed_tasks[task] = process
+            self.call_later(EXCEPTION_RETRIEVAL_TIMEOUT_S, self._check_retrieval, task, process)
+
+    def _check_retrieval(self, task: asyncio.Task, process: SimulatedProcess | None) -> None:
+        self._failed_tasks.pop(task, None)
+        if task._log_traceback:
+            error = task.exception()
+            if not (_is_killed(process) and isinstance(error, SkyledgerError)):
+                self._record_failure(error, f"Unhandled exception in task {task.get_name()}")
+
+    def _advance_time(self) -> None:
+        if self._ready:
+            self._busy_iterations += 1
+            if self._busy_iterations > MAX_INSTANT_ITERATIONS:
+                self._now += 1e-6  # Code that polls for a deadline one rounding error away must progress.
+            if self._busy_iterations == MAX_BUSY_ITERATIONS:
+                raise SimulationError(f"livelock: the loop is never idle, running {self._ready[0]}")
+            return
+        self._busy_iterations = 0
+        while self._timers and self._timers[0][2].cancelled():
+            heapq.heappop(self._timers)
+        if not self._timers:
+            raise SimulationError(f"deadlock at {self._now:.6f} s: {list(self._tasks)}")
+        if self._timers[0][0] > self._timeout_s:
+            raise SimulationError(f"virtual time exceeds timeout_s={self._timeout_s}")
+        self._now = max(self._now, self._timers[0][0])
+
+    def _run_once(self) -> None:
+        self._advance_time()
+        ready, timers = self._ready, self._timers
+        while timers and timers[0][0] <= self._now:
+            timer = heapq.heappop(timers)[2]
+            if not _is_killed(timer._context.get(_current_process)):
+                ready.append(timer)
+        for _ in range(len(ready)):
+            handle = ready.popleft()
+            if handle._cancelled:
+                continue
+            process = handle._context.get(_current_process)
+            if process is not None and process.is_paused:
+                process.deferred_handles.append(handle)
+            else:
+                handle._run()
+
+    def _write_to_self(self) -> None:
+        """There is no selector for `call_soon_threadsafe` to wake."""
+
+
+def run_simulation(
+    coroutine: Coroutine[Any, Any, ResultT], seed: int = 0, *, timeout_s: float = 7 * 86_400
+) -> ResultT:
+    """Return the result of `coroutine`, or raise the first unhandled exception of any task or callback."""
+    loop = SimulatedLoop(seed, timeout_s)
+    with mock.patch("time.time", lambda: START_TIMESTAMP + loop.time()):
+        try:
+            return loop.run_until_complete(coroutine)
+        except RuntimeError:
+            if not loop.failures:  # Otherwise a failure stopped the loop, and is raised below.
+                raise
+        finally:
+            loop.shut_down()
+            loop.close()
+            if loop.failures:
+                raise loop.failures[0]

@@ -1,0 +1,269 @@
+"""An in-memory `Network` for each simulated process, and the fabric that joins them and injects faults."""
+
+import asyncio
+import contextvars
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from random import Random
+from typing import Any, Literal
+
+import msgspec
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.net.rpc import CONTROL_LANE, MAX_MESSAGE_BYTES, ErrorCode, Identity, Method, RpcError
+from skyledger.system.clock import get_time
+from tests.simulation.connection import REPLY, REQUEST, Connection
+from tests.simulation.links import DETOUR_DELAY_S, Topology, schedule_callback
+from tests.simulation.loop import SimulatedProcess, get_current_process, raise_if_killed
+
+HEADER_BYTES = 32
+MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES
+
+
+@dataclass(frozen=True, slots=True)
+class NetworkEvent:
+    """A request or one-way message as it reaches its handler, or a reply as it leaves it."""
+
+    kind: Literal["request", "reply", "message"]
+    source: str
+    target: str
+    method: Method
+    request: Any
+    reply: Any = None
+    error: RpcError | None = None
+
+
+def _encode_message(method: Method, message: object) -> bytes:
+    payload = msgspec.msgpack.encode(message)
+    if len(payload) > MAX_MESSAGE_BYTES:
+        raise RpcError(ErrorCode.INVALID, f"{method.name}: {len(payload)} bytes exceed {MAX_MESSAGE_BYTES=}")
+    return payload
+
+
+class SimulatedNetwork:
+    def __init__(self, fabric: "SimulatedFabric", name: str, identity: Identity) -> None:
+        self.name = name
+        self.identity = identity
+        self.process: SimulatedProcess | None = None
+        self._fabric = fabric
+        self._handlers: dict[str, tuple[Method, Callable]] = {}
+
+    @property
+    def is_dead(self) -> bool:
+        is_replaced = self._fabric.endpoints.get(self.name) is not self
+        return is_replaced or (self.process is not None and self.process.is_killed)
+
+    @property
+    def is_paused(self) -> bool:
+        return self.process is not None and self.process.is_paused
+
+    def bind_process(self, process: SimulatedProcess | None) -> None:
+        if self.process is None and process is not None:
+            self.process = process
+            process.state_listeners.append(self._fabric.update_connections)
+
+    def register_handler(self, method: Method, handler: Callable) -> None:
+        self.bind_process(get_current_process())
+        self._handlers[method.name] = (method, handler)
+
+    def register_receiver(self, method: Method, receiver: Callable) -> None:
+        self.register_handler(method, receiver)
+
+    async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE, via_site=None):
+        raise_if_killed()
+        future = asyncio.get_running_loop().create_future()
+        connection = self._fabric.open_connection(self, target, lane, via_site)
+        if connection.is_closed:
+            await asyncio.sleep(timeout_s)
+            raise RpcError(ErrorCode.UNREACHABLE, f"{target}: endpoint {self.name} is disconnected")
+        connection.pending_calls[future] = None
+        try:
+            self._send_request(connection, method, request, future)
+            async with asyncio.timeout(timeout_s):
+                outcome = await future
+        except TimeoutError:
+            raise RpcError(ErrorCode.UNREACHABLE, f"{target}: {method.name} exceeded {timeout_s=}") from None
+        finally:
+            del connection.pending_calls[future]
+        if isinstance(outcome, RpcError):
+            raise RpcError(outcome.code, str(outcome), leader=outcome.leader)
+        return msgspec.msgpack.decode(outcome, type=method.reply_type)
+
+    def send(self, target, method, message, *, lane=CONTROL_LANE) -> None:
+        raise_if_killed()
+        connection = self._fabric.open_connection(self, target, lane, None)
+        if connection.queued_bytes < MAX_QUEUED_BYTES:
+            self._send_request(connection, method, message, None)
+
+    def _send_request(
+        self, connection: Connection, method: Method, request: object, future: asyncio.Future | None
+    ) -> None:
+        payload = _encode_message(method, request)
+
+        def deliver_request() -> None:
+            if server := connection.server:
+                context = server.process.context.copy() if server.process else None
+                asyncio.get_running_loop().call_soon(
+                    server._dispatch_request, connection, method.name, payload, future, context=context
+                )
+
+        if not self._fabric.draw_loss():
+            connection.send_frame(REQUEST, HEADER_BYTES + len(payload), deliver_request)
+        elif future is not None:
+            connection.send_frame(REQUEST, HEADER_BYTES, lambda: connection.close("request lost"))
+
+    def _dispatch_request(
+        self, connection: Connection, method_name: str, payload: bytes, future: asyncio.Future | None
+    ) -> None:
+        if self.is_dead:
+            return
+        caller = connection.client.identity
+        try:
+            method, handler = self._find_handler(method_name, caller)
+        except RpcError as error:
+            if future is not None:
+                self._send_reply(connection, future, error)
+            return
+        request = msgspec.msgpack.decode(payload, type=method.request_type)
+        kind = "message" if future is None else "request"
+        event = NetworkEvent(kind, connection.client.name, self.name, method, request)
+        self._fabric.notify_observers(event)
+        if future is None:
+            handler(caller, request)
+        else:
+            asyncio.create_task(self._run_handler(connection, handler, event, future))  # noqa: RUF006
+
+    def _find_handler(self, method_name: str, caller: Identity) -> tuple[Method, Callable]:
+        if method_name not in self._handlers:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self.name} has no handler for {method_name}")
+        method, handler = self._handlers[method_name]
+        if not method.is_allowed(caller, self.identity.site):
+            raise RpcError(ErrorCode.FORBIDDEN, f"{caller.role} of {caller.site} may not call {method_name}")
+        return method, handler
+
+    async def _run_handler(
+        self, connection: Connection, handler: Callable, event: NetworkEvent, future: asyncio.Future
+    ) -> None:
+        try:
+            reply = await handler(connection.client.identity, event.request)
+            outcome, event = _encode_message(event.method, reply), replace(event, kind="reply", reply=reply)
+        except RpcError as error:
+            outcome, event = error, replace(event, kind="reply", error=error)
+        except Exception as error:
+            message = f"Unhandled exception in handler {event.method.name} of {self.name}"
+            asyncio.get_running_loop().call_exception_handler({"message": message, "exception": error})
+            return
+        if not self.is_dead:
+            self._fabric.notify_observers(event)
+        if not self.is_dead:  # An observer may have killed the process.
+            self._send_reply(connection, future, outcome)
+
+    def _send_reply(self, connection: Connection, future: asyncio.Future, outcome: bytes | RpcError) -> None:
+        def deliver_reply() -> None:
+            if self._fabric.draw_loss():
+                connection.close("reply lost")
+            elif not future.done():
+                future.set_result(outcome)
+
+        size = HEADER_BYTES + (len(outcome) if isinstance(outcome, bytes) else 0)
+        connection.send_frame(REPLY, size, deliver_reply)
+
+
+class SimulatedFabric:
+    def __init__(self, cluster: ClusterConfig, random: Random) -> None:
+        self.cluster = cluster
+        self.topology = Topology(list(cluster.sites), random)
+        self.byte_counts = self.topology.byte_counts  # By (source site, target site), per hop.
+        self.observers: list[Callable[[NetworkEvent], None]] = []
+        self.loss_probability = 0.0  # A lost request or reply also resets its connection.
+        self.endpoints: dict[str, SimulatedNetwork] = {}
+        self.isolated_nodes: set[str] = set()
+        self._random = random
+        self._connections: dict[tuple[SimulatedNetwork, str, int, str | None], Connection] = {}
+
+    def connect(
+        self, name: str, identity: Identity, process: SimulatedProcess | None = None
+    ) -> SimulatedNetwork:
+        """Create or replace the endpoint `name`.
+
+        `process` defaults to the current one, or else to the first one that registers a handler.
+        """
+        endpoint = self.endpoints[name] = SimulatedNetwork(self, name, identity)
+        endpoint.bind_process(process or get_current_process())
+        self.update_connections()
+        return endpoint
+
+    def disconnect(self, name: str) -> None:
+        """Close the endpoint `name`, as killing its process does."""
+        self.endpoints.pop(name, None)
+        self.update_connections()
+
+    def set_bandwidth(self, first_site: str, second_site: str, bytes_per_s: float) -> None:
+        """Cap each direction between the two sites. Infinity removes the cap."""
+        for pair in ((first_site, second_site), (second_site, first_site)):
+            self.topology.links[pair].bytes_per_s = bytes_per_s
+
+    def isolate_site(self, site: str) -> None:
+        self.topology.isolated_sites.add(site)
+        self.update_connections()
+
+    def heal_site(self, site: str) -> None:
+        self.topology.isolated_sites.discard(site)
+        self.update_connections()
+
+    def isolate_node(self, name: str) -> None:
+        self.isolated_nodes.add(name)
+        self.update_connections()
+
+    def heal_node(self, name: str) -> None:
+        self.isolated_nodes.discard(name)
+        self.update_connections()
+
+    def cut_link(self, source_site: str, target_site: str, *, one_way: bool = False) -> None:
+        self.topology.cut_times.setdefault((source_site, target_site), get_time())
+        if not one_way:
+            self.topology.cut_times.setdefault((target_site, source_site), get_time())
+        self.update_connections()
+        schedule_callback(get_time() + DETOUR_DELAY_S, self.update_connections)
+
+    def heal_link(self, first_site: str, second_site: str) -> None:
+        self.topology.cut_times.pop((first_site, second_site), None)
+        self.topology.cut_times.pop((second_site, first_site), None)
+        self.update_connections()
+
+    def heal_all(self) -> None:
+        """End every isolation, link cut and message loss. Bandwidth caps stay."""
+        self.topology.cut_times.clear()
+        self.topology.isolated_sites.clear()
+        self.isolated_nodes.clear()
+        self.loss_probability = 0.0
+        self.update_connections()
+
+    def reset_connections(self, name: str | None = None) -> None:
+        """Reset the connections from and to `name`, or all. Requests in flight may still arrive."""
+        for connection in self._connections.values():
+            if name in (None, connection.client.name, connection.target):
+                connection.close("connection reset", drop_in_flight=self._random.random() < 0.5)
+
+    def open_connection(
+        self, client: SimulatedNetwork, target: str, lane: int, via_site: str | None
+    ) -> Connection:
+        key = (client, target, lane, via_site)
+        if key not in self._connections or self._connections[key].is_closed:
+            self._connections[key] = Connection(self, client, target, via_site)
+        return self._connections[key]
+
+    def update_connections(self) -> None:
+        for key, connection in list(self._connections.items()):
+            if self.endpoints.get(connection.target) not in (None, connection.server):
+                connection.close("target restarted")
+            connection.update_state()
+            if connection.is_closed:
+                del self._connections[key]
+
+    def draw_loss(self) -> bool:
+        return self.loss_probability > 0 and self._random.random() < self.loss_probability
+
+    def notify_observers(self, event: NetworkEvent) -> None:
+        for observer in self.observers:
+            contextvars.Context().run(observer, event)  # Outside the server's process, which it may kill.
