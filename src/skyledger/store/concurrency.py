@@ -7,6 +7,7 @@ from functools import partial
 from itertools import chain, islice
 from typing import Any, Generic, TypeVar
 
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.store import MAX_REQUEST_FILES
 
 ItemT = TypeVar("ItemT")
@@ -66,6 +67,20 @@ async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[],
         future.cancel()
 
 
+def start_call(
+    tasks: asyncio.TaskGroup, compute: Callable[[], Awaitable[ResultT]]
+) -> asyncio.Future[ResultT]:
+    """Run `compute` under `tasks`. An exception goes to the returned future and does not stop the group."""
+    future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
+    coroutine = _resolve_future(future, compute)
+    try:
+        tasks.create_task(coroutine).add_done_callback(lambda _: future.cancel())
+    except RuntimeError as error:
+        coroutine.close()
+        raise RpcError(ErrorCode.UNREACHABLE, "the store is shutting down") from error
+    return future
+
+
 class Batcher(Generic[ItemT, ResultT]):
     """Group commit: items submitted while `process` runs form its next batch."""
 
@@ -109,10 +124,6 @@ class SingleFlight(Generic[ResultT]):
 
     async def share_call(self, key: Hashable, compute: Callable[[], Awaitable[ResultT]]) -> ResultT:
         if key not in self._results:
-            self._tasks.create_task(self._run_call(key, compute))
-            self._results[key] = asyncio.get_running_loop().create_future()
+            self._results[key] = start_call(self._tasks, compute)
+            self._results[key].add_done_callback(lambda _: self._results.pop(key))
         return await asyncio.shield(self._results[key])
-
-    async def _run_call(self, key: Hashable, compute: Callable[[], Awaitable[ResultT]]) -> None:
-        await _resolve_future(self._results[key], compute)
-        del self._results[key]

@@ -1,0 +1,118 @@
+"""Makes this site hold files: the one operation behind handoffs, receipts, repair and the release check."""
+
+import asyncio
+from functools import partial
+
+from skyledger.handoff.fetcher import Fetcher
+from skyledger.handoff.locator import Locator
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.storage import Availability, Sourcing
+from skyledger.protocol.store import HoldRequest
+from skyledger.store.concurrency import SingleFlight, gather_results
+from skyledger.store.inventory import Inventory
+from skyledger.store.peers import StorePeers
+from skyledger.store.reader import RangeReader
+from skyledger.store.receiver import FileReceiver
+from skyledger.store.server import validate_files
+from skyledger.store.writer import Upload, write_copies
+from skyledger.system.disk import Buffer
+
+SHARED_FILE_COPIES = 2  # At each site, for a file that another site holds too (R2).
+MAX_ATTEMPTS = 3
+MAX_CONCURRENT_COPIES = 32
+
+
+class HoldCoordinator:
+    def __init__(
+        self,
+        tasks: asyncio.TaskGroup,
+        name: str,
+        peers: StorePeers,
+        inventory: Inventory,
+        receiver: FileReceiver,
+        fetcher: Fetcher,
+    ) -> None:
+        self._name = name
+        self._peers = peers
+        self._inventory = inventory
+        self._receiver = receiver
+        self._fetcher = fetcher
+        self._locator = Locator(tasks, peers)
+        self._reader = RangeReader(peers)
+        self._replications: SingleFlight[Availability | None] = SingleFlight(tasks)
+        self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
+
+    async def hold_files(self, _caller: Identity, request: HoldRequest) -> list[Availability | None]:
+        files, sourcing = request.files, request.sourcing
+        validate_files(files)
+        if unknown_sites := [site for site in sourcing.sites if site not in self._peers.placements]:
+            raise RpcError(ErrorCode.INVALID, f"source sites {unknown_sites} are not in the cluster")
+        copy_count = self._get_copy_count(sourcing)
+        holders = await self._locator.find_likely_holders(files, copy_count)
+        indexes = [index for index, stores in enumerate(holders) if len(stores) < copy_count]
+        outcomes = await gather_results(
+            self._restore_copies(files[index], sourcing, holders[index]) for index in indexes
+        )
+        results: list[Availability | None] = [Availability.HELD] * len(files)
+        for index, outcome in zip(indexes, outcomes, strict=True):
+            results[index] = outcome
+            self._inventory.count_if_revoked(files[index])
+        return results
+
+    def _get_copy_count(self, sourcing: Sourcing) -> int:
+        pack_copies = self._peers.cluster.get_pack_copies(self._peers.site)
+        return min(pack_copies, SHARED_FILE_COPIES) if sourcing.sites else pack_copies
+
+    async def _restore_copies(
+        self, file: FileRef, sourcing: Sourcing, holders: list[str]
+    ) -> Availability | None:
+        """Start from the likely stores, and search all stores only if that fails."""
+        site = self._peers.site
+        remote_sites = [source for source in sourcing.sites if source != site]
+        sources = {source: self._peers.list_likely_holders(file, source) for source in remote_sites}
+        for _ in range(MAX_ATTEMPTS):
+            needs_fetch = not holders and any(sources.values())
+            if (
+                needs_fetch
+                and self._receiver.is_writable
+                and await self._fetcher.fetch_file(file, sourcing, sources)
+            ):
+                holders = [self._name]
+            if self._inventory.retention.is_refused(file):
+                break
+            if holders:
+                replicate = partial(self._replicate_file, file, holders, self._get_copy_count(sourcing))
+                result = await self._replications.share_call((file, bool(sourcing.sites)), replicate)
+                if result is not None:
+                    return result
+            elif needs_fetch and not self._receiver.is_writable:
+                return None
+            live_sites = [source for source in remote_sites if not self._fetcher.links[source].is_down]
+            search = await self._locator.search_sites(file, [site, *live_sites])
+            holders = self._peers.placements[site].drop_colocated(search[site].holders)
+            sources = {source: search[source].holders for source in live_sites}
+            if not holders and not any(sources.values()):
+                if live_sites == remote_sites and await self._locator.confirm_loss(file, search):
+                    return Availability.LOST
+                break
+        return Availability.UNREACHABLE
+
+    async def _replicate_file(
+        self, file: FileRef, holders: list[str], copy_count: int
+    ) -> Availability | None:
+        """Copy `file` inside the site. Return None if no copy of it can be read."""
+
+        async def read_range(offset: int, size: int) -> Buffer:
+            return (await self._reader.read_ranges([(file, offset, size)], holders=holders))[0]
+
+        upload = Upload(file, read_range, list(holders))
+        async with self._copy_slots:
+            with self._inventory.track_copies([file]):
+                try:
+                    await write_copies(self._peers, [upload], copy_count)
+                except RpcError:
+                    return None
+        if upload.is_refused:
+            return Availability.UNREACHABLE
+        return Availability.HELD if len(upload.holders) >= copy_count else Availability.DEGRADED

@@ -1,0 +1,185 @@
+"""Runs one store's transfers from one other site."""
+
+import asyncio
+import logging
+from collections import Counter
+from contextlib import suppress
+from itertools import zip_longest
+
+from skyledger.handoff.queue import Download, Extent
+from skyledger.handoff.scheduler import LinkScheduler, Request
+from skyledger.net.rpc import Network, RpcError
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.storage import LinkCounters, Purpose
+from skyledger.protocol.store import FIRST_BULK_LANE, READ_RANGES, FileRanges, FileState, Piece
+from skyledger.store.receiver import FileReceiver
+from skyledger.system.clock import get_time, wait_for_event
+
+logger = logging.getLogger(__name__)
+
+REQUEST_TIMEOUT_S = 60.0
+TICK_INTERVAL_S = 0.25
+MAX_UNWRITTEN_BYTES = 64 << 20
+CONNECT_TIMEOUT_S = 5.0
+CONNECT_RETRY_DELAYS_S = (0.0, 0.5, 1.0, 2.0, 4.0, 8.0)
+
+
+class InboundLink:
+    def __init__(
+        self, tasks: asyncio.TaskGroup, network: Network, receiver: FileReceiver, detour_site: str | None
+    ) -> None:
+        self._tasks = tasks
+        self._network = network
+        self._receiver = receiver
+        self._scheduler = LinkScheduler(detour_site)
+        self._results: dict[Download, asyncio.Future[bool]] = {}
+        self._counters: Counter[str] = Counter()  # By field of `LinkCounters`.
+        self._unwritten_bytes = 0
+        self._wakeup = asyncio.Event()
+        self.is_down = False  # The site fell silent, and has not answered since.
+
+    def get_counters(self) -> LinkCounters:
+        return LinkCounters(**self._counters)
+
+    async def fetch_file(self, download: Download) -> bool:
+        """Return whether this store now holds the file."""
+        if not self._results:
+            self._scheduler.reset_silence()
+        self._results[download] = asyncio.get_running_loop().create_future()
+        self._counters["backlog_bytes"] += download.count_bytes(download.missing_chunks)
+        self._scheduler.queue.add_download(download)
+        self._wakeup.set()
+        return await asyncio.shield(self._results[download])
+
+    def update_priorities(self, download: Download) -> None:
+        self._scheduler.queue.update_priorities(download)
+
+    def finish_download(self, download: Download, *, is_held: bool) -> None:
+        if result := self._results.pop(download, None):
+            self._counters["backlog_bytes"] -= download.count_bytes(download.missing_chunks)
+            download.missing_chunks.clear()
+            download.unrequested_chunks.clear()
+            result.set_result(is_held)
+
+    async def open_connection(self, store: str) -> None:
+        """Connect ahead of the first transfer, and measure the round trip before any queue forms."""
+        for delay_s in CONNECT_RETRY_DELAYS_S:
+            await asyncio.sleep(delay_s)
+            with suppress(RpcError):
+                for _ in range(2):  # The first call includes the handshake.
+                    sent_at = get_time()
+                    await self._network.call(
+                        store, READ_RANGES, [], timeout_s=CONNECT_TIMEOUT_S, lane=FIRST_BULK_LANE
+                    )
+                self._scheduler.windows[None].record_round_trip(get_time() - sent_at)
+                self._scheduler.sources[store].record_reply(get_time(), None, FIRST_BULK_LANE)
+                return
+
+    async def run(self) -> None:
+        next_tick_at = get_time()
+        while True:
+            if not self._results:
+                await self._wakeup.wait()
+            await wait_for_event(self._wakeup, TICK_INTERVAL_S)
+            now = get_time()
+            if now >= next_tick_at:
+                next_tick_at = now + TICK_INTERVAL_S
+                self._check_timeouts(now)
+            if self._unwritten_bytes < MAX_UNWRITTEN_BYTES:
+                for request in self._scheduler.plan_requests(now, self._counters["backlog_bytes"]):
+                    self._tasks.create_task(self._send_request(request))
+
+    def _check_timeouts(self, now: float) -> None:
+        self._scheduler.hedge_requests(now)
+        if self._scheduler.is_silent(now):
+            self.is_down = True
+            for download in list(self._results):
+                self.finish_download(download, is_held=False)
+
+    async def _send_request(self, request: Request) -> None:
+        ranges = [
+            FileRanges(extent.download.file, [extent.offset], [extent.size]) for extent in request.extents
+        ]
+        try:
+            reply = await self._network.call(
+                request.store,
+                READ_RANGES,
+                ranges,
+                timeout_s=REQUEST_TIMEOUT_S,
+                lane=request.lane,
+                via_site=request.via_site,
+            )
+        except RpcError as error:
+            logger.debug("a read from %s failed: %s", request.store, error)
+            self._handle_failure(request)
+        else:
+            await self._handle_reply(request, reply)
+
+    def _handle_failure(self, request: Request) -> None:
+        self._scheduler.record_failure(get_time(), request)
+        is_down = request.via_site is None and self._scheduler.sources[request.store].is_down
+        for extent in request.extents:
+            self._retry_extent(extent, request.store if is_down else None)
+        self._wakeup.set()
+
+    def _retry_extent(self, extent: Extent, excluded_store: str | None) -> None:
+        download = extent.download
+        if excluded_store in download.sources:
+            download.sources.remove(excluded_store)
+        if download.sources:
+            self._scheduler.queue.requeue_chunks(download, extent.chunks)
+        elif download.missing_chunks:
+            self.finish_download(download, is_held=False)
+
+    async def _handle_reply(self, request: Request, reply: list[bytes | FileState]) -> None:
+        self.is_down = False
+        received = []
+        reply_bytes = 0
+        for extent, data in zip_longest(request.extents, reply[: len(request.extents)]):
+            if not isinstance(data, bytes) or len(data) != extent.size:
+                self._retry_extent(extent, request.store)
+                continue
+            reply_bytes += extent.size
+            if self._record_arrival(extent):
+                received.append((extent.download, Piece(extent.download.file, extent.offset, data)))
+        self._scheduler.record_reply(get_time(), request, reply_bytes)
+        self._wakeup.set()
+        self._unwritten_bytes += reply_bytes
+        await self._write_pieces(received)
+        if self._unwritten_bytes >= MAX_UNWRITTEN_BYTES:
+            self._wakeup.set()
+        self._unwritten_bytes -= reply_bytes
+
+    def _record_arrival(self, extent: Extent) -> bool:
+        """Return whether `extent` has a chunk that was still missing."""
+        download = extent.download
+        new_chunks = extent.chunks & download.missing_chunks
+        download.missing_chunks -= new_chunks
+        download.unrequested_chunks -= new_chunks
+        new_bytes = download.count_bytes(new_chunks)
+        self._counters["backlog_bytes"] -= new_bytes
+        self._counters[_get_counter_name(download)] += new_bytes
+        self._counters["repeated_bytes"] += extent.size - new_bytes
+        return bool(new_chunks)
+
+    async def _write_pieces(self, received: list[tuple[Download, Piece]]) -> None:
+        for download, _ in received:
+            download.pending_write_count += 1
+        try:
+            states = await self._receiver.write_pieces([piece for _, piece in received])
+        except RpcError as error:
+            logger.info("cannot store fetched bytes: %s", error)
+            states = [FileState.ABSENT] * len(received)
+        for (download, _), state in zip(received, states, strict=True):
+            download.pending_write_count -= 1
+            # With no chunk or write outstanding, an incomplete file was discarded during the transfer.
+            if state != FileState.IN_FLIGHT or not (download.missing_chunks or download.pending_write_count):
+                self.finish_download(download, is_held=state == FileState.HELD)
+
+
+def _get_counter_name(download: Download) -> str:
+    if download.file.kind in (FileKind.MANIFEST, FileKind.DOCUMENT):
+        return "manifest_bytes"
+    if download.file.kind == FileKind.PUBLISHED:
+        return "published_bytes"
+    return "input_bytes" if Purpose.INPUT in download.priorities else "frontier_bytes"

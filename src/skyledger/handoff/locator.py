@@ -1,0 +1,65 @@
+"""Finds the copies of files. Concurrent lookups share requests."""
+
+import asyncio
+from collections.abc import Sequence
+from functools import partial
+from itertools import compress
+
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.store import CHECK_FILES, FileState
+from skyledger.store.concurrency import Batcher, gather_results
+from skyledger.store.peers import CHECK_TIMEOUT_S, SearchResult, StorePeers
+
+
+class Locator:
+    def __init__(self, tasks: asyncio.TaskGroup, peers: StorePeers) -> None:
+        self._peers = peers
+        self._placement = peers.placements[peers.site]
+        self._checks: dict[str, Batcher[FileRef, bool]] = {
+            store: Batcher(tasks, partial(self._check_store, store)) for store in self._placement.stores
+        }
+        self._searches: dict[str, Batcher[FileRef, SearchResult]] = {
+            site: Batcher(tasks, partial(peers.search_site, site)) for site in peers.placements
+        }
+
+    async def find_likely_holders(self, files: Sequence[FileRef], copy_count: int) -> list[list[str]]:
+        """Ask each file's first `copy_count` local stores, and the next few if one of them lacks it."""
+        candidates = [self._peers.list_likely_holders(file, self._peers.site) for file in files]
+        holders: list[list[str]] = [[] for _ in files]
+        for selection in (slice(copy_count), slice(copy_count, None)):
+            by_store: dict[str, list[int]] = {}
+            for index, stores in enumerate(candidates):
+                if len(holders[index]) < copy_count:
+                    for store in stores[selection]:
+                        by_store.setdefault(store, []).append(index)
+            replies = await gather_results(
+                self._checks[store].submit_items([files[index] for index in indexes])
+                for store, indexes in by_store.items()
+            )
+            for (store, indexes), reply in zip(by_store.items(), replies, strict=True):
+                for index in compress(indexes, reply):
+                    holders[index].append(store)
+        return [self._placement.drop_colocated(stores) for stores in holders]
+
+    async def _check_store(self, store: str, files: list[FileRef]) -> list[bool]:
+        if not self._peers.is_down(store):
+            reply = await self._peers.call_store(store, CHECK_FILES, files, timeout_s=CHECK_TIMEOUT_S)
+            if not isinstance(reply, RpcError):
+                return [state == FileState.HELD for state in reply.states]
+        return [False] * len(files)
+
+    async def search_sites(self, file: FileRef, sites: Sequence[str]) -> dict[str, SearchResult]:
+        """Ask every store of `sites`."""
+        results = await gather_results(self._searches[site].submit_items([file]) for site in sites)
+        return {site: result for site, [result] in zip(sites, results, strict=True)}
+
+    async def confirm_loss(self, file: FileRef, first_search: dict[str, SearchResult]) -> bool:
+        """Return whether there was an instant at which no store of the searched sites had `file`.
+
+        Stores answer at different times, so one search can miss a copy that moves. A store that gains and
+        loses the file between two searches changes its contents token.
+        """
+        if any(result.absence_tokens is None for result in first_search.values()):
+            return False
+        return await self.search_sites(file, list(first_search)) == first_search

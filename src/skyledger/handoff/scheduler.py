@@ -1,0 +1,118 @@
+"""The decisions of one store about its transfers from one other site. No I/O."""
+
+import math
+from dataclasses import dataclass, field
+
+from skyledger.handoff.detour import DetourPolicy
+from skyledger.handoff.queue import DownloadQueue, Extent
+from skyledger.handoff.sources import SourceTable
+from skyledger.handoff.window import Window
+from skyledger.store.placement import SMALL_FILE_BYTES
+
+# Counts the cost of a file on disk and on the wire, and keeps a request under MAX_REQUEST_FILES.
+MIN_EXTENT_BYTES = 2048
+SILENCE_TIMEOUT_S = 3.0
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    store: str
+    via_site: str | None
+    sent_at: float
+    extents: list[Extent] = field(default_factory=list)
+    size: int = 0
+    lane: int = 0
+    concurrent_bytes: int = 0
+    is_on_open_lane: bool = False  # Otherwise its latency includes a handshake.
+    is_hedged: bool = False
+
+
+class LinkScheduler:
+    def __init__(self, detour_site: str | None) -> None:
+        self.queue = DownloadQueue()
+        self.sources = SourceTable()
+        self.windows = {via_site: Window() for via_site in (None, detour_site)}
+        self.requests: dict[Request, None] = {}  # In flight, oldest first.
+        self._detour = DetourPolicy()
+        self._detour_site = detour_site
+        self._failing_since = math.inf  # The first failure after the last reply.
+
+    def is_silent(self, now: float) -> bool:
+        """Return whether calls fail and no store of the site has answered for a while."""
+        return now - self._failing_since >= SILENCE_TIMEOUT_S
+
+    def reset_silence(self) -> None:
+        self._failing_since = math.inf
+
+    def plan_requests(self, now: float, backlog_bytes: int) -> list[Request]:
+        """Fill the windows with the most urgent chunks."""
+        routes = [self._detour_site, None] if self._detour_site and self._detour.is_enabled else [None]
+        requests = [request for via_site in routes for request in self._fill_window(now, via_site)]
+        direct = self.windows[None]
+        is_saturated = direct.get_free_bytes() < direct.get_request_bytes()
+        self._detour.update_choice(now, backlog_bytes, is_saturated=is_saturated)
+        return requests
+
+    def _fill_window(self, now: float, via_site: str | None) -> list[Request]:
+        window = self.windows[via_site]
+        request_bytes = window.get_request_bytes()
+        requests: list[Request] = []
+        last_requests: dict[str, Request] = {}
+        while window.get_free_bytes() >= request_bytes and (extent := self.queue.take_extent(request_bytes)):
+            is_striped = extent.download.file.size >= SMALL_FILE_BYTES
+            store = self.sources.choose_store(now, extent.download.sources, is_striped=is_striped)
+            size = max(extent.size, MIN_EXTENT_BYTES)
+            request = last_requests.get(store)
+            if request is None or request.size + size > request_bytes:
+                request = last_requests[store] = Request(store, via_site, now)
+                requests.append(request)
+            request.extents.append(extent)
+            request.size += size
+            window.in_flight_bytes += size
+            self.sources[store].in_flight_bytes += size
+        for request in requests:
+            source = self.sources[request.store]
+            request.lane = source.choose_lane(via_site)
+            request.is_on_open_lane = (via_site, request.lane) in source.open_lanes
+            request.concurrent_bytes = window.in_flight_bytes
+            source.lane_bytes[via_site, request.lane] += request.size
+            self.requests[request] = None
+        return requests
+
+    def hedge_requests(self, now: float) -> None:
+        """Queue the chunks of overdue requests again, for another replica. The first reply wins."""
+        for request in self.requests:
+            window = self.windows[request.via_site]
+            if not request.is_hedged and now - request.sent_at > window.get_hedge_delay():
+                request.is_hedged = True
+                window.hedged_bytes += request.size
+                self.sources[request.store].apply_penalty(now)
+                for extent in request.extents:
+                    # If every replica is slow, then the link is, and a second request would only add load.
+                    if any(now >= self.sources[store].avoided_until for store in extent.download.sources):
+                        self.queue.requeue_chunks(extent.download, extent.chunks)
+
+    def record_reply(self, now: float, request: Request, reply_bytes: int) -> None:
+        self._release_request(request)
+        self.reset_silence()
+        self.sources[request.store].record_reply(now, request.via_site, request.lane)
+        self._detour.record_reply(reply_bytes, is_detour=request.via_site is not None)
+        if request.is_on_open_lane and reply_bytes:
+            window = self.windows[request.via_site]
+            window.record_reply(now, now - request.sent_at, request.size, request.concurrent_bytes)
+
+    def record_failure(self, now: float, request: Request) -> None:
+        self._release_request(request)
+        if request.via_site is None:
+            self.sources[request.store].record_failure(now, request.sent_at)
+            self._failing_since = min(self._failing_since, now)
+        else:
+            self._detour.disable_detour(now)
+
+    def _release_request(self, request: Request) -> None:
+        del self.requests[request]
+        window, source = self.windows[request.via_site], self.sources[request.store]
+        window.in_flight_bytes -= request.size
+        window.hedged_bytes -= request.size * request.is_hedged
+        source.in_flight_bytes -= request.size
+        source.lane_bytes[request.via_site, request.lane] -= request.size

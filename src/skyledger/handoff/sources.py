@@ -1,0 +1,70 @@
+"""Which store of another site serves a request, and on which connection."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from skyledger.protocol.store import FIRST_BULK_LANE
+
+LANES = range(FIRST_BULK_LANE, FIRST_BULK_LANE + 32)
+LANE_BYTES = 1 << 20  # A lane takes a request below this load. TCP's default window is about 2.5 MB.
+MIN_PENALTY_S = 5.0
+MAX_PENALTY_S = 60.0
+MAX_CONSECUTIVE_FAILURES = 2  # One failure may be a connection reset, which an immediate retry overcomes.
+STRIPE_COUNT = 2  # A site that holds a file has at least this many copies.
+
+
+@dataclass(slots=True)
+class Source:
+    """The state of one remote store."""
+
+    in_flight_bytes: int = 0
+    failure_count: int = 0
+    failed_at: float = float("-inf")
+    penalty_s: float = MIN_PENALTY_S
+    avoided_until: float = float("-inf")
+    # Both are keyed by the site that relays the connection, if any, and the lane.
+    lane_bytes: Counter[tuple[str | None, int]] = field(default_factory=Counter)
+    open_lanes: set[tuple[str | None, int]] = field(default_factory=set)
+
+    @property
+    def is_down(self) -> bool:
+        return self.failure_count >= MAX_CONSECUTIVE_FAILURES
+
+    def choose_lane(self, via_site: str | None) -> int:
+        """Use as few connections as the load needs, so that they stay open with large TCP windows."""
+        for lane in LANES:
+            if self.lane_bytes[via_site, lane] < LANE_BYTES:
+                return lane
+        return min(LANES, key=lambda lane: self.lane_bytes[via_site, lane])
+
+    def record_reply(self, now: float, via_site: str | None, lane: int) -> None:
+        self.open_lanes.add((via_site, lane))
+        self.failure_count = 0
+        if now >= self.avoided_until:
+            self.penalty_s = MIN_PENALTY_S
+
+    def record_failure(self, now: float, sent_at: float) -> None:
+        """Requests that were in flight together count as one failure."""
+        if sent_at >= self.failed_at:
+            self.open_lanes.clear()
+            self.failure_count += 1
+            self.failed_at = now
+            if self.is_down:
+                self.apply_penalty(now)
+
+    def apply_penalty(self, now: float) -> None:
+        if now >= self.avoided_until:
+            self.avoided_until = now + self.penalty_s
+            self.penalty_s = min(2 * self.penalty_s, MAX_PENALTY_S)
+
+
+class SourceTable(dict[str, Source]):
+    def __missing__(self, store: str) -> Source:
+        return self.setdefault(store, Source())
+
+    def choose_store(self, now: float, candidates: Sequence[str], *, is_striped: bool) -> str:
+        preferred = [store for store in candidates if now >= self[store].avoided_until] or candidates
+        return min(
+            preferred[: STRIPE_COUNT if is_striped else 1], key=lambda store: self[store].in_flight_bytes
+        )

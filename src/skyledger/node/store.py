@@ -1,0 +1,83 @@
+"""Wires one store process."""
+
+import asyncio
+import logging
+from random import Random
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.handoff.blocks import BlockCoordinator
+from skyledger.handoff.coordinator import HoldCoordinator
+from skyledger.handoff.fetcher import Fetcher
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import Network, RpcError
+from skyledger.protocol.storage import HEARTBEAT_INTERVAL_S, SEND_HEARTBEAT, StoreHeartbeat
+from skyledger.protocol.store import HOLD_BLOCKS, HOLD_FILES, SEAL_BLOCK
+from skyledger.store.cleanup import Cleaner
+from skyledger.store.client import StoreClient
+from skyledger.store.inventory import Inventory
+from skyledger.store.loopback import LoopbackNetwork
+from skyledger.store.pack_lists import PackLists
+from skyledger.store.receiver import FileReceiver
+from skyledger.store.scrub import run_scrub
+from skyledger.store.sealing import BlockSealer
+from skyledger.store.server import FileServer
+from skyledger.system.disk import Disk
+
+logger = logging.getLogger(__name__)
+
+HEARTBEAT_TIMEOUT_S = 3.0
+
+
+async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: Disk, random: Random) -> None:
+    """Serve as the store `name` until cancelled."""
+    async with asyncio.TaskGroup() as tasks:
+        inventory = Inventory(tasks, disk, random)
+        receiver = FileReceiver(disk, inventory)
+        await inventory.load_index()
+        await receiver.load_partial_files()
+
+        network = LoopbackNetwork(tasks, network, name)
+        client = StoreClient(network, cluster)
+        pack_lists = PackLists(tasks, client)
+        cleaner = Cleaner(inventory, receiver, pack_lists)
+        fetcher = Fetcher(tasks, cluster, network, inventory, receiver)
+        coordinator = HoldCoordinator(tasks, name, client.peers, inventory, receiver, fetcher)
+        FileServer(inventory, receiver).register_handlers(network)
+        network.register_handler(HOLD_FILES, coordinator.hold_files)
+        network.register_handler(HOLD_BLOCKS, BlockCoordinator(client, pack_lists).hold_blocks)
+        network.register_handler(SEAL_BLOCK, BlockSealer(tasks, network, client).seal_block)
+
+        fetcher.start_links(name)
+        tasks.create_task(cleaner.run_deletions())
+        tasks.create_task(cleaner.run_sweeps())
+        tasks.create_task(run_scrub(inventory, random))
+        leader = LeaderClient(network, cluster.list_nodes(network.identity.site, Role.REGISTRY))
+        await _send_heartbeats(name, leader, inventory, receiver, fetcher, cleaner)
+
+
+async def _send_heartbeats(
+    name: str,
+    leader: LeaderClient,
+    inventory: Inventory,
+    receiver: FileReceiver,
+    fetcher: Fetcher,
+    cleaner: Cleaner,
+) -> None:
+    while True:
+        heartbeat = StoreHeartbeat(
+            store=name,
+            contents_token=inventory.contents_token,
+            ledger_sequence=inventory.retention.ledger_sequence,
+            is_writable=receiver.is_writable,
+            refused_file_count=inventory.refused_file_count,
+            links={site: link.get_counters() for site, link in fetcher.links.items()},
+        )
+        try:
+            update = await leader.call(SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S)
+        except RpcError as error:
+            logger.debug("the heartbeat failed: %s", error)
+        else:
+            cleaner.apply_update(update)
+            if update.blocks:
+                fetcher.cancel_refused()
+        await asyncio.sleep(HEARTBEAT_INTERVAL_S)

@@ -1,0 +1,119 @@
+"""The format of a stored file: a header, one checksum for each chunk, then the contents. Calls block."""
+
+import hashlib
+import struct
+import zlib
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+
+from xxhash import xxh3_64_digest
+
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.store import CHUNK_BYTES
+from skyledger.system.disk import Buffer, Disk, File
+from skyledger.system.errors import SkyledgerError
+
+MAGIC = b"SKYSTORE"
+VERSION = 1
+CHECKSUM_BYTES = 8
+SCAN_CHUNK_COUNT = 32  # Chunks in memory at once while a whole file is read.
+_HEADER = struct.Struct("<8sII")
+
+
+class CorruptFileError(SkyledgerError):
+    """Stored bytes differ from those that were written."""
+
+
+def count_chunks(size: int) -> int:
+    return -(-size // CHUNK_BYTES)
+
+
+def get_chunk_range(offset: int, size: int) -> range:
+    return range(offset // CHUNK_BYTES, count_chunks(offset + size))
+
+
+def encode_header(version: int) -> bytes:
+    # The checksum distinguishes another release's file, which must be kept, from a corrupt one.
+    return _HEADER.pack(MAGIC, version, zlib.crc32(MAGIC, version))
+
+
+class Container:
+    def __init__(self, handle: File, file: FileRef) -> None:
+        self.handle = handle
+        self._file = file
+        self._chunk_count = count_chunks(file.size)
+        self._data_offset = _HEADER.size + CHECKSUM_BYTES * self._chunk_count
+        # Seeding by digest and chunk index also detects intact bytes at the wrong position.
+        self._seed = int.from_bytes(file.digest[:7], "little")
+
+    def write_chunks(self, offset: int, data: Buffer) -> None:
+        """Write whole chunks from `offset`, which is a chunk boundary. Chunk 0 includes the header."""
+        first_chunk = offset // CHUNK_BYTES
+        checksums = self._compute_checksums(first_chunk, data)
+        if first_chunk == 0:
+            self.handle.write(0, encode_header(VERSION) + checksums)
+        else:
+            self.handle.write(_HEADER.size + CHECKSUM_BYTES * first_chunk, checksums)
+        self.handle.write(self._data_offset + offset, data)
+
+    def verify_header(self) -> None:
+        header = self.handle.read(0, _HEADER.size)
+        _, version, _ = _HEADER.unpack(header.ljust(_HEADER.size))
+        if header != encode_header(version):
+            raise CorruptFileError(f"{self._file} has a corrupt header")
+        if version != VERSION:
+            raise SkyledgerError(f"{self._file} has format version {version}; this release reads {VERSION}")
+
+    def verify_size(self) -> None:
+        if (size := self.handle.get_size() - self._data_offset) != self._file.size:
+            raise CorruptFileError(f"{self._file} has {size} bytes instead of {self._file.size}")
+
+    def read_chunks(self, chunks: range) -> bytes:
+        offset = chunks.start * CHUNK_BYTES
+        size = min(len(chunks) * CHUNK_BYTES, self._file.size - offset)
+        data = self.handle.read(self._data_offset + offset, size)
+        checksums = self.handle.read(
+            _HEADER.size + CHECKSUM_BYTES * chunks.start, CHECKSUM_BYTES * len(chunks)
+        )
+        if len(data) != size or self._compute_checksums(chunks.start, data) != checksums:
+            raise CorruptFileError(f"{self._file} is corrupt in the {size} bytes at offset {offset}")
+        return data
+
+    def read_ranges(self, offsets: Sequence[int], sizes: Sequence[int]) -> bytes:
+        """Return the ranges concatenated. Ranges inside one chunk share its read and its verification."""
+        parts = [b""] * len(offsets)
+        data, data_offset = b"", 0
+        for index in sorted(range(len(offsets)), key=offsets.__getitem__):
+            offset, size = offsets[index], sizes[index]
+            if offset + size > data_offset + len(data):
+                chunks = get_chunk_range(offset, size)
+                data, data_offset = self.read_chunks(chunks), chunks.start * CHUNK_BYTES
+            parts[index] = data[offset - data_offset : offset - data_offset + size]
+        return b"".join(parts)
+
+    def compute_digest(self) -> bytes:
+        digest = hashlib.sha256()
+        for start in range(0, self._chunk_count, SCAN_CHUNK_COUNT):
+            digest.update(self.read_chunks(range(start, min(start + SCAN_CHUNK_COUNT, self._chunk_count))))
+        return digest.digest()
+
+    def iterate_missing_chunks(self) -> Iterator[int]:
+        """Yield the chunks of a partial file that were never written, or that a crash has damaged."""
+        for chunk in range(self._chunk_count):
+            try:
+                if chunk == 0:
+                    self.verify_header()
+                self.read_chunks(range(chunk, chunk + 1))
+            except SkyledgerError:
+                yield chunk
+
+    def _compute_checksums(self, first_chunk: int, data: Buffer) -> bytes:
+        view = memoryview(data)
+        starts = enumerate(range(0, len(view), CHUNK_BYTES), self._seed + first_chunk)
+        return b"".join([xxh3_64_digest(view[start : start + CHUNK_BYTES], seed) for seed, start in starts])
+
+
+@contextmanager
+def open_container(disk: Disk, path: str, file: FileRef, *, create: bool = False) -> Iterator[Container]:
+    with closing(disk.open_file(path, create=create)) as handle:
+        yield Container(handle, file)

@@ -1,0 +1,143 @@
+"""The files that one store holds. The index changes only on the event loop, and threads do the disk work."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from random import Random
+
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.store import FileRanges, FileState
+from skyledger.store.concurrency import Batcher, split_batches
+from skyledger.store.directory import StoreDirectory
+from skyledger.store.retention import BlockKey, RetentionTable
+from skyledger.system.disk import Disk
+
+logger = logging.getLogger(__name__)
+
+DELETE_BATCH_FILES = 64
+
+
+class Inventory:
+    def __init__(self, tasks: asyncio.TaskGroup, disk: Disk, random: Random) -> None:
+        self._directory = StoreDirectory(disk)
+        self._random = random
+        self.retention = RetentionTable()
+        self.contents_token = random.getrandbits(63)
+        self.refused_file_count = 0
+        self.unswept_blocks: dict[BlockKey, None] = {}  # Accepted, and not yet compared with the manifest.
+        # A file's value is the number of the commit that wrote it, or 0 if it was found at the start.
+        self._blocks: dict[BlockKey, dict[FileRef, int]] = {}
+        self._commit_count = 0
+        self._unsynced_files: set[FileRef] = set()  # Found at the start, and possibly only in the page cache.
+        self._synced_epochs: set[tuple[str, int, int]] = set()  # Their directories are durable.
+        self._copies_in_flight: Counter[FileRef] = Counter()
+        self._committer: Batcher[tuple[FileRef, str], FileState] = Batcher(tasks, self._commit_batch)
+        self._commit_lock = asyncio.Lock()
+
+    async def load_index(self) -> None:
+        files = await asyncio.to_thread(self._directory.recover_files)
+        self._unsynced_files.update(files)
+        self._add_files(files)
+
+    def _add_files(self, files: Iterable[FileRef]) -> None:
+        for file in files:
+            self._blocks.setdefault((file.campaign, file.block), {})[file] = self._commit_count
+
+    def list_blocks(self) -> list[BlockKey]:
+        return list(self._blocks)
+
+    def list_files(self, block: BlockKey) -> list[FileRef]:
+        return list(self._blocks.get(block, ()))
+
+    def get_state(self, file: FileRef) -> FileState:
+        """Answer from the index alone."""
+        if self.retention.is_refused(file):
+            return FileState.REFUSED
+        if file in self._blocks.get((file.campaign, file.block), ()):
+            return FileState.HELD
+        return FileState.IN_FLIGHT if file in self._copies_in_flight else FileState.ABSENT
+
+    @contextmanager
+    def track_copies(self, files: Sequence[FileRef]) -> Iterator[None]:
+        """Report `files` as IN_FLIGHT instead of ABSENT, so that nobody concludes that they are lost."""
+        self._copies_in_flight.update(files)
+        try:
+            yield
+        finally:
+            for file in files:
+                self._copies_in_flight[file] -= 1
+                if not self._copies_in_flight[file]:
+                    del self._copies_in_flight[file]
+
+    def count_if_revoked(self, file: FileRef) -> None:
+        self.refused_file_count += self.retention.is_revoked(file)
+
+    async def commit_files(self, staged: Sequence[tuple[FileRef, str]]) -> list[FileState]:
+        """Take over verified, fsynced files at the given paths. Concurrent calls share directory syncs."""
+        return await self._committer.submit_items(staged)
+
+    async def _commit_batch(self, staged: list[tuple[FileRef, str]]) -> list[FileState]:
+        files = [file for file, _ in staged]
+        async with self._commit_lock:
+            epochs = {(file.campaign, file.block, file.epoch): file for file in files}
+            first_files = [file for epoch, file in epochs.items() if epoch not in self._synced_epochs]
+            await asyncio.to_thread(self._directory.install_files, staged, first_files)
+            self._synced_epochs.update(epochs)
+            self._commit_count += 1
+            self._add_files(files)
+        # A retention update may have arrived during the write.
+        self.schedule_sweeps((file.campaign, file.block) for file in files)
+        await self.delete_refused(files)
+        return [self.get_state(file) for file in files]
+
+    async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:
+        """Answer HELD only for files that are durably on the disk now."""
+        commit_count = self._commit_count
+        if held := [file for file in files if self.get_state(file) == FileState.HELD]:
+            unsynced = self._unsynced_files.intersection(held)
+            results = await asyncio.to_thread(self._directory.check_files, held, unsynced)
+            for file, is_intact in zip(held, results, strict=True):
+                if not is_intact:
+                    await self._drop_damaged(file, commit_count)
+            self._unsynced_files -= unsynced
+        return [self.get_state(file) for file in files]
+
+    async def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileState]:
+        commit_count = self._commit_count
+        results: list[bytes | FileState] = [self.get_state(request.file) for request in requests]
+        if indexes := [index for index, state in enumerate(results) if state == FileState.HELD]:
+            buffers = await asyncio.to_thread(
+                self._directory.read_ranges, [requests[index] for index in indexes]
+            )
+            for index, data in zip(indexes, buffers, strict=True):
+                if data is None:
+                    await self._drop_damaged(requests[index].file, commit_count)
+                results[index] = FileState.ABSENT if data is None else data
+        return results
+
+    async def _drop_damaged(self, file: FileRef, commit_count: int) -> None:
+        """Remove `file`, unless a commit after the first `commit_count` has replaced the damaged copy."""
+        async with self._commit_lock:
+            files = self._blocks[file.campaign, file.block]
+            if file in files and files[file] <= commit_count:
+                logger.warning("dropping %s: it is corrupt or missing", file)
+                del files[file]
+                self._synced_epochs.clear()  # Directories may be missing too.
+                self.contents_token = self._random.getrandbits(63)
+                await asyncio.to_thread(self._directory.remove_files, [file])
+
+    def schedule_sweeps(self, blocks: Iterable[BlockKey]) -> None:
+        for block in blocks:
+            if block in self._blocks and self.retention.get_accepted_manifest(block):
+                self.unswept_blocks[block] = None
+
+    async def delete_refused(self, files: Iterable[FileRef]) -> None:
+        """Delete those of the indexed `files` that the retention table refuses."""
+        for batch in split_batches(filter(self.retention.is_refused, files), DELETE_BATCH_FILES):
+            for file in batch:
+                if self._blocks[file.campaign, file.block].pop(file, None) is not None:
+                    self._unsynced_files.discard(file)
+                    self.count_if_revoked(file)
+            await asyncio.to_thread(self._directory.remove_files, batch)

@@ -1,0 +1,60 @@
+"""Paths in a store's directory. A path encodes the whole `FileRef`, so listing rebuilds the index."""
+
+import re
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
+
+FILES_DIRECTORY = "files"
+PARTIAL_DIRECTORY = "partial"  # Files that arrive in pieces. They survive a restart.
+TEMPORARY_DIRECTORY = "temporary"  # Emptied at each start.
+MAX_FILE_BYTES = 1 << 40
+MAX_NUMBER = 1 << 32
+
+_CAMPAIGN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+_KIND_NAMES = {kind: kind.name.lower() for kind in FileKind}
+
+
+def validate_file(file: FileRef) -> None:
+    """Raise INVALID unless `file` gives a path inside the store's directory."""
+    if not _CAMPAIGN_NAME.fullmatch(file.campaign):
+        problem = f"campaign {file.campaign[:80]!r} does not match {_CAMPAIGN_NAME.pattern}"
+    elif not (NO_BLOCK <= file.block < MAX_NUMBER and 0 <= file.epoch < MAX_NUMBER):
+        problem = f"block {file.block} or epoch {file.epoch} is out of range"
+    elif (file.block == NO_BLOCK) != (file.kind == FileKind.DOCUMENT):
+        problem = f"block must be {NO_BLOCK} for documents, and only for them"
+    elif len(file.digest) != 32:
+        problem = f"digest has {len(file.digest)} bytes instead of 32"
+    elif not 0 <= file.size <= MAX_FILE_BYTES:
+        problem = f"size {file.size} is not between 0 and {MAX_FILE_BYTES}"
+    else:
+        return
+    raise RpcError(ErrorCode.INVALID, f"{file}: {problem}")
+
+
+def format_path(file: FileRef) -> str:
+    name = f"{_KIND_NAMES[file.kind]}-{file.digest.hex()}-{file.size}"
+    return f"{FILES_DIRECTORY}/{file.campaign}/{file.block}/{file.epoch}/{name}"
+
+
+def format_partial_path(file: FileRef) -> str:
+    return f"{PARTIAL_DIRECTORY}/{'+'.join(format_path(file).split('/')[1:])}"
+
+
+def parse_path(path: str) -> FileRef | None:
+    """Invert `format_path` and `format_partial_path`. Return None for any other path."""
+    try:
+        _, campaign, block, epoch, name = re.split(r"[/+]", path)
+        kind, digest, size = name.split("-")
+        file = FileRef(
+            campaign, int(block), int(epoch), FileKind[kind.upper()], bytes.fromhex(digest), int(size)
+        )
+    except (KeyError, ValueError):
+        return None
+    return file if path == format_path(file) or path == format_partial_path(file) else None
+
+
+def list_parents(file: FileRef) -> list[str]:
+    """Return the directories that contain `file`, innermost first."""
+    parts = format_path(file).split("/")
+    return ["/".join(parts[:depth]) for depth in range(len(parts) - 1, 0, -1)]

@@ -1,0 +1,49 @@
+"""Reads the lists of packs that manifests name."""
+
+import asyncio
+from collections import OrderedDict
+from functools import partial
+
+from skyledger.formats.manifest import list_packs
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import SingleFlight
+
+FOOTER_BYTES = 32 << 10  # Enough for about 300 packs and inputs.
+MAX_CACHED_PACKS = 200_000
+MAX_CONCURRENT_READS = 8
+
+
+class PackLists:
+    def __init__(self, tasks: asyncio.TaskGroup, client: StoreClient) -> None:
+        self._client = client
+        self._cache: OrderedDict[FileRef, list[FileRef]] = OrderedDict()
+        self._cached_pack_count = 0
+        self._reads: SingleFlight[list[FileRef]] = SingleFlight(tasks)
+        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
+
+    async def list_packs(self, manifest: FileRef) -> list[FileRef]:
+        """Raises `RpcError` unless `manifest` can be read at this site."""
+        if manifest in self._cache:
+            return self._cache[manifest]
+        return await self._reads.share_call(manifest, partial(self._load_packs, manifest))
+
+    async def _load_packs(self, manifest: FileRef) -> list[FileRef]:
+        async with self._read_slots:
+            packs = self._cache[manifest] = await self._read_footer(
+                manifest, min(FOOTER_BYTES, manifest.size)
+            )
+        self._cached_pack_count += len(packs) + 1
+        while self._cached_pack_count > MAX_CACHED_PACKS:
+            self._cached_pack_count -= len(self._cache.popitem(last=False)[1]) + 1
+        return packs
+
+    async def _read_footer(self, manifest: FileRef, size: int) -> list[FileRef]:
+        [suffix] = await self._client.read_ranges([(manifest, manifest.size - size, size)])
+        try:
+            return await asyncio.to_thread(list_packs, suffix)
+        except ValueError as error:
+            if size == manifest.size:
+                raise RpcError(ErrorCode.INVALID, f"{manifest}: {error}") from error
+        return await self._read_footer(manifest, min(8 * size, manifest.size))

@@ -1,0 +1,154 @@
+"""Turns uploaded or fetched pieces into files of the inventory."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from pyroaring import BitMap
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.store import FileState, Piece
+from skyledger.store.container import CorruptFileError, count_chunks, get_chunk_range
+from skyledger.store.inventory import Inventory
+from skyledger.store.layout import TEMPORARY_DIRECTORY, format_partial_path
+from skyledger.store.staging import StagingArea
+from skyledger.system.clock import get_time
+from skyledger.system.disk import Disk
+from skyledger.system.errors import SkyledgerError
+
+logger = logging.getLogger(__name__)
+
+SYNC_THREAD_COUNT = 4  # For one request. Concurrent fsyncs share a commit of the file system's journal.
+MAX_PARTIAL_FILES = 16384
+PARTIAL_FILE_TIMEOUT_S = 48 * 3600.0
+SHORT_PARTIAL_FILE_TIMEOUT_S = 60.0
+
+
+@dataclass(slots=True)
+class _PartialFile:
+    missing_chunks: BitMap | None  # None until a file that was found at the start has been scanned.
+    written_at: float = field(default_factory=get_time)
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class FileReceiver:
+    def __init__(self, disk: Disk, inventory: Inventory) -> None:
+        self._staging = StagingArea(disk)
+        self._inventory = inventory
+        self._partial_files: dict[FileRef, _PartialFile] = {}
+        self._path_numbers = itertools.count()
+        self.is_writable = True
+
+    async def load_partial_files(self) -> None:
+        for file in await asyncio.to_thread(self._staging.list_partial_files):
+            self._partial_files[file] = _PartialFile(None)
+
+    async def find_missing_chunks(self, file: FileRef) -> BitMap:
+        """Return the chunks to fetch. There is at least one, because only a write completes a file."""
+        if partial := self._partial_files.get(file):
+            async with partial.lock:
+                return (await self._scan_partial_file(file, partial)).copy() or BitMap([0])
+        return BitMap(range(count_chunks(file.size) or 1))
+
+    async def _scan_partial_file(self, file: FileRef, partial: _PartialFile) -> BitMap:
+        if partial.missing_chunks is None:
+            partial.missing_chunks = await asyncio.to_thread(self._staging.find_missing_chunks, file)
+        return partial.missing_chunks
+
+    async def write_pieces(self, pieces: Sequence[Piece]) -> list[FileState]:
+        """Return the state of each valid piece's file: IN_FLIGHT while it lacks chunks.
+
+        Raises INVALID if a file does not match its digest, and UNAVAILABLE if the disk fails.
+        """
+        allowed = [piece for piece in pieces if not self._inventory.retention.is_refused(piece.file)]
+        whole_files = [piece for piece in allowed if len(piece.data) == piece.file.size]
+        try:
+            with self._inventory.track_copies([piece.file for piece in allowed]):
+                states = await self._write_whole_files(whole_files) if whole_files else {}
+                for piece in allowed:
+                    if len(piece.data) < piece.file.size:
+                        states[piece.file] = await self._write_partial_file(piece)
+        except (OSError, CorruptFileError) as error:
+            if self.is_writable:
+                logger.warning("the disk is not writable: %s", error)
+            self.is_writable = False
+            raise RpcError(ErrorCode.UNAVAILABLE, f"cannot write to the disk: {error}") from error
+        return [states.get(piece.file, FileState.REFUSED) for piece in pieces]
+
+    async def _write_whole_files(self, pieces: list[Piece]) -> dict[FileRef, FileState]:
+        files = [piece.file for piece in pieces]
+        paths = [f"{TEMPORARY_DIRECTORY}/{next(self._path_numbers)}" for _ in pieces]
+        step = min(SYNC_THREAD_COUNT, len(pieces))
+        writes = [
+            asyncio.to_thread(self._staging.write_files, pieces[start::step], paths[start::step])
+            for start in range(step)
+        ]
+        try:
+            # Every thread must end before the cleanup.
+            for outcome in await asyncio.gather(*writes, return_exceptions=True):
+                if outcome is not None:
+                    raise outcome
+            states = await self._inventory.commit_files(list(zip(files, paths, strict=True)))
+        except (OSError, SkyledgerError):
+            await asyncio.to_thread(self._staging.remove_paths, paths)
+            raise
+        return dict(zip(files, states, strict=True))
+
+    async def _write_partial_file(self, piece: Piece) -> FileState:
+        file = piece.file
+        while True:
+            [state] = await self._inventory.check_files([file])
+            if state in (FileState.HELD, FileState.REFUSED):
+                return state
+            if file not in self._partial_files:
+                if len(self._partial_files) >= MAX_PARTIAL_FILES:
+                    raise RpcError(ErrorCode.UNAVAILABLE, f"{MAX_PARTIAL_FILES} files are already incomplete")
+                self._partial_files[file] = _PartialFile(BitMap(range(count_chunks(file.size))))
+            partial = self._partial_files[file]
+            async with partial.lock:
+                # The previous holder of the lock may have completed or discarded the file.
+                if self._partial_files.get(file) is partial:
+                    return await self._add_piece(piece, partial)
+
+    async def _add_piece(self, piece: Piece, partial: _PartialFile) -> FileState:
+        file = piece.file
+        missing_chunks = await self._scan_partial_file(file, partial)
+        await asyncio.to_thread(self._staging.write_piece, piece)
+        chunks = get_chunk_range(piece.offset, len(piece.data))
+        missing_chunks.remove_range(chunks.start, chunks.stop)
+        partial.written_at = get_time()
+        if missing_chunks:
+            return FileState.IN_FLIGHT
+        try:
+            await asyncio.to_thread(self._staging.finish_partial_file, file)
+            [state] = await self._inventory.commit_files([(file, format_partial_path(file))])
+        except (OSError, SkyledgerError):
+            await self._discard_partial_file(file)
+            raise
+        del self._partial_files[file]
+        return state
+
+    async def _discard_partial_file(self, file: FileRef) -> None:
+        await asyncio.to_thread(self._staging.remove_paths, [format_partial_path(file)])
+        del self._partial_files[file]
+
+    async def discard_stale_files(self) -> None:
+        """Remove partial files that are refused, held or abandoned. The timeout is short near the limit."""
+        is_near_limit = len(self._partial_files) > MAX_PARTIAL_FILES // 2 or not self.is_writable
+        expired_before = get_time() - (
+            SHORT_PARTIAL_FILE_TIMEOUT_S if is_near_limit else PARTIAL_FILE_TIMEOUT_S
+        )
+        for file, partial in list(self._partial_files.items()):
+            is_settled = self._inventory.get_state(file) in (FileState.HELD, FileState.REFUSED)
+            if (is_settled or partial.written_at < expired_before) and not partial.lock.locked():
+                async with partial.lock:
+                    if self._partial_files.get(file) is partial:
+                        await self._discard_partial_file(file)
+
+    async def probe_disk(self) -> None:
+        if not self.is_writable and await asyncio.to_thread(self._staging.probe_disk):
+            logger.info("the disk is writable again")
+            self.is_writable = True

@@ -1,0 +1,66 @@
+"""Builds manifests, so that the registry leader never handles rows."""
+
+import asyncio
+from functools import partial
+
+import msgspec
+
+from skyledger.formats.manifest import build_manifest
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.files import Seal
+from skyledger.protocol.storage import READ_ROWS, RowsRequest, SealRequest
+from skyledger.protocol.store import FIRST_BULK_LANE
+from skyledger.protocol.work import Completion
+from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import SingleFlight
+
+MAX_CONCURRENT_SEALS = 16  # Each holds a block's rows in memory.
+MAX_CONCURRENT_BUILDS = 2
+READ_TIMEOUT_S = 15.0
+
+
+class BlockSealer:
+    def __init__(self, tasks: asyncio.TaskGroup, network: Network, client: StoreClient) -> None:
+        self._network = network
+        self._client = client
+        self._seals: SingleFlight[Seal] = SingleFlight(tasks)
+        self._seal_slots = asyncio.Semaphore(MAX_CONCURRENT_SEALS)
+        self._build_slots = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
+
+    async def seal_block(self, _caller: Identity, request: SealRequest) -> Seal:
+        key = (request.campaign, request.block, request.epoch, *request.inputs, *request.log_indexes)
+        return await self._seals.share_call(key, partial(self._store_manifest, request))
+
+    async def _store_manifest(self, request: SealRequest) -> Seal:
+        async with self._seal_slots:
+            entries = await self._read_entries(request)
+            async with self._build_slots:
+                seal, contents = await asyncio.to_thread(_build_manifest, request, entries)
+            await self._client.put_files([(seal.manifest, contents)])
+        return seal
+
+    async def _read_entries(self, request: SealRequest) -> list[bytes]:
+        entries: list[bytes] = []
+        failures = []
+        for node in request.registry_nodes:
+            try:
+                while indexes := request.log_indexes[len(entries) :]:
+                    reply = await self._network.call(
+                        node, READ_ROWS, RowsRequest(indexes), timeout_s=READ_TIMEOUT_S, lane=FIRST_BULK_LANE
+                    )
+                    if not reply.completions:
+                        raise RpcError(ErrorCode.INTERNAL, f"the reply lacks log index {indexes[0]}")
+                    entries += reply.completions
+                return entries
+            except RpcError as error:
+                failures.append(f"; {node}: {error}")
+        raise RpcError(
+            ErrorCode.UNAVAILABLE, f"cannot read the rows of block {request.block}{''.join(failures)}"
+        )
+
+
+def _build_manifest(request: SealRequest, entries: list[bytes]) -> tuple[Seal, bytes]:
+    try:
+        return build_manifest(request, [msgspec.msgpack.decode(entry, type=Completion) for entry in entries])
+    except (ValueError, msgspec.DecodeError) as error:
+        raise RpcError(ErrorCode.INVALID, f"cannot seal block {request.block}: {error}") from error

@@ -1,0 +1,93 @@
+"""Validates and serves uploads, reads and checks."""
+
+import operator
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.store import (
+    CHECK_FILES,
+    CHUNK_BYTES,
+    MAX_READ_BYTES,
+    MAX_REQUEST_FILES,
+    PACK_KINDS,
+    PUT_PIECES,
+    READ_RANGES,
+    CheckReply,
+    FileRanges,
+    FileState,
+    Piece,
+)
+from skyledger.store.inventory import Inventory
+from skyledger.store.layout import validate_file
+from skyledger.store.receiver import FileReceiver
+
+_WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
+    Role.WORKER: PACK_KINDS,
+    Role.OPERATOR: (FileKind.DOCUMENT,),
+    Role.STORE: tuple(FileKind),
+}
+
+
+class FileServer:
+    def __init__(self, inventory: Inventory, receiver: FileReceiver) -> None:
+        self._inventory = inventory
+        self._receiver = receiver
+
+    def register_handlers(self, network: Network) -> None:
+        network.register_handler(PUT_PIECES, self._put_pieces)
+        network.register_handler(READ_RANGES, self._read_ranges)
+        network.register_handler(CHECK_FILES, self._check_files)
+
+    async def _put_pieces(self, caller: Identity, pieces: list[Piece]) -> list[FileState]:
+        validate_files([piece.file for piece in pieces])
+        for piece in pieces:
+            if piece.file.kind not in _WRITABLE_KINDS[caller.role]:
+                raise RpcError(ErrorCode.FORBIDDEN, f"role {caller.role} may not write {piece.file}")
+            _validate_piece(piece)
+        for piece in pieces:
+            if piece.offset == 0:
+                self._inventory.count_if_revoked(piece.file)
+        return await self._receiver.write_pieces(pieces)
+
+    async def _read_ranges(self, _caller: Identity, requests: list[FileRanges]) -> list[bytes | FileState]:
+        validate_files([request.file for request in requests])
+        for request in requests:
+            _validate_ranges(request)
+        if (size := sum(sum(request.sizes) for request in requests)) > MAX_READ_BYTES:
+            raise RpcError(ErrorCode.INVALID, f"a read of {size} bytes exceeds the limit of {MAX_READ_BYTES}")
+        return await self._inventory.read_ranges(requests)
+
+    async def _check_files(self, _caller: Identity, files: list[FileRef]) -> CheckReply:
+        validate_files(files)
+        states = await self._inventory.check_files(files)
+        return CheckReply(
+            states, self._inventory.contents_token if self._inventory.retention.is_loaded else None
+        )
+
+
+def validate_files(files: list[FileRef]) -> None:
+    if len(files) > MAX_REQUEST_FILES:
+        raise RpcError(
+            ErrorCode.INVALID, f"{len(files)} files exceed a request's limit of {MAX_REQUEST_FILES}"
+        )
+    for file in files:
+        validate_file(file)
+
+
+def _validate_piece(piece: Piece) -> None:
+    start, end, size = piece.offset, piece.offset + len(piece.data), piece.file.size
+    is_inside = 0 <= start < end <= size or start == end == size == 0
+    if not is_inside or start % CHUNK_BYTES or (end % CHUNK_BYTES and end != size):
+        message = f"bytes {start} to {end} are not whole chunks of {piece.file}, which has size {size}"
+        raise RpcError(ErrorCode.INVALID, message)
+
+
+def _validate_ranges(request: FileRanges) -> None:
+    offsets, sizes = request.offsets, request.sizes
+    if not 0 < len(offsets) == len(sizes):
+        raise RpcError(ErrorCode.INVALID, f"a read has {len(offsets)} offsets and {len(sizes)} sizes")
+    if min(offsets) < 0 or min(sizes) < 0 or max(map(operator.add, offsets, sizes)) > request.file.size:
+        raise RpcError(
+            ErrorCode.INVALID, f"a range is outside {request.file}, which has size {request.file.size}"
+        )

@@ -1,0 +1,76 @@
+"""Blocking operations on files that are not complete, verified and durable yet."""
+
+import hashlib
+from collections.abc import Iterable, Sequence
+from contextlib import closing, suppress
+
+from pyroaring import BitMap
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.store import Piece
+from skyledger.store.container import count_chunks, open_container
+from skyledger.store.layout import PARTIAL_DIRECTORY, TEMPORARY_DIRECTORY, format_partial_path, parse_path
+from skyledger.system.disk import Disk
+
+PROBE_BYTES = 1 << 20
+
+
+class StagingArea:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+
+    def write_files(self, pieces: Sequence[Piece], paths: Sequence[str]) -> None:
+        """Verify, write and fsync pieces that are whole files."""
+        for piece, path in zip(pieces, paths, strict=True):
+            _verify_digest(piece.file, hashlib.sha256(piece.data).digest())
+            with open_container(self._disk, path, piece.file, create=True) as container:
+                container.write_chunks(0, piece.data)
+                container.handle.sync()
+
+    def list_partial_files(self) -> list[FileRef]:
+        names = self._disk.list_directory(PARTIAL_DIRECTORY)
+        return [file for name in names if (file := parse_path(f"{PARTIAL_DIRECTORY}/{name}"))]
+
+    def find_missing_chunks(self, file: FileRef) -> BitMap:
+        """Checksums identify the chunks that survived a crash, so partial files need no fsync."""
+        with suppress(OSError), open_container(self._disk, format_partial_path(file), file) as container:
+            return BitMap(container.iterate_missing_chunks())
+        return BitMap(range(count_chunks(file.size)))
+
+    def write_piece(self, piece: Piece) -> None:
+        with open_container(
+            self._disk, format_partial_path(piece.file), piece.file, create=True
+        ) as container:
+            container.write_chunks(piece.offset, piece.data)
+
+    def finish_partial_file(self, file: FileRef) -> None:
+        with open_container(self._disk, format_partial_path(file), file) as container:
+            container.verify_header()
+            _verify_digest(file, container.compute_digest())
+            container.handle.sync()
+
+    def remove_paths(self, paths: Iterable[str]) -> None:
+        for path in paths:
+            with suppress(OSError):  # The next start finds whatever remains.
+                self._disk.remove_file(path)
+
+    def probe_disk(self) -> bool:
+        """Return whether writes succeed."""
+        path = f"{TEMPORARY_DIRECTORY}/probe"
+        try:
+            self._disk.make_directory(PARTIAL_DIRECTORY)
+            self._disk.make_directory(TEMPORARY_DIRECTORY)
+            with closing(self._disk.open_file(path, create=True)) as handle:
+                handle.write(0, bytes(PROBE_BYTES))
+                handle.sync()
+        except OSError:
+            return False
+        finally:
+            self.remove_paths([path])
+        return True
+
+
+def _verify_digest(file: FileRef, digest: bytes) -> None:
+    if digest != file.digest:
+        raise RpcError(ErrorCode.INVALID, f"the bytes sent for {file} have digest {digest.hex()[:16]}")
