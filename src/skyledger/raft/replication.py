@@ -53,7 +53,7 @@ class ReplicationStream:
                     self._is_confirmed = True
             case AppendRejection() if reply.generation == self._generation:
                 self._generation += 1
-                self._sent_index = max(self.match_index, min(self._sent_index, reply.hint_index))
+                self._sent_index = min(self._sent_index, reply.hint_index)
                 self._is_confirmed = False
                 self._is_probe_due = True
             case ChunkReply() if reply.generation == self._generation:
