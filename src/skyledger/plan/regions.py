@@ -53,4 +53,5 @@ def _measure_distances(
     cosines = np.full(len(shards), -1.0)
     for start in range(0, len(region), 256):  # Bounds the size of the matrix.
         cosines = np.maximum(cosines, (origins @ centers[list(region[start : start + 256])].T).max(axis=1))
-    return np.arccos(np.minimum(cosines, 1.0))
+    angles: NDArray[np.float64] = np.arccos(np.minimum(cosines, 1.0))
+    return angles

@@ -1,5 +1,7 @@
 """Between the registry leaders of different sites."""
 
+import msgspec
+
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
@@ -36,7 +38,7 @@ class SiteReport(Message, frozen=True):
     refused_file_count: int = 0
     failed_job_count: int = 0
     slot_seconds: SlotUsage | None = None
-    inbound_links: dict[str, dict[str, int]] = {}
+    inbound_links: dict[str, dict[str, int]] = msgspec.field(default_factory=dict)
 
 
 class AgedReport(Message, frozen=True):

@@ -100,8 +100,8 @@ class Dispatcher:
             for lease in list(self.leases):
                 self.leases.remove_lease(lease)
             self._suspect_blocks.clear()
-            self.scheduler = campaign and Scheduler(
-                campaign, self.leases, self._lease_ids, self._suspect_blocks
+            self.scheduler = (
+                Scheduler(campaign, self.leases, self._lease_ids, self._suspect_blocks) if campaign else None
             )
 
     async def _review_leases(self) -> None:

@@ -97,7 +97,7 @@ class Receiver:
                 campaign, seal, purpose, priority, with_inputs=offer.with_inputs
             )
             if result == Availability.HELD:
-                await self._context.commit_entry(Receipt(seal.manifest, campaign.site, offer.with_inputs))
+                await self._context.commit_entry(Receipt(seal, campaign.site, offer.with_inputs))
             return result
         finally:
             del self._transfers[purpose][offer]

@@ -84,7 +84,7 @@ class Reporter:
     def build_status(self, campaign: SiteCampaign | None) -> Status:
         ledger, reports = self._context.machine.ledger, self.collect_reports()
         status = view.build_status(
-            ledger, campaign and campaign.ledger, reports, self._context.site, time.time()
+            ledger, campaign.ledger if campaign else None, reports, self._context.site, time.time()
         )
         if self._link.is_fresh:
             self._fresh_statuses[campaign] = status

@@ -1,0 +1,36 @@
+from msgspec.structs import replace
+
+from skyledger.ledger import view
+from skyledger.protocol.sites import AgedReport, SiteReport
+from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, SITES, LedgerHarness, build_seal
+
+
+def build_status(ledger, age_s=0.0, **northmoor):
+    sequence = ledger.machine.ledger.sequence
+    reports = {site: AgedReport(SiteReport(site, (1, 1), sequence, CAMPAIGN), 0.0) for site in SITES}
+    reports[NORTHMOOR] = AgedReport(replace(reports[NORTHMOOR].report, **northmoor), age_s)
+    return view.build_status(ledger.machine.ledger, ledger.campaign, reports, LYRA, 0.0)
+
+
+def test_done_counts_neither_revoked_blocks_nor_accepted_blocks_twice():
+    ledger = LedgerHarness()
+    ledger.accept_blocks(NORTHMOOR, build_seal(I0))
+    ledger.move_blocks(NORTHMOOR, LYRA, I1)
+    status = build_status(ledger, age_s=9.0, done_blocks=((I0, 1, 100), (I1, 1, 60), (BORDER, 1, 7)))
+    assert (status.accepted_job_count, status.done_job_count, status.total_job_count) == (100, 107, 228)
+    assert [site.stale for site in status.sites.values()] == [False, False, True]
+
+
+def test_view_without_a_quorum_keeps_its_global_counts():
+    ledger = LedgerHarness()
+    earlier, later = (build_status(ledger, done_blocks=((I0, 1, count),)) for count in (10, 90))
+    view.freeze_status(later, earlier)
+    assert (later.stale, later.done_job_count, later.sites[NORTHMOOR].done_job_count) == (True, 10, 10)
+
+
+def test_campaign_is_blocked_only_if_nothing_can_change():
+    ledger = LedgerHarness()
+    blocked = {"is_quiescent": True, "problems": ("a job failed",)}
+    assert build_status(ledger, **blocked).state == "blocked"
+    for change in ({"is_quiescent": False}, {"problems": ()}, {"ledger_sequence": 0}, {"age_s": 9.0}):
+        assert build_status(ledger, **blocked | change).state == "running"

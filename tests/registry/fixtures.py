@@ -1,0 +1,88 @@
+"""One site's state machine and scheduler, beside a ledger, without any I/O."""
+
+import itertools
+import math
+
+from pyroaring import BitMap
+
+from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.files import hash_manifests
+from skyledger.protocol.work import Completion, DurationSample, Failure, HeldLease
+from skyledger.registry.entries import ENTRY_CODEC, BlockSealed
+from skyledger.registry.machine import RegistryMachine
+from skyledger.registry.scheduling.leases import LeaseTable
+from skyledger.registry.scheduling.scheduler import Scheduler
+from tests.ledger.fixtures import CAMPAIGN, NORTHMOOR, LedgerHarness, build_seal
+
+
+def build_strip_graph(shard_count, interior_jobs=1000):
+    """Return shards in a row along the equator, with a border block between neighbours."""
+    centers = [(math.cos(shard / 50), math.sin(shard / 50), 0.0) for shard in range(shard_count)]
+    interiors = [(shard,) for shard in range(shard_count)]
+    borders = list(itertools.pairwise(range(shard_count)))
+    job_counts = [4] * shard_count + [interior_jobs] * shard_count + [interior_jobs // 10] * len(borders)
+    return BlockGraph(centers, job_counts, [()] * shard_count + interiors + borders)
+
+
+def decode_jobs(lease):
+    return BitMap.deserialize(lease.jobs)
+
+
+class SiteHarness:
+    def __init__(self, ledger=None, site=NORTHMOOR):
+        self.ledger = ledger or LedgerHarness()
+        self.machine = RegistryMachine(site)
+        self._counter = itertools.count(1)
+        self.copy_ledger()
+        self.elect_leader()
+
+    @property
+    def campaign(self):
+        return self.machine.campaigns[CAMPAIGN]
+
+    def elect_leader(self):
+        self.leases = LeaseTable()
+        self.scheduler = Scheduler(self.campaign, self.leases, self._counter, set())
+        self.machine.observers[:] = [self.scheduler.observe_entry]
+
+    def apply_entry(self, entry):
+        return self.machine.apply(next(self._counter), ENTRY_CODEC.encode(entry))
+
+    def copy_ledger(self):
+        self.apply_entry(self.ledger.machine.ledger.build_delta(self.machine.ledger.sequence))
+
+    def complete_jobs(self, block, jobs, epoch=1):
+        digest = hash_manifests(self.campaign.get_inputs(block) or [])
+        return self.apply_entry(
+            Completion(CAMPAIGN, block, epoch, BitMap(jobs).serialize(), digest, len(jobs), [], b"")
+        )
+
+    def fail_jobs(self, block, jobs, attempt):
+        labels = [f"job {job}" for job in jobs]
+        self.apply_entry(
+            Failure(CAMPAIGN, block, 1, BitMap(jobs).serialize(), attempt, 1.0, "OSError: bad\ntrace", labels)
+        )
+
+    def seal_block(self, block, **arguments):
+        graph = self.campaign.graph
+        self.complete_jobs(block, range(graph.job_counts[block]))
+        inputs = [
+            self.campaign.get_local_seal(source) or self.campaign.ledger.records[source].seal
+            for source in graph.inputs[block]
+        ]
+        seal = build_seal(block, inputs, **arguments)
+        self.apply_entry(BlockSealed(seal))
+        return seal
+
+    def observe_duration(self, block, slot_seconds):
+        self.scheduler.durations.add_sample(DurationSample(block, slot_seconds, 100))
+
+    def poll_work(self, name, slot_count, held=(), now=0.0):
+        worker = self.leases.update_worker(name, next(self._counter), slot_count, now)
+        empty = BitMap().serialize()
+        self.scheduler.update_leases(
+            worker,
+            [HeldLease(item.lease_id, item.block, item.epoch, item.jobs, empty, 0.0) for item in held],
+            now,
+        )
+        return self.scheduler.grant_leases(worker, now)

@@ -1,0 +1,69 @@
+import pytest
+
+from skyledger.plan.partition import assign_blocks
+from skyledger.protocol.sites import Capacity, SiteReport
+from skyledger.registry.scheduling.balancing import Balancer
+from tests.ledger.fixtures import CAMPAIGN, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness
+from tests.registry.fixtures import SiteHarness, build_strip_graph
+
+GRAPH = build_strip_graph(100)
+SHARD_OWNERS = [LYRA] * 40 + [NORTHMOOR] * 25 + [WESTHAVEN] * 35
+OWNERS = SHARD_OWNERS + [SHARD_OWNERS[readers[-1]] for readers in GRAPH.readers[100:]]
+
+
+def build_balancer(has_runnable_jobs=True, **slot_counts):
+    site = SiteHarness(LedgerHarness(OWNERS, GRAPH), LYRA)
+    reports = {
+        name: SiteReport(
+            name,
+            campaign=CAMPAIGN,
+            capacity=Capacity(slot_count=count, can_work=count > 0, has_runnable_jobs=has_runnable_jobs),
+        )
+        for name, count in slot_counts.items()
+    }
+    return Balancer(site.campaign, reports), list(site.scheduler.queue.ranks)
+
+
+def list_shards(moves, owner):
+    return sorted(move.block for move in moves if move.owner == owner and GRAPH.is_patch_block(move.block))
+
+
+def test_first_split_is_contiguous_and_follows_the_shares():
+    shares = {LYRA: 40, WESTHAVEN: 35, NORTHMOOR: 25}
+    owners = assign_blocks(GRAPH, shares)
+    assert {site: owners[:100].count(site) for site in shares} == shares
+    assert sum(owners[shard] != owners[shard + 1] for shard in range(99)) == 2
+    assert all(
+        owners[block] in [owners[shard] for shard in GRAPH.readers[block]]
+        for block in range(100, GRAPH.block_count)
+    )
+
+
+def test_takeover_extends_each_survivors_region_in_proportion():
+    balancer, _ = build_balancer(lyra=40, westhaven=35)
+    moves = balancer.plan_takeover(NORTHMOOR)
+    assert len(moves) == OWNERS.count(NORTHMOOR)
+    assert list_shards(moves, LYRA) + list_shards(moves, WESTHAVEN) == list(range(40, 65))
+    assert len(list_shards(moves, LYRA)) == pytest.approx(25 * 40 / 75, abs=1)
+
+
+def test_on_demand_takes_nearby_shards_with_their_inputs_only_when_idle():
+    assert build_balancer(lyra=40, westhaven=35)[0].plan_demand(NORTHMOOR) == []
+    moves = build_balancer(has_runnable_jobs=False, lyra=40, westhaven=35)[0].plan_demand(NORTHMOOR)
+    shards = list_shards(moves, LYRA)
+    assert shards == list(range(40, 40 + len(shards))) and 0 < len(shards) < 25
+    assert {block for shard in shards for block in GRAPH.inputs[shard]} <= {move.block for move in moves}
+
+
+def test_balanced_sites_move_nothing():
+    balancer, schedule = build_balancer(lyra=40, westhaven=35, northmoor=25)
+    assert balancer.plan_donation(schedule, lambda block: True) == []
+
+
+def test_slow_site_donates_its_untouched_shards_next_to_the_recipient():
+    balancer, schedule = build_balancer(lyra=30, westhaven=35, northmoor=35)
+    started_interior = 100 + 39
+    moves = balancer.plan_donation(
+        schedule, lambda block: block != started_interior and OWNERS[block] == LYRA
+    )
+    assert list_shards(moves, NORTHMOOR) == list(range(29, 39))

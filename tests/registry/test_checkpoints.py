@@ -1,0 +1,64 @@
+from skyledger.protocol.ledger import Checkpoint, Receipt
+from skyledger.registry.checkpoints import CheckpointPlanner
+from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1, WESTHAVEN, LedgerHarness
+from tests.registry.fixtures import SiteHarness
+
+PEERS = [LYRA, WESTHAVEN]
+
+
+def build_planner(blocks, ledger=None):
+    site = SiteHarness(ledger)
+    for block in blocks:
+        site.seal_block(block)
+    return site, CheckpointPlanner(site.campaign)
+
+
+def finish_handoffs(planner, handoffs):
+    for handoff in handoffs:
+        planner.finish_handoff(
+            handoff, Receipt(handoff.offer.seal, handoff.site, handoff.offer.with_inputs), 0.0
+        )
+
+
+def describe_handoffs(handoffs):
+    return {handoff.offer.seal.manifest.block: handoff.offer.with_inputs for handoff in handoffs}
+
+
+def test_only_frontier_images_cross_a_link():
+    site, planner = build_planner([I0, I1, BORDER, P0])
+    handoffs = planner.start_handoffs(PEERS, 0.0)
+    assert describe_handoffs(handoffs) == {I0: False, P0: False, BORDER: True}
+    assert planner.select_checkpoint() == []
+    finish_handoffs(planner, handoffs)
+    site.ledger.apply_command(NORTHMOOR, Checkpoint(CAMPAIGN, planner.select_checkpoint()))
+    assert site.ledger.list_accepted_blocks() == [P0, I0, BORDER]
+
+
+def test_slow_frontier_does_not_delay_the_last_checkpoint():
+    site, planner = build_planner([I0, I1, BORDER, P0])
+    handoffs = planner.start_handoffs(PEERS, 0.0)
+    site.seal_block(P1)
+    handoffs += planner.start_handoffs(PEERS, 1.0)
+    finish_handoffs(planner, [handoff for handoff in handoffs if not handoff.offer.with_inputs])
+    assert len(planner.select_checkpoint()) == 5
+
+
+def test_border_goes_to_its_reader():
+    _, planner = build_planner(
+        [BORDER], LedgerHarness([NORTHMOOR, WESTHAVEN, NORTHMOOR, WESTHAVEN, NORTHMOOR])
+    )
+    (handoff,) = planner.start_handoffs(PEERS, 0.0)
+    assert (handoff.site, handoff.offer.with_inputs) == (WESTHAVEN, True)
+
+
+def test_failed_handoff_moves_to_the_other_site():
+    _, planner = build_planner([I0, BORDER, P0])
+    failed = planner.start_handoffs(PEERS, 0.0)[0]
+    planner.finish_handoff(failed, None, 0.1)
+    (retry,) = planner.start_handoffs(PEERS, 0.2)
+    assert retry.offer == failed.offer and retry.site != failed.site
+
+
+def test_sealed_images_are_checkpointed_alone_above_the_unaccepted_limit():
+    _, planner = build_planner([I0], LedgerHarness(max_unaccepted_jobs=50))
+    assert describe_handoffs(planner.start_handoffs(PEERS, 0.0)) == {I0: True}

@@ -1,0 +1,75 @@
+import pytest
+
+from tests.ledger.fixtures import BORDER, I0, I1, LYRA, NORTHMOOR, P0, LedgerHarness
+from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
+
+
+def count_jobs(leases):
+    return sum(len(decode_jobs(lease)) for lease in leases)
+
+
+def test_block_that_another_site_reads_goes_first():
+    site = SiteHarness(LedgerHarness([NORTHMOOR, LYRA, NORTHMOOR, LYRA, NORTHMOOR]))
+    assert [(lease.block, count_jobs([lease])) for lease in site.poll_work("a", 30)] == [
+        (BORDER, 20),
+        (I0, 10),
+    ]
+
+
+def test_patch_block_runs_before_the_next_shard_once_its_inputs_are_sealed():
+    site = SiteHarness()
+    site.complete_jobs(I0, [0])
+    site.elect_leader()
+    seals = [site.seal_block(I0), site.seal_block(BORDER)]
+    patch_lease, image_lease = site.poll_work("a", 10)
+    assert (patch_lease.block, image_lease.block) == (P0, I1)
+    assert patch_lease.inputs == [seal.manifest for seal in seals]
+
+
+@pytest.mark.parametrize(
+    ("slot_seconds", "slot_count", "expected"), [(20e-6, 1, 50_000), (4.0, 5000, 5625), (10_800.0, 8, 8)]
+)
+def test_leases_fill_the_slots_and_half_a_second_more(slot_seconds, slot_count, expected):
+    graph = build_strip_graph(2, interior_jobs=1_000_000)
+    site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
+    site.observe_duration(I0, slot_seconds)
+    leases = site.poll_work("a", slot_count)
+    assert count_jobs(leases) == pytest.approx(expected, rel=0.001)
+    assert site.poll_work("a", slot_count, leases) == []
+
+
+def test_jobs_that_a_worker_no_longer_lists_are_leased_again():
+    site = SiteHarness()
+    (lost,) = site.poll_work("a", 10)
+    (again,) = site.poll_work("a", 10)
+    assert (again.block, again.jobs, again.attempt) == (lost.block, lost.jobs, 1)
+
+
+def test_failed_job_is_retried_first_until_its_attempts_run_out():
+    site = SiteHarness(LedgerHarness(max_attempts=2))
+    for attempt in (1, 2):
+        (lease,) = site.poll_work("a", 1)
+        assert (list(decode_jobs(lease)), lease.attempt) == ([0], attempt)
+        site.fail_jobs(lease.block, [0], attempt)
+    assert list(decode_jobs(site.poll_work("a", 1)[0])) == [1]
+
+
+def test_new_leader_does_not_restart_running_jobs():
+    site = SiteHarness()
+    running = site.poll_work("a", 150)
+    site.elect_leader()
+    assert site.poll_work("a", 150, running) == []
+    assert count_jobs(site.poll_work("b", 1000)) == 220 - 150
+
+
+def test_straggler_gets_one_copy_elsewhere_and_the_loser_is_cancelled():
+    site = SiteHarness()
+    site.observe_duration(I0, 4.0)
+    (slow,) = site.poll_work("a", 1)
+    assert not site.scheduler.detect_stragglers(now=5.0)
+    assert site.scheduler.detect_stragglers(now=20.0)
+    (copy,) = site.poll_work("b", 1, now=20.0)
+    assert (copy.block, copy.jobs, copy.attempt) == (slow.block, slow.jobs, 2)
+    assert not site.scheduler.detect_stragglers(now=21.0)
+    site.complete_jobs(copy.block, decode_jobs(copy))
+    assert site.scheduler.cancel_leases(site.leases.workers["a"]) == [slow.lease_id]
