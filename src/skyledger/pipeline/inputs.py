@@ -1,0 +1,141 @@
+"""A patch job's view of its inputs.
+
+The worker fetches and verifies every input before the job starts. A read therefore never waits for the
+network and cannot fail, in a thread or on the event loop.
+"""
+
+import mmap
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, overload
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import DTypeLike, NDArray
+
+from skyledger.formats.columns import convert_to_arrow
+from skyledger.formats.digests import get_value_buffers
+from skyledger.plan.arrays import IntArray
+
+MAX_BATCH_INPUTS = 4096
+MAX_BATCH_BYTES = 16 << 20
+
+
+def build_binary_array(data: bytes | bytearray | mmap.mmap, offsets: IntArray) -> pa.LargeBinaryArray:
+    """Return the values `data[offsets[i] : offsets[i + 1]]`, without a copy."""
+    buffers = [None, pa.py_buffer(np.ascontiguousarray(offsets, np.int64)), pa.py_buffer(data)]
+    return pa.Array.from_buffers(pa.large_binary(), len(offsets) - 1, buffers)
+
+
+class InputColumn:
+    """One output of many images. Image `i` has value `value_indexes[i]` of those that `offsets` delimit."""
+
+    def __init__(self, data: bytearray | mmap.mmap, offsets: IntArray, value_indexes: IntArray) -> None:
+        self._data = data
+        self._offsets = offsets
+        self._value_indexes = value_indexes
+        self._values = build_binary_array(data, offsets)
+        self.sizes = np.diff(offsets)[value_indexes]
+
+    def read_value(self, image: int) -> bytes:
+        index = self._value_indexes.item(image)
+        value = bytes(memoryview(self._data)[self._offsets.item(index) : self._offsets.item(index + 1)])
+        self._release_pages()
+        return value
+
+    def read_values(self, images: IntArray) -> pa.LargeBinaryArray:
+        values = self._values.take(convert_to_arrow(self._value_indexes.take(images)))
+        self._release_pages()
+        return values
+
+    def _release_pages(self) -> None:
+        """Keep a spooled column out of the resident set, which batch systems limit."""
+        if isinstance(self._data, mmap.mmap):
+            self._data.madvise(mmap.MADV_DONTNEED)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class InputTable:
+    """The distinct images that a group of patch jobs reads, one per row."""
+
+    exposure_id: NDArray[Any]
+    detector: NDArray[np.int16]
+    band: NDArray[np.str_]
+    columns: Mapping[str, InputColumn]
+
+    def get_column(self, name: str) -> InputColumn:
+        if name not in self.columns:
+            raise LookupError(f"{name!r} is not in pipeline.patch.inputs = {list(self.columns)}")
+        return self.columns[name]
+
+
+@dataclass(slots=True, eq=False)
+class PatchInput:
+    """One detector image that overlaps the patch."""
+
+    exposure_id: int | str
+    detector: int
+    band: str
+    _table: InputTable = field(repr=False)
+    _image: int = field(repr=False)
+
+    def read(self, name: str) -> bytes:
+        """Return the image job's output `name`."""
+        return self._table.get_column(name).read_value(self._image)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class InputBatch:
+    """Consecutive inputs of a patch job, as columns."""
+
+    exposure_id: NDArray[Any]
+    detector: NDArray[np.int16]
+    band: NDArray[np.str_]
+    data: pa.LargeBinaryArray
+
+    def __len__(self) -> int:
+        return len(self.detector)
+
+    def view_data(self, dtype: DTypeLike) -> NDArray[Any]:
+        """Return the concatenated values of `data` as a one-dimensional array, without a copy."""
+        return np.frombuffer(get_value_buffers(self.data)[0], dtype)
+
+
+class PatchInputs(Sequence[PatchInput]):
+    """The rows `images` of `table`. Items are created on access."""
+
+    def __init__(self, table: InputTable, images: IntArray) -> None:
+        self._table = table
+        self._images = images
+
+    def __len__(self) -> int:
+        return len(self._images)
+
+    @overload
+    def __getitem__(self, index: int) -> PatchInput: ...
+
+    @overload
+    def __getitem__(self, index: slice) -> "PatchInputs": ...
+
+    def __getitem__(self, index: int | slice) -> "PatchInput | PatchInputs":
+        table = self._table
+        if isinstance(index, slice):
+            return PatchInputs(table, self._images[index])
+        image = self._images.item(index)
+        return PatchInput(
+            table.exposure_id.item(image), table.detector.item(image), table.band.item(image), table, image
+        )
+
+    def read_batches(self, name: str) -> Iterator[InputBatch]:
+        table, remaining = self._table, self._images
+        column = table.get_column(name)
+        while len(remaining):
+            cumulative_sizes = column.sizes.take(remaining[:MAX_BATCH_INPUTS]).cumsum()
+            input_count = max(1, int(cumulative_sizes.searchsorted(MAX_BATCH_BYTES, "right")))
+            images, remaining = remaining[:input_count], remaining[input_count:]
+            yield InputBatch(
+                table.exposure_id.take(images),
+                table.detector.take(images),
+                table.band.take(images),
+                column.read_values(images),
+            )

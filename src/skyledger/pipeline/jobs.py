@@ -1,0 +1,133 @@
+"""What a pipeline's functions receive and return. Angles are in degrees."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from skyledger.pipeline.inputs import InputBatch, PatchInputs
+from skyledger.plan.arrays import IntArray
+
+OutputColumn: TypeAlias = "Sequence[bytes | pa.Table | None] | NDArray[Any] | pa.Array"
+
+
+class ExcludeJob(Exception):  # noqa: N818
+    """The job can never be processed. The message is recorded in the release as the reason."""
+
+
+@dataclass(slots=True)
+class ImageJob:
+    """One detector of one exposure."""
+
+    exposure_id: int | str
+    detector: int
+    band: str  # "" if unknown.
+    ra: float  # The detector's centre.
+    dec: float
+    rotation: float  # The position angle of the camera's y axis, east of north.
+    mjd: float  # NaN if unknown.
+    site: str
+    attempt: int  # From 1.
+    parameters: Mapping[str, Any]
+
+
+@dataclass(slots=True, eq=False)
+class ImageBatch:
+    """The fields of many `ImageJob`s, as columns."""
+
+    exposure_id: NDArray[Any]  # int64 or str.
+    detector: NDArray[np.int16]
+    band: NDArray[np.str_]
+    ra: NDArray[np.float64]
+    dec: NDArray[np.float64]
+    rotation: NDArray[np.float64]
+    mjd: NDArray[np.float64]
+    site: str
+    attempt: int
+    parameters: Mapping[str, Any]
+
+    def __len__(self) -> int:
+        return len(self.detector)
+
+    def __getitem__(self, index: int) -> ImageJob:
+        values = [column.item(index) for column in self._list_columns()]
+        return ImageJob(*values, *self._list_scalars())
+
+    def __iter__(self) -> Iterator[ImageJob]:
+        return map(self.__getitem__, range(len(self)))
+
+    def select_jobs(self, indexes: IntArray) -> "ImageBatch":
+        """Return a copy that has only the jobs at `indexes`."""
+        columns = [column[indexes] for column in self._list_columns()]
+        return ImageBatch(*columns, *self._list_scalars())
+
+    def _list_columns(self) -> list[Any]:
+        return [self.exposure_id, self.detector, self.band, self.ra, self.dec, self.rotation, self.mjd]
+
+    def _list_scalars(self) -> list[Any]:
+        return [self.site, self.attempt, self.parameters]
+
+
+@dataclass(slots=True, eq=False)
+class PatchJob:
+    """One nested HEALPix cell, with every detector image that overlaps it and is not excluded."""
+
+    patch: int
+    ra: float  # The patch's centre.
+    dec: float
+    inputs: PatchInputs  # Ordered by exposure id and detector.
+    order: int
+    site: str
+    attempt: int  # From 1.
+    parameters: Mapping[str, Any]
+
+    def read_batches(self, name: str) -> Iterator[InputBatch]:
+        """Stream the output `name` of all `inputs`, in order and in batches of bounded size."""
+        return self.inputs.read_batches(name)
+
+
+@dataclass(slots=True, eq=False)
+class PatchBatch:
+    """The fields of many `PatchJob`s, as columns."""
+
+    patch: NDArray[np.int64]
+    ra: NDArray[np.float64]
+    dec: NDArray[np.float64]
+    inputs: Sequence[PatchInputs]
+    order: int
+    site: str
+    attempt: int
+    parameters: Mapping[str, Any]
+
+    def __len__(self) -> int:
+        return len(self.patch)
+
+    def __getitem__(self, index: int) -> PatchJob:
+        patch, ra, dec = self.patch.item(index), self.ra.item(index), self.dec.item(index)
+        return PatchJob(patch, ra, dec, self.inputs[index], *self._list_scalars())
+
+    def __iter__(self) -> Iterator[PatchJob]:
+        return map(self.__getitem__, range(len(self)))
+
+    def select_jobs(self, indexes: IntArray) -> "PatchBatch":
+        """Return a copy that has only the jobs at `indexes`."""
+        patch, ra, dec = self.patch[indexes], self.ra[indexes], self.dec[indexes]
+        return PatchBatch(patch, ra, dec, [self.inputs[index] for index in indexes], *self._list_scalars())
+
+    def _list_scalars(self) -> list[Any]:
+        return [self.order, self.site, self.attempt, self.parameters]
+
+
+@dataclass(slots=True, eq=False)
+class BatchResult:
+    """Parallel columns with one row for each finished job of a batch."""
+
+    # A numpy column gives each job the bytes of its row. The values of a job with an error are ignored.
+    outputs: Mapping[str, OutputColumn]
+    # None for a job that succeeded, an `ExcludeJob` to exclude it, anything else to fail this attempt.
+    errors: Sequence[BaseException | str | None] | None = None
+    # The index in the batch of each row's job. The default is all jobs, in order.
+    indexes: Sequence[int] | IntArray | None = None

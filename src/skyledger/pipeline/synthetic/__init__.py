@@ -1,0 +1,17 @@
+"""The built-in pipeline: real calibration, stacking and photometry on tiny images of a seeded sky."""
+
+from skyledger.pipeline.synthetic.sky import compute_true_flux
+from skyledger.pipeline.synthetic.stages import (
+    calibrate_images,
+    calibrate_images_with_sleep,
+    stack_patches,
+    stack_patches_with_sleep,
+)
+
+__all__ = [
+    "calibrate_images",
+    "calibrate_images_with_sleep",
+    "compute_true_flux",
+    "stack_patches",
+    "stack_patches_with_sleep",
+]

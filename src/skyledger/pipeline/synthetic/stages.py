@@ -1,0 +1,90 @@
+"""The synthetic pipeline's batch functions, with their simulated sleeps, failures and stragglers."""
+
+import asyncio
+import secrets
+from collections.abc import AsyncIterator, Callable, Mapping
+from typing import Any, TypeVar
+
+import numpy as np
+
+from skyledger.pipeline import BatchResult, ImageBatch, PatchBatch
+from skyledger.pipeline.synthetic.draws import Seeds, Stream, derive_seeds, draw_normal, draw_uniform
+from skyledger.pipeline.synthetic.imaging import process_images
+from skyledger.pipeline.synthetic.stacking import process_patches
+from skyledger.plan.arrays import BoolArray
+from skyledger.system.clock import get_time
+
+STRAGGLER_FACTOR = 100
+TIMER_RESOLUTION_S = 0.001  # uvloop truncates its clock and rounds its timers to this.
+FAILURE_MESSAGE = "synthetic failure, drawn with pipeline.synthetic.failure_rate"
+
+_BatchT = TypeVar("_BatchT", ImageBatch, PatchBatch)
+_Process = Callable[[_BatchT, Seeds, Seeds], Mapping[str, Any]]
+
+
+def calibrate_images(batch: ImageBatch) -> BatchResult:
+    return _run_jobs(process_images, batch, derive_seeds(batch.exposure_id, batch.detector))
+
+
+def stack_patches(batch: PatchBatch) -> BatchResult:
+    return _run_jobs(process_patches, batch, derive_seeds(batch.patch))
+
+
+async def calibrate_images_with_sleep(batch: ImageBatch) -> AsyncIterator[BatchResult]:
+    job_seeds = derive_seeds(batch.exposure_id, batch.detector)
+    async for result in _run_jobs_with_sleep(process_images, batch, job_seeds):
+        yield result
+
+
+async def stack_patches_with_sleep(batch: PatchBatch) -> AsyncIterator[BatchResult]:
+    async for result in _run_jobs_with_sleep(process_patches, batch, derive_seeds(batch.patch)):
+        yield result
+
+
+def _run_jobs(process: _Process[_BatchT], batch: _BatchT, job_seeds: Seeds) -> BatchResult:
+    noise_seeds, is_failed, _ = _draw_attempts(batch, job_seeds)
+    return BatchResult(process(batch, job_seeds, noise_seeds), _list_errors(is_failed))
+
+
+async def _run_jobs_with_sleep(
+    process: _Process[_BatchT], batch: _BatchT, job_seeds: Seeds
+) -> AsyncIterator[BatchResult]:
+    """Yield each job after its share of the batch's computation plus its own sleep."""
+    started_at = get_time()
+    noise_seeds, is_failed, is_straggler = _draw_attempts(batch, job_seeds)
+    median_s = batch.parameters["image_seconds" if isinstance(batch, ImageBatch) else "patch_seconds"]
+    deviates = draw_normal(job_seeds, Stream.DURATION, 1)[0].astype(np.float64)
+    sleep_s = median_s * np.exp(batch.parameters["duration_sigma"] * deviates)
+    sleep_s[is_straggler] *= STRAGGLER_FACTOR
+
+    # In order of completion, so that each yield is a slice.
+    order = sleep_s.argsort(kind="stable")
+    outputs = await asyncio.to_thread(process, batch.select_jobs(order), job_seeds[order], noise_seeds[order])
+    errors = _list_errors(is_failed[order])
+    computation_s = (get_time() - started_at) / len(batch)
+    deadlines = sleep_s[order] + (started_at + computation_s + TIMER_RESOLUTION_S)
+    start = 0
+    while start < len(batch):
+        while (remaining_s := deadlines.item(start) - get_time()) > 0:
+            await asyncio.sleep(max(remaining_s, TIMER_RESOLUTION_S))
+        rows = slice(start, int(deadlines.searchsorted(get_time(), "right")))
+        columns = {name: column[rows] for name, column in outputs.items()}
+        yield BatchResult(columns, errors and errors[rows], order[rows])
+        start = rows.stop
+
+
+def _draw_attempts(batch: ImageBatch | PatchBatch, job_seeds: Seeds) -> tuple[Seeds, BoolArray, BoolArray]:
+    """Return the seed of each attempt's noise, whether it fails, and whether it is a straggler."""
+    parameters = batch.parameters
+    if parameters["deterministic"]:
+        noise_seeds, fault_seeds = job_seeds, derive_seeds(job_seeds, batch.site, batch.attempt)
+    else:
+        noise_seeds = fault_seeds = derive_seeds(job_seeds, secrets.randbits(63))
+    failure, straggler = draw_uniform(fault_seeds, Stream.FAULT, 2)
+    return noise_seeds, failure < parameters["failure_rate"], straggler < parameters["straggler_rate"]
+
+
+def _list_errors(is_failed: BoolArray) -> list[str | None] | None:
+    if not is_failed.any():
+        return None
+    return [FAILURE_MESSAGE if has_failed else None for has_failed in is_failed.tolist()]

@@ -1,0 +1,155 @@
+"""Collects the finished jobs of one block, and turns them into packs and reports."""
+
+from collections import defaultdict
+from itertools import chain
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from skyledger.config.campaign import PipelineSpec
+from skyledger.formats.columns import convert_to_arrow
+from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.pipeline.inputs import build_binary_array
+from skyledger.plan.arrays import IntArray
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.work import Completion, Failure
+from skyledger.worker.leases import LeaseState, encode_jobs
+from skyledger.worker.results import ByteColumn, Results
+
+_ROW_OVERHEAD_BYTES = 256  # So that jobs with empty outputs also count towards the limits in bytes.
+
+
+class _Part(NamedTuple):
+    results: Results
+    finished_at: float  # Unix seconds.
+
+
+class CompletionBuffer:
+    """Results that share a block, an epoch and input manifests. Their failed rows are skipped."""
+
+    def __init__(self) -> None:
+        self.row_count = 0
+        self.byte_count = 0
+        self._slot_seconds = 0.0
+        self._parts: defaultdict[LeaseState, list[_Part]] = defaultdict(list)
+
+    def add_results(self, lease: LeaseState, results: Results, job_seconds: float, finished_at: float) -> int:
+        """Return the number of bytes added."""
+        row_count = len(results.indexes)
+        byte_count = row_count * _ROW_OVERHEAD_BYTES + sum(
+            [len(data) for data, _ in results.outputs.values()]
+        )
+        self._parts[lease].append(_Part(results, finished_at))
+        self.row_count += row_count
+        self.byte_count += byte_count
+        self._slot_seconds += job_seconds * (row_count - len(results.failures))
+        return byte_count
+
+    def list_jobs(self) -> list[tuple[LeaseState, IntArray]]:
+        """Return each lease with the indexes of its jobs that have an outcome."""
+        return [
+            (lease, np.concatenate([_select_outcomes(part.results) for part in parts]))
+            for lease, parts in self._parts.items()
+        ]
+
+    def build_completion(
+        self, campaign: str, worker: str, pipeline: PipelineSpec
+    ) -> tuple[Completion, list[tuple[FileRef, bytes]]]:
+        lease = next(iter(self._parts))
+        return build_completion(
+            self._merge_outcomes(),
+            campaign=campaign,
+            block=lease.grant.block,
+            epoch=lease.grant.epoch,
+            inputs_digest=lease.inputs_digest,
+            slot_seconds=self._slot_seconds,
+            worker=worker,
+            pipeline=pipeline,
+        )
+
+    def _merge_outcomes(self) -> Outcomes:
+        parts = list(chain.from_iterable(self._parts.values()))
+        columns = self._gather_lease_columns()
+        row_counts = [len(part.results.indexes) for part in parts]
+        columns["finished_at"] = np.repeat([part.finished_at for part in parts], row_counts)
+        merged = _concatenate_results([part.results for part in parts], columns["job"])
+        if "patch" in columns:
+            leaves = np.array([merged.leaves.get(row, (0, 0)) for row in range(self.row_count)], np.int64)
+            columns["catalog_row_count"], columns["catalog_schema_id"] = leaves.T
+
+        rows = np.delete(np.arange(self.row_count), list(merged.failures))
+        # A speculative copy may have run on the same worker as the original.
+        jobs, first_indexes = np.unique(columns.pop("job")[rows], return_index=True)
+        rows = rows[first_indexes]
+        columns = {name: column[rows] for name, column in columns.items()}
+        attempt, finished_at = columns.pop("attempt"), columns.pop("finished_at")
+        provenance = PatchProvenance(**columns) if "patch" in columns else ImageProvenance(**columns)
+        outputs = {name: _select_values(column, rows) for name, column in merged.outputs.items()}
+        excluded = np.flatnonzero(np.isin(rows, list(merged.exclusions)))
+        exclusions = {jobs.item(index): merged.exclusions[rows.item(index)] for index in excluded}
+        return Outcomes(jobs, provenance, outputs, attempt, finished_at, exclusions)
+
+    def _gather_lease_columns(self) -> dict[str, NDArray[Any]]:
+        pieces = defaultdict(list)
+        for lease, parts in self._parts.items():
+            indexes = np.concatenate([part.results.indexes for part in parts])
+            pieces["attempt"].append(np.full(len(indexes), lease.grant.attempt))
+            for name, column in {"job": lease.jobs, **lease.provenance}.items():
+                pieces[name].append(column[indexes])
+        return {name: np.concatenate(columns) for name, columns in pieces.items()}
+
+
+def build_failures(
+    campaign: str, lease: LeaseState, results: Results, job_seconds: float
+) -> list[tuple[Failure, IntArray]]:
+    """Return one `Failure` for each distinct message, with the indexes of its jobs in `lease`."""
+    rows_by_message = defaultdict(list)
+    for row, message in results.failures.items():
+        rows_by_message[message].append(row)
+    failures = []
+    for message, rows in rows_by_message.items():
+        indexes = np.sort(results.indexes[rows])
+        failure = Failure(
+            campaign=campaign,
+            block=lease.grant.block,
+            epoch=lease.grant.epoch,
+            jobs=encode_jobs(lease.jobs[indexes]),
+            attempt=lease.grant.attempt,
+            slot_seconds=job_seconds * len(rows),
+            message=message,
+            job_labels=[_format_label(lease.provenance, index) for index in indexes],
+        )
+        failures.append((failure, indexes))
+    return failures
+
+
+def _format_label(provenance: dict[str, NDArray[Any]], index: int) -> str:
+    if "patch" in provenance:
+        return f"patch {provenance['patch'][index]}"
+    return f"exposure {provenance['exposure_id'][index]} detector {provenance['detector'][index]}"
+
+
+def _select_outcomes(results: Results) -> IntArray:
+    return np.delete(results.indexes, list(results.failures)) if results.failures else results.indexes
+
+
+def _concatenate_results(parts: list[Results], indexes: IntArray) -> Results:
+    merged = Results(indexes)
+    for name in parts[0].outputs:
+        data, sizes = zip(*[part.outputs[name] for part in parts], strict=True)
+        merged.outputs[name] = ByteColumn(b"".join(data), b"".join(sizes))
+    start = 0
+    for part in parts:
+        if part.failures or part.exclusions or part.leaves:
+            merged.failures.update((start + row, message) for row, message in part.failures.items())
+            merged.exclusions.update((start + row, reason) for row, reason in part.exclusions.items())
+            merged.leaves.update((start + row, leaf) for row, leaf in part.leaves.items())
+        start += len(part.indexes)
+    return merged
+
+
+def _select_values(column: ByteColumn, rows: IntArray) -> pa.LargeBinaryArray:
+    values = build_binary_array(column.data, np.append(0, np.frombuffer(column.sizes, np.int64).cumsum()))
+    return values if np.array_equal(rows, np.arange(len(values))) else values.take(convert_to_arrow(rows))

@@ -1,0 +1,115 @@
+"""The leases that a worker holds, and what it tells the leader about them."""
+
+import enum
+import math
+from array import array
+from collections import Counter
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from skyledger.plan.arrays import IntArray
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.files import hash_manifests
+from skyledger.protocol.work import DurationSample, HeldLease, Lease
+
+# Durations within 19% of each other share a sample, which is enough for the leader's percentiles.
+_BUCKETS_PER_OCTAVE = 4
+
+
+class _JobState(enum.IntEnum):
+    UNFINISHED = 0
+    UNREPORTED = 1
+    RELEASED = 2
+
+
+def encode_jobs(jobs: IntArray) -> bytes:
+    return serialize_jobs(BitMap(array("I", jobs.astype(np.uint32).tobytes())))
+
+
+class LeaseState:
+    """Inside a worker, a job is identified by its lease and its index in `jobs`."""
+
+    def __init__(self, grant: Lease, now: float) -> None:
+        self.grant = grant
+        self.received_at = now
+        self.inputs_digest = hash_manifests(grant.inputs)
+        self.jobs = np.array(BitMap.deserialize(grant.jobs).to_array(), np.int64)
+        self.job_states = np.zeros(len(self.jobs), np.int8)
+        self.unfinished_count = len(self.jobs)
+        self.unreported_count = 0
+        self.is_cancelled = False
+        # Columns parallel to `jobs`, set when the lease is prepared. They outlive its inputs.
+        self.provenance: dict[str, NDArray[Any]] = {}
+
+    def describe_jobs(self, now: float) -> HeldLease:
+        grant = self.grant
+        unfinished = encode_jobs(self.jobs[self.job_states == _JobState.UNFINISHED.value])
+        unreported = encode_jobs(self.jobs[self.job_states == _JobState.UNREPORTED.value])
+        age_s = now - self.received_at
+        return HeldLease(grant.lease_id, grant.block, grant.epoch, unfinished, unreported, age_s)
+
+
+class LeaseTable:
+    """Keeps each lease until all its jobs are reported or cancelled."""
+
+    def __init__(self) -> None:
+        self.leases: dict[int, LeaseState] = {}
+        self._unfinished_counts: Counter[int] = Counter()
+
+    def has_unfinished_jobs(self, block: int) -> bool:
+        return block in self._unfinished_counts
+
+    def add_lease(self, grant: Lease, now: float) -> LeaseState:
+        lease = self.leases[grant.lease_id] = LeaseState(grant, now)
+        self._unfinished_counts[grant.block] += lease.unfinished_count
+        return lease
+
+    def finish_jobs(self, lease: LeaseState, indexes: IntArray) -> None:
+        lease.job_states[indexes] = _JobState.UNREPORTED.value
+        lease.unreported_count += len(indexes)
+        self._subtract_unfinished(lease, len(indexes))
+
+    def release_jobs(self, lease: LeaseState, indexes: IntArray) -> None:
+        """Stop listing finished jobs, because their report was answered or their epoch is revoked."""
+        lease.job_states[indexes] = _JobState.RELEASED.value
+        lease.unreported_count -= len(indexes)
+        self._remove_if_empty(lease)
+
+    def cancel_lease(self, lease: LeaseState) -> None:
+        """Give up the unfinished jobs. The finished ones stay listed until they are released."""
+        lease.is_cancelled = True
+        lease.job_states[lease.job_states == _JobState.UNFINISHED.value] = _JobState.RELEASED.value
+        self._subtract_unfinished(lease, lease.unfinished_count)
+        self._remove_if_empty(lease)
+
+    def _subtract_unfinished(self, lease: LeaseState, job_count: int) -> None:
+        lease.unfinished_count -= job_count
+        self._unfinished_counts[lease.grant.block] -= job_count
+        if not self._unfinished_counts[lease.grant.block]:
+            del self._unfinished_counts[lease.grant.block]
+
+    def _remove_if_empty(self, lease: LeaseState) -> None:
+        if not lease.unfinished_count and not lease.unreported_count:
+            del self.leases[lease.grant.lease_id]
+
+
+class DurationHistogram:
+    """Job durations since the last poll, by block and logarithmic bucket."""
+
+    def __init__(self) -> None:
+        self._totals: dict[tuple[int, int], tuple[float, int]] = {}
+
+    def add_jobs(self, block: int, job_seconds: float, job_count: int) -> None:
+        key = (block, round(_BUCKETS_PER_OCTAVE * math.log2(job_seconds)))
+        total_seconds, total_count = self._totals.get(key, (0.0, 0))
+        self._totals[key] = (total_seconds + job_seconds * job_count, total_count + job_count)
+
+    def take_samples(self) -> list[DurationSample]:
+        totals, self._totals = self._totals, {}
+        return [
+            DurationSample(block, total_seconds / job_count, job_count)
+            for (block, _), (total_seconds, job_count) in totals.items()
+        ]

@@ -1,0 +1,158 @@
+"""Delivers finished jobs: packs to the stores first (R2), then the report to the registry leader."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from skyledger.config.campaign import PipelineSpec
+from skyledger.net.leader import RETRYABLE_CODES
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.plan.arrays import IntArray
+from skyledger.protocol.store import FIRST_BULK_LANE
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, REPORT_WORK, Failure, ReportRequest
+from skyledger.worker.completions import CompletionBuffer, build_failures
+from skyledger.worker.context import WorkerContext
+from skyledger.worker.leases import LeaseState, LeaseTable
+from skyledger.worker.results import Results
+
+logger = logging.getLogger(__name__)
+
+FLUSH_DELAY_S = 1.0
+FLUSH_BYTES = 16 << 20
+MAX_UNREPORTED_BYTES = 256 << 20  # No job starts above this.
+MAX_CONCURRENT_DELIVERIES = 16
+MAX_REPORT_FAILURES = 64
+REPORT_TIMEOUT_S = 10.0
+MIN_RETRY_DELAY_S = 0.05
+MAX_RETRY_DELAY_S = 1.0
+
+_BufferKey = tuple[int, int, bytes]  # Block, epoch and digest of the input manifests.
+
+
+class Outbox:
+    def __init__(
+        self, context: WorkerContext, campaign: str, pipeline: PipelineSpec, leases: LeaseTable
+    ) -> None:
+        self._context = context
+        self._campaign = campaign
+        self._pipeline = pipeline
+        self._leases = leases
+        self._buffers: dict[_BufferKey, tuple[CompletionBuffer, asyncio.TimerHandle]] = {}
+        self._flushed_buffers = asyncio.Queue[CompletionBuffer]()
+        self._failures: deque[tuple[Failure, LeaseState, IntArray]] = deque()
+        self._cancelled_seconds = 0.0
+        self._has_unsuccessful_work = asyncio.Event()
+        self._unreported_bytes = 0
+        self.has_capacity = asyncio.Event()
+        self.has_capacity.set()
+
+    def add_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
+        if results.failures:
+            for failure, indexes in build_failures(self._campaign, lease, results, job_seconds):
+                self._failures.append((failure, lease, indexes))
+                self._count_bytes(len(failure.message))
+            self._has_unsuccessful_work.set()
+        if len(results.failures) == len(results.indexes):
+            return
+        key = (lease.grant.block, lease.grant.epoch, lease.inputs_digest)
+        buffer = self._open_buffer(key)
+        if buffer.row_count + len(results.indexes) > MAX_COMPLETION_JOBS:
+            self._flush_buffer(key)
+            buffer = self._open_buffer(key)
+        self._count_bytes(buffer.add_results(lease, results, job_seconds, time.time()))
+        if buffer.byte_count >= FLUSH_BYTES or buffer.row_count == MAX_COMPLETION_JOBS:
+            self._flush_buffer(key)
+
+    def add_cancelled_seconds(self, slot_seconds: float) -> None:
+        self._cancelled_seconds += slot_seconds
+        self._has_unsuccessful_work.set()
+
+    def flush_block(self, block: int) -> None:
+        for key in [key for key in self._buffers if key[0] == block]:
+            self._flush_buffer(key)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(MAX_CONCURRENT_DELIVERIES):
+                tasks.create_task(self._deliver_buffers())
+            await self._report_failures()
+
+    def _open_buffer(self, key: _BufferKey) -> CompletionBuffer:
+        if key not in self._buffers:
+            timer = asyncio.get_running_loop().call_later(FLUSH_DELAY_S, self._flush_buffer, key)
+            self._buffers[key] = (CompletionBuffer(), timer)
+        return self._buffers[key][0]
+
+    def _flush_buffer(self, key: _BufferKey) -> None:
+        buffer, timer = self._buffers.pop(key)
+        timer.cancel()
+        self._flushed_buffers.put_nowait(buffer)
+
+    def _count_bytes(self, change: int) -> None:
+        self._unreported_bytes += change
+        if self._unreported_bytes < MAX_UNREPORTED_BYTES:
+            self.has_capacity.set()
+        else:
+            self.has_capacity.clear()
+
+    async def _deliver_buffers(self) -> None:
+        while True:
+            await self._deliver_buffer(await self._flushed_buffers.get())
+
+    async def _deliver_buffer(self, buffer: CompletionBuffer) -> None:
+        completion, packs = await asyncio.to_thread(
+            buffer.build_completion, self._campaign, self._context.worker_id, self._pipeline
+        )
+        subject = f"block {completion.block}, epoch {completion.epoch}"
+        if await _retry_call(f"storing packs of {subject}", partial(self._context.stores.put_files, packs)):
+            await self._send_report(subject, ReportRequest([completion], [], 0.0))
+        for lease, indexes in buffer.list_jobs():
+            self._leases.release_jobs(lease, indexes)
+        self._count_bytes(-buffer.byte_count)
+
+    async def _report_failures(self) -> None:
+        while True:
+            await self._has_unsuccessful_work.wait()
+            items = [self._failures.popleft() for _ in range(min(len(self._failures), MAX_REPORT_FAILURES))]
+            if not self._failures:
+                self._has_unsuccessful_work.clear()
+            request = ReportRequest([], [failure for failure, _, _ in items], self._cancelled_seconds)
+            self._cancelled_seconds = 0.0
+            await self._send_report("failed and cancelled jobs", request)
+            for failure, lease, indexes in items:
+                self._leases.release_jobs(lease, indexes)
+                self._count_bytes(-len(failure.message))
+            # The leader retries a failed job once a poll no longer lists it.
+            self._context.poll_timer.request_poll()
+
+    async def _send_report(self, subject: str, request: ReportRequest) -> None:
+        leader = self._context.leader
+        await _retry_call(
+            f"reporting {subject}",
+            lambda: leader.call(REPORT_WORK, request, timeout_s=REPORT_TIMEOUT_S, lane=FIRST_BULK_LANE),
+        )
+
+
+async def _retry_call(description: str, call: Callable[[], Awaitable[object]]) -> bool:
+    """Return True once `call` succeeds, or False if it is refused permanently.
+
+    There is no limit on attempts, since results may have taken hours. MAX_UNREPORTED_BYTES bounds them.
+    """
+    delay_s = MIN_RETRY_DELAY_S
+    while True:
+        try:
+            await call()
+        except RpcError as error:
+            if error.code not in (*RETRYABLE_CODES, ErrorCode.INTERNAL):
+                level = logging.INFO if error.code is ErrorCode.REVOKED else logging.ERROR
+                logger.log(level, "%s was refused: %s", description, error)
+                return False
+            if delay_s == MIN_RETRY_DELAY_S:
+                logger.warning("%s failed, and is retried until it succeeds: %s", description, error)
+        else:
+            return True
+        await asyncio.sleep(delay_s)
+        delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)

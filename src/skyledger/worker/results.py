@@ -1,0 +1,201 @@
+"""Validates what a pipeline returned, and converts it to columns of bytes."""
+
+import traceback
+from array import array
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
+from skyledger.formats.digests import get_value_buffers
+from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
+from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
+from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
+
+MAX_CAUSE_LENGTH = 400
+
+
+class OutputError(Exception):
+    """A pipeline function returned something other than its stage's outputs."""
+
+
+class ByteColumn(NamedTuple):
+    """Cheaper than an Arrow array to create and to concatenate, which matters for results of one job."""
+
+    data: bytes  # The concatenated values.
+    sizes: bytes  # One native int64 per value.
+
+
+@dataclass(slots=True, eq=False)
+class Results:
+    """Finished attempts of jobs of one lease. The dictionaries of per-job values are keyed by row."""
+
+    indexes: IntArray  # The index in the lease of each row's job.
+    outputs: dict[str, ByteColumn] = field(default_factory=dict)
+    failures: dict[int, str] = field(default_factory=dict)
+    exclusions: dict[int, str] = field(default_factory=dict)
+    leaves: dict[int, tuple[int, int]] = field(default_factory=dict)  # Catalog row count and schema id.
+
+    def add_error(self, row: int, error: object) -> None:
+        if isinstance(error, ExcludeJob):
+            self.exclusions[row] = str(error) or "excluded by the pipeline"
+        else:
+            self.failures[row] = format_failure(error)
+
+
+def format_failure(error: object) -> str:
+    """Return the cause on one line, followed by as much of the end of the traceback as fits."""
+    if isinstance(error, BaseException):
+        summary = traceback.TracebackException.from_exception(error)
+        cause = f"{type(error).__name__}: {summary}"
+        has_traceback = error.__traceback__ is not None and not isinstance(error, OutputError)
+        details = "".join(summary.format()) if has_traceback else ""
+    else:
+        cause, _, details = str(error).partition("\n")
+    cause = " ".join(cause[:MAX_CAUSE_LENGTH].split())
+    message = f"{cause}\n{details[len(cause) + 1 - MAX_FAILURE_MESSAGE_LENGTH :]}".rstrip()
+    # A message that quotes a file name may contain lone surrogates, which UTF-8 cannot encode.
+    return message.encode(errors="replace").decode()
+
+
+@dataclass(frozen=True, slots=True)
+class ResultConverter:
+    """Converts results for jobs of `batch`, which is a whole lease."""
+
+    batch: ImageBatch | PatchBatch
+    output_names: tuple[str, ...]
+
+    def convert_job_results(self, indexes: IntArray, returned: Sequence[Any]) -> Results:
+        """Convert what each call of a `function` returned or raised."""
+        results = Results(indexes)
+        no_outputs = dict.fromkeys(self.output_names, b"")
+        rows = list(returned)
+        for row, value in enumerate(rows):
+            if type(value) is dict and value.keys() == no_outputs.keys():
+                continue
+            error = value if isinstance(value, BaseException) else self._find_name_error(value)
+            if error is not None:
+                results.add_error(row, error)
+                rows[row] = no_outputs
+        for name in self.output_names:
+            results.outputs[name] = self._convert_values(results, name, [value[name] for value in rows])
+        return results
+
+    def convert_batch_result(self, indexes: IntArray, returned: BatchResult) -> Results:
+        """Raises `OutputError` for a fault that cannot be attributed to one job."""
+        results = Results(indexes)
+        if returned.errors is not None:
+            _validate_column("errors", returned.errors, len(indexes))
+            for row, error in enumerate(_convert_to_list(returned.errors)):
+                if error is not None:
+                    results.add_error(row, error)
+        if len(results.failures) + len(results.exclusions) == len(indexes):
+            results.outputs = dict.fromkeys(
+                self.output_names, ByteColumn(b"", _encode_sizes([0]) * len(indexes))
+            )
+            return results
+        if (name_error := self._find_name_error(returned.outputs)) is not None:
+            raise name_error
+        for name in self.output_names:
+            results.outputs[name] = self._convert_column(results, name, returned.outputs[name])
+        return results
+
+    def _find_name_error(self, outputs: object) -> OutputError | None:
+        if not isinstance(outputs, Mapping):
+            actual = type(outputs).__name__
+        elif outputs.keys() != set(self.output_names):
+            actual = f"the outputs {list(outputs)}"
+        else:
+            return None
+        return OutputError(f"the function returned {actual}; expected a dict of {list(self.output_names)}")
+
+    def _convert_column(self, results: Results, name: str, column: Any) -> ByteColumn:
+        row_count = len(results.indexes)
+        _validate_column(name, column, row_count)
+        if isinstance(column, np.ndarray) and not column.dtype.hasobject:
+            if column.nbytes <= MAX_OUTPUT_BYTES * row_count and not self._is_catalog(name):
+                return ByteColumn(column.tobytes(), _encode_sizes([column.nbytes // row_count]) * row_count)
+        elif isinstance(column, pa.BinaryArray | pa.LargeBinaryArray | pa.FixedSizeBinaryArray):
+            data, offsets = get_value_buffers(column.cast(pa.large_binary()))
+            if len(data) <= MAX_OUTPUT_BYTES and not column.null_count and not self._is_catalog(name):
+                return ByteColumn(bytes(data), np.diff(offsets).tobytes())
+        return self._convert_values(results, name, _convert_to_list(column))
+
+    def _convert_values(self, results: Results, name: str, values: list[Any]) -> ByteColumn:
+        is_catalog = self._is_catalog(name)
+        for row, value in enumerate(values):
+            if type(value) is bytes and len(value) <= MAX_OUTPUT_BYTES and not is_catalog:
+                continue
+            values[row] = b""
+            if row not in results.failures and row not in results.exclusions:
+                try:
+                    values[row] = (
+                        self._encode_catalog(results, row, value) if is_catalog else _encode_value(value)
+                    )
+                except (ValueError, pa.ArrowException) as error:
+                    results.add_error(row, OutputError(f"output {name!r}: {error}"))
+        return ByteColumn(b"".join(values), _encode_sizes(list(map(len, values))))
+
+    def _is_catalog(self, name: str) -> bool:
+        return name == CATALOG_OUTPUT and isinstance(self.batch, PatchBatch)
+
+    def _encode_catalog(self, results: Results, row: int, table: Any) -> bytes:
+        assert isinstance(self.batch, PatchBatch)
+        if not isinstance(table, pa.Table):
+            raise ValueError(f"got {type(table).__name__}; expected a pyarrow.Table")
+        leaf = encode_leaf(table, self.batch.patch.item(results.indexes[row]), self.batch.order)
+        results.leaves[row] = (leaf.row_count, leaf.schema_id)
+        return leaf.contents
+
+
+def parse_batch_result(returned: Any, is_pending: BoolArray) -> tuple[BatchResult, IntArray]:
+    """Return a batch function's result, and its distinct indexes, which `is_pending` must all allow."""
+    result = returned if isinstance(returned, BatchResult) else BatchResult(returned)
+    job_count = len(is_pending)
+    indexes = np.arange(job_count) if result.indexes is None else np.array(result.indexes)
+    if indexes.shape == (0,):
+        return result, indexes.astype(np.int64)
+    if indexes.ndim != 1 or indexes.dtype.kind not in "iu":
+        raise OutputError(
+            f"indexes has dtype {indexes.dtype} and shape {indexes.shape}; expected 1-D integers"
+        )
+    if result.indexes is not None:
+        distinct = set(indexes.tolist())
+        if min(distinct) < 0 or max(distinct) >= job_count or len(distinct) < len(indexes):
+            raise OutputError("indexes must be distinct, at least 0 and less than len(batch)")
+    if np.count_nonzero(is_pending[indexes]) < len(indexes):
+        raise OutputError("indexes names a job that was already yielded")
+    return result, indexes
+
+
+def _validate_column(name: str, column: Any, row_count: int) -> None:
+    is_array = isinstance(column, np.ndarray) and column.ndim > 0
+    if not is_array and not isinstance(column, list | tuple | pa.Array | pa.ChunkedArray):
+        raise OutputError(f"column {name!r} is {type(column).__name__}; expected a list or an array")
+    if len(column) != row_count:
+        raise OutputError(f"column {name!r} has {len(column)} rows; expected {row_count}, one for each job")
+
+
+def _convert_to_list(column: Any) -> list[Any]:
+    return list(column.to_pylist() if isinstance(column, pa.Array | pa.ChunkedArray) else column)
+
+
+def _encode_sizes(sizes: list[int]) -> bytes:
+    return array("q", sizes).tobytes()
+
+
+def _encode_value(value: Any) -> bytes:
+    if isinstance(value, pa.Table):
+        sink = pa.BufferOutputStream()
+        pq.write_table(value, sink, compression="zstd")
+        value = sink.getvalue()
+    if not isinstance(value, bytes | bytearray | memoryview | pa.Buffer):
+        raise ValueError(f"got {type(value).__name__}; expected bytes or a pyarrow.Table")
+    if (size := memoryview(value).nbytes) > MAX_OUTPUT_BYTES:
+        raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
+    return bytes(value)

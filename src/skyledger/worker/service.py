@@ -1,0 +1,116 @@
+"""The worker's main loop: polls the registry leader, and follows the campaign that it names."""
+
+import asyncio
+import itertools
+import logging
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.leader import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
+from skyledger.net.rpc import Network, RpcError
+from skyledger.plan.plan import Plan, decode_plan
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.work import POLL_INTERVAL_S, POLL_WORK, PollReply, PollRequest
+from skyledger.store.client import StoreClient
+from skyledger.system.errors import InputError
+from skyledger.worker.campaign import CampaignRunner
+from skyledger.worker.context import PollTimer, WorkerContext
+
+logger = logging.getLogger(__name__)
+
+POLL_TIMEOUT_S = POLL_INTERVAL_S + 2.0
+PLAN_RETRY_DELAY_S = 1.0
+
+
+async def run_worker(
+    name: str, cluster: ClusterConfig, network: Network, random: Random, slot_count: int
+) -> None:
+    """Run jobs until cancelled. Raises `InputError` if a campaign's pipeline cannot be loaded."""
+    if slot_count < 1:
+        raise InputError(f"slot_count = {slot_count} must be at least 1")
+    site = network.identity.site
+    context = WorkerContext(
+        worker_id=f"{name}.{random.getrandbits(32):08x}",
+        site=site,
+        slot_count=slot_count,
+        allowed_pipelines=cluster.sites[site].allowed_pipelines,
+        leader=LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)),
+        stores=StoreClient(network, cluster),
+        executor=ThreadPoolExecutor(slot_count, thread_name_prefix="slot"),
+        poll_timer=PollTimer(),
+    )
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            await _Worker(context, tasks).run()
+    except* InputError as group:
+        error: BaseException = group
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        raise error from error.__cause__
+    finally:
+        context.executor.shutdown(wait=False, cancel_futures=True)
+
+
+class _Worker:
+    def __init__(self, context: WorkerContext, tasks: asyncio.TaskGroup) -> None:
+        self._context = context
+        self._tasks = tasks
+        self._sequences = itertools.count(1)
+        self._plan_file: FileRef | None = None
+        self._campaign_task: asyncio.Task[None] | None = None
+        self._runner: CampaignRunner | None = None  # Set once the plan is loaded.
+
+    async def run(self) -> None:
+        while True:
+            request, reply = await self._poll_leader()
+            if reply.plan != self._plan_file:
+                self._switch_campaign(reply.plan)
+            elif self._runner is not None:
+                self._runner.apply_reply(request, reply)
+            await self._context.poll_timer.wait_until_due()
+
+    async def _poll_leader(self) -> tuple[PollRequest, PollReply]:
+        """Retry until a leader answers. Each attempt describes the worker's state at that time."""
+        context = self._context
+        delay_s = 0.0
+        while True:
+            context.poll_timer.start_interval()
+            request = self._build_poll(next(self._sequences))
+            try:
+                return request, await context.leader.call_once(POLL_WORK, request, timeout_s=POLL_TIMEOUT_S)
+            except RpcError as error:
+                if error.code not in RETRYABLE_CODES:
+                    logger.error("poll %d was refused: %s", request.sequence, error)
+                    delay_s = POLL_INTERVAL_S
+            await asyncio.sleep(delay_s)
+            delay_s = min(delay_s + RETRY_DELAY_S, MAX_RETRY_DELAY_S)
+
+    def _build_poll(self, sequence: int) -> PollRequest:
+        if self._runner is not None:
+            return self._runner.build_poll(sequence)
+        return PollRequest(self._context.worker_id, sequence, self._context.slot_count, None, [], [], [])
+
+    def _switch_campaign(self, plan_file: FileRef | None) -> None:
+        if self._campaign_task is not None:
+            self._campaign_task.cancel()
+        self._plan_file, self._runner = plan_file, None
+        self._campaign_task = self._tasks.create_task(self._run_campaign(plan_file)) if plan_file else None
+
+    async def _run_campaign(self, plan_file: FileRef) -> None:
+        plan = await self._load_plan(plan_file)
+        async with asyncio.TaskGroup() as tasks:
+            runner = self._runner = CampaignRunner(self._context, plan_file.campaign, plan, tasks)
+            logger.info("%s loaded campaign %s", self._context.worker_id, plan_file.campaign)
+            self._context.poll_timer.request_poll(is_urgent=True)
+            await runner.run()
+
+    async def _load_plan(self, plan_file: FileRef) -> Plan:
+        while True:
+            try:
+                return await asyncio.to_thread(decode_plan, await self._context.stores.read_file(plan_file))
+            except RpcError as error:
+                logger.warning("cannot read the plan of campaign %s: %s", plan_file.campaign, error)
+            except ValueError as error:
+                raise InputError(f"campaign {plan_file.campaign}: {error}") from error
+            await asyncio.sleep(PLAN_RETRY_DELAY_S)
