@@ -17,6 +17,7 @@ INDEX_COLUMN = "_healpix_29"
 ADDED_COLUMNS = (INDEX_COLUMN, "object_id", "patch")
 
 _ROW_INDEX_BITS = 32  # object_id is the patch, then the row's index in its leaf.
+_MIN_ZSTD_ROWS = 500  # In a smaller leaf, zstd doubles the time to write for a few percent of the bytes.
 
 
 class Leaf(NamedTuple):
@@ -39,7 +40,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     rows = np.flatnonzero(cells >> 2 * (INDEX_ORDER - order) == patch)
     if not len(rows):
         return Leaf(b"", 0, 0)
-    rows = rows[cells[rows].argsort(kind="stable")]
+    rows = rows[_argsort_stably(cells[rows])]
     first_id = int(patch) << _ROW_INDEX_BITS
     added = (cells[rows], np.arange(first_id, first_id + len(rows)), np.full(len(rows), patch, np.int64))
     try:
@@ -76,6 +77,13 @@ def _read_degrees(table: pa.Table, name: str) -> NDArray[np.float64]:
     return degrees
 
 
+def _argsort_stably(values: NDArray[np.int64]) -> NDArray[np.intp]:
+    # The default sort is five times faster, but its order of ties, and so object_id, depends on the CPU.
+    order = values.argsort()
+    ascending = values[order]
+    return values.argsort(kind="stable") if (ascending[1:] == ascending[:-1]).any() else order
+
+
 def _write_parquet(table: pa.Table) -> bytes:
     encodings = dict.fromkeys(ADDED_COLUMNS, "DELTA_BINARY_PACKED")
     encodings.update(
@@ -87,7 +95,7 @@ def _write_parquet(table: pa.Table) -> bytes:
         sink,
         use_dictionary=False,
         column_encoding=encodings,
-        compression="zstd",
+        compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
         write_statistics=False,
         store_schema=False,
     )

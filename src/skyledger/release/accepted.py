@@ -6,7 +6,7 @@ from typing import NamedTuple
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.release import layout
-from skyledger.release.batches import run_pipelined
+from skyledger.release.pipelining import run_pipelined
 from skyledger.store.client import StoreClient
 
 BATCH_BYTES = 16 << 20

@@ -8,8 +8,8 @@ from collections.abc import Mapping
 from concurrent.futures import Executor
 from pathlib import Path
 
-from skyledger.release.batches import split_batches
 from skyledger.release.layout import CHECKSUMS_PATH
+from skyledger.store.concurrency import split_batches
 
 _CHECKSUM_LINE = re.compile(rb"([0-9a-f]{64})  ([^\n]+)\n")
 _READ_BYTES = 1 << 18
@@ -32,7 +32,7 @@ def list_files(directory: Path, prefix: str = "") -> dict[str, int]:
 
 
 def hash_files(directory: Path, sizes: Mapping[str, int], executor: Executor) -> dict[str, bytes]:
-    batches = split_batches(sorted(sizes), lambda path: sizes[path] + _COST_PER_FILE, _TASK_COST)
+    batches = split_batches(sorted(sizes), _TASK_COST, lambda path: sizes[path] + _COST_PER_FILE)
     checksums = {}
     for batch_checksums in executor.map(functools.partial(_hash_batch, directory), batches):
         checksums.update(batch_checksums)

@@ -22,11 +22,12 @@ from skyledger.release.accepted import (
     list_accepted_blocks,
     read_manifests,
 )
-from skyledger.release.batches import run_pipelined, split_batches
 from skyledger.release.layout import PublishedOutput, ReleaseSummary
+from skyledger.release.pipelining import run_pipelined
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
 from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import split_batches
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import InputError, SkyledgerError
 
@@ -137,8 +138,8 @@ class _Exporter:
             checksums.write(layout.encode_checksums((file.path, file.digest) for file in documents))
             batches = split_batches(
                 blocks,
-                lambda accepted: accepted.seal.manifest.size + accepted.seal.published_bytes,
                 BATCH_BYTES,
+                lambda accepted: accepted.seal.manifest.size + accepted.seal.published_bytes,
             )
             await run_pipelined(map(self._export_blocks, batches), append_lines)
             checksums.write(layout.encode_checksums([(layout.EXCLUSIONS_PATH, exclusions_hash.digest())]))
@@ -161,7 +162,7 @@ class _Exporter:
                 checksums += [(output.path, output.digest) for output in outputs]
         await self._write_files(files)
         for holders, outputs in outputs_by_holders.items():
-            for batch in split_batches(outputs, lambda output: output.size, BATCH_BYTES):
+            for batch in split_batches(outputs, BATCH_BYTES, lambda output: output.size):
                 await self._export_outputs(batch, holders)
         return _BatchLines(layout.encode_checksums(checksums), b"".join(exclusions))
 

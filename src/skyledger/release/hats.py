@@ -35,7 +35,7 @@ def format_leaf_path(partition: str) -> str:
 
 
 def encode_index_files(campaign: str, order: int, patches: Sequence[int], row_count: int) -> dict[str, bytes]:
-    """Return the properties and the partition list, by path. `patches` are those with a leaf, in any order."""
+    """Return the properties and the partition list, by path. `patches` are those with a leaf."""
     properties = {
         "obs_collection": campaign,
         "dataproduct_type": "object",

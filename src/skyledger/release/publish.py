@@ -27,8 +27,9 @@ from skyledger.release.accepted import (
     list_accepted_blocks,
     read_manifests,
 )
-from skyledger.release.batches import run_pipelined, split_batches
 from skyledger.release.ownership import build_ownership
+from skyledger.release.pipelining import run_pipelined
+from skyledger.store.concurrency import split_batches
 from skyledger.system.errors import ReleaseRefusedError
 
 _INDEX_COLUMNS = ("patch", "catalog_row_count", "catalog_schema_id")
@@ -139,7 +140,7 @@ async def _index_leaves(client: OperatorClient, blocks: list[AcceptedBlock]) -> 
         for accepted, contents in manifests:
             index.add_block(accepted, contents)
 
-    batches = split_batches(blocks, lambda accepted: accepted.seal.manifest.size, BATCH_BYTES)
+    batches = split_batches(blocks, BATCH_BYTES, lambda accepted: accepted.seal.manifest.size)
     await run_pipelined(map(read_batch, batches), add_batch)
     return index
 

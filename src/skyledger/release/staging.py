@@ -11,7 +11,7 @@ from skyledger.system.errors import SkyledgerError
 
 
 class StagingDirectory:
-    """Its name is fixed, so that a later export removes what a killed one left. A lock excludes a live one."""
+    """Its name is fixed, so an export removes what a killed one left. A lock protects a running one."""
 
     def __init__(self, target: Path) -> None:
         self._target = target

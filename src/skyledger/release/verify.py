@@ -19,10 +19,10 @@ from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.release import hats, layout
 from skyledger.release.audit import PARSE_ERRORS, AuditContext, AuditResult, audit_shards
-from skyledger.release.batches import split_batches
 from skyledger.release.checksums import compare_checksums, hash_files, list_files, read_checksums
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.ownership import Ownership, check_history
+from skyledger.store.concurrency import split_batches
 from skyledger.system.errors import InputError
 
 DocumentT = TypeVar("DocumentT")
@@ -146,7 +146,7 @@ def _audit_manifests(context: AuditContext, plan: Plan, executor: Executor, task
     costs = [
         sum(graph.job_counts[block] for block in graph.inputs[shard]) for shard in range(graph.shard_count)
     ]
-    batches = split_batches(range(graph.shard_count), costs.__getitem__, sum(costs) // task_count)
+    batches = split_batches(range(graph.shard_count), sum(costs) // task_count, costs.__getitem__)
     audit = AuditResult()
     # An independent recount: an error in the plan's expansion would affect workers and audit alike.
     is_found = np.zeros(plan.exposure_count * plan.camera.detector_count, np.bool_)
@@ -158,7 +158,7 @@ def _audit_manifests(context: AuditContext, plan: Plan, executor: Executor, task
     _raise_problems(audit.problems)
     if image_job_count != len(is_found) or not is_found.all():
         raise _VerificationError(
-            f"the manifests have {image_job_count} image jobs, {np.count_nonzero(is_found)} of them distinct; "
+            f"the manifests have {image_job_count} image jobs, {np.count_nonzero(is_found)} distinct; "
             f"expected {plan.exposure_count} exposures x {plan.camera.detector_count} detectors"
         )
     return audit

@@ -1,0 +1,58 @@
+"""Completions and seal requests with predictable contents."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from skyledger.config.campaign import PipelineConfig, SyntheticPipeline, resolve_pipeline
+from skyledger.formats.rows import ImageProvenance, Outcomes, build_completion
+from skyledger.protocol.files import hash_manifests
+from skyledger.protocol.storage import SealRequest
+
+PIPELINE = resolve_pipeline(PipelineConfig(synthetic=SyntheticPipeline()))
+BLOCK = 7
+EPOCH = 2
+
+
+def make_output(name: str, job: int, worker: str) -> bytes:
+    """Return 0 to 3 repetitions of a value that is unique to the arguments."""
+    return f"{name}/{job}/{worker};".encode() * ((job + len(name)) % 4)
+
+
+def make_outcomes(jobs: Sequence[int], worker: str = "a", **overrides) -> Outcomes:
+    job_array = np.array(jobs, np.int64)
+    fields = {
+        "jobs": job_array,
+        "provenance": ImageProvenance(1000 + job_array // 3, job_array % 3),
+        "outputs": {
+            name: pa.array([make_output(name, job, worker) for job in jobs], pa.large_binary())
+            for name in PIPELINE.image.outputs
+        },
+        "attempt": 1 + job_array % 2,
+        "finished_at": 1.8e9 + job_array,
+    }
+    return Outcomes(**fields | overrides)
+
+
+def complete_outcomes(outcomes: Outcomes, worker: str = "a"):
+    return build_completion(
+        outcomes,
+        campaign="dr1",
+        block=BLOCK,
+        epoch=EPOCH,
+        inputs_digest=hash_manifests([]),
+        slot_seconds=1.0,
+        worker=worker,
+        pipeline=PIPELINE,
+    )
+
+
+def complete_jobs(jobs: Sequence[int], worker: str = "a", **overrides):
+    return complete_outcomes(make_outcomes(jobs, worker, **overrides), worker)
+
+
+def make_seal_request(job_count: int, *, is_patch_block: bool = False, inputs=()) -> SealRequest:
+    return SealRequest(
+        "dr1", BLOCK, EPOCH, "lyra", is_patch_block, job_count, b"p" * 32, PIPELINE, list(inputs), [], []
+    )

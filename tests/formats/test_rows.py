@@ -1,0 +1,133 @@
+import hashlib
+import subprocess
+import sys
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.formats.digests import DIGEST_DTYPE, compute_input_digests
+from skyledger.formats.manifest import build_manifest, read_output_locations
+from skyledger.formats.rows import ImageProvenance
+from skyledger.formats.rows_header import decode_rows, encode_rows, validate_completion
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.work import MAX_COMPLETION_JOBS
+from tests.formats.builders import PIPELINE, complete_jobs, make_outcomes, make_output, make_seal_request
+
+
+def test_pack_holds_each_output_contiguously_in_job_order():
+    completion, packs = complete_jobs([5, 0, 2])
+
+    def join_outputs(*names):
+        return b"".join(make_output(name, job, "a") for name in names for job in (0, 2, 5))
+
+    assert {file.kind: contents for file, contents in packs} == {
+        FileKind.INPUT: join_outputs("image"),
+        FileKind.INTERMEDIATE: join_outputs("variance", "mask", "psf", "sources"),
+    }
+    assert [file.digest for file in completion.packs] == [hashlib.sha256(data).digest() for _, data in packs]
+    assert validate_completion(completion, 6, PIPELINE, False) == BitMap([0, 2, 5])
+
+
+def test_sliced_output_arrays_give_the_same_completion():
+    outputs = {name: values[3:7] for name, values in make_outcomes(range(10)).outputs.items()}
+    assert complete_jobs(range(3, 7), outputs=outputs) == complete_jobs(range(3, 7))
+
+
+def test_completion_of_only_excluded_jobs_has_no_packs():
+    completion, packs = complete_jobs([0], exclusions={0: "\udcff" + "x" * 10_000})
+    assert packs == []
+    assert validate_completion(completion, 1, PIPELINE, False) == BitMap([0])
+
+
+def test_output_over_100_megabytes():
+    value = bytes(101 << 20)
+    outputs = {**make_outcomes([0, 1]).outputs, "image": pa.array([value, b"x"], pa.large_binary())}
+    completion, _ = complete_jobs([0, 1], outputs=outputs)
+    _, manifest = build_manifest(make_seal_request(2), [completion])
+    image = read_output_locations(manifest, ["image"]).outputs["image"]
+    assert image.offset.tolist() == [0, len(value)]
+    assert image.sha256[0].tobytes() == hashlib.sha256(value).digest()
+
+
+@pytest.mark.parametrize("job_count", [8, MAX_COMPLETION_JOBS])
+def test_completion_costs_at_most_48_bytes_per_row(job_count):
+    completion, _ = complete_jobs(range(job_count))
+    assert len(msgspec.msgpack.encode(completion)) <= 48 * 5 * job_count
+
+
+@pytest.mark.parametrize("jobs", [[], [1, 1], range(MAX_COMPLETION_JOBS + 1)])
+def test_invalid_job_lists_are_rejected(jobs):
+    with pytest.raises(ValueError, match="distinct"):
+        complete_jobs(jobs)
+
+
+COMPLETION, _ = complete_jobs([0, 1, 2])
+ROWS = decode_rows(COMPLETION.rows)
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"jobs": b""}, "bitmap"),
+        ({"jobs": b"not a bitmap"}, "bitmap"),
+        ({"jobs": BitMap().serialize()}, "0 jobs"),
+        ({"jobs": BitMap([0, 1, 4]).serialize()}, "job 4 is outside"),
+        ({"jobs": BitMap([0, 1]).serialize()}, "records have"),
+        ({"rows": b"SLR\x02" + COMPLETION.rows[4:]}, "rows start with"),
+        ({"rows": COMPLETION.rows[:-1]}, "malformed"),
+        ({"rows": encode_rows(replace(ROWS, exclusions={3: "other job"}))}, "exclusions"),
+        ({"rows": encode_rows(replace(ROWS, exclusions={-1: "negative job"}))}, "exclusions"),
+        ({"rows": encode_rows(replace(ROWS, string_ids=["one"]))}, "string_ids"),
+        ({"packs": COMPLETION.packs[:1]}, "packs have sizes"),
+        ({"packs": COMPLETION.packs * 2}, "packs have sizes"),
+        ({"packs": [replace(pack, size=pack.size + 1) for pack in COMPLETION.packs]}, "packs have sizes"),
+        ({"packs": [replace(pack, digest=b"short") for pack in COMPLETION.packs]}, "digest of 5 bytes"),
+        ({"epoch": 9}, "block and epoch"),
+    ],
+)
+def test_malformed_completion_is_rejected(changes, message):
+    with pytest.raises(ValueError, match=message):
+        validate_completion(replace(COMPLETION, **changes), 4, PIPELINE, False)
+
+
+@settings(max_examples=400, deadline=None, database=None)
+@given(st.sampled_from(["rows", "jobs"]), st.integers(0, 700), st.integers(1, 255))
+def test_corrupted_completion_is_rejected_or_seals(field, index, mask):
+    provenance = ImageProvenance(np.array(["a", "b", "a"]), 0)
+    completion, _ = complete_jobs([0, 2, 5], provenance=provenance, exclusions={2: "cloud"})
+    data = bytearray(getattr(completion, field))
+    data[index % len(data)] ^= mask
+    completion = replace(completion, **{field: bytes(data)})
+    try:
+        validate_completion(completion, 8, PIPELINE, False)
+    except ValueError:
+        return
+    _, manifest = build_manifest(make_seal_request(8), [completion, complete_jobs(range(8))[0]])
+    assert len(read_output_locations(manifest, ["image"]).is_excluded) == 8
+
+
+def test_validation_does_not_import_pyarrow():
+    script = "import sys, skyledger.formats.rows_header; sys.exit('pyarrow' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 0
+
+
+def test_input_digest_orders_by_image_then_name_and_skips_exclusions():
+    def make_digest(label):
+        return label.encode().ljust(32)
+
+    digests = {
+        name: np.array([make_digest(f"{name}{image}") for image in range(3)], DIGEST_DTYPE)
+        for name in ("mask", "image")
+    }
+    counts, input_digests = compute_input_digests(
+        digests, np.array([False, True, False]), offsets=np.array([0, 3, 4]), images=np.array([0, 1, 2, 1])
+    )
+    expected = hashlib.sha256(b"".join(map(make_digest, ["image0", "mask0", "image2", "mask2"])))
+    assert counts.tolist() == [2, 0]
+    assert input_digests.tolist() == [expected.digest(), hashlib.sha256().digest()]
