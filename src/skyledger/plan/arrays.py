@@ -9,6 +9,8 @@ FloatArray = NDArray[np.floating[Any]]
 IntArray = NDArray[np.integer[Any]]
 BoolArray = NDArray[np.bool_]
 
+_FIBONACCI_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
 
 def expand_ranges(starts: IntArray, counts: IntArray) -> tuple[IntArray, IntArray]:
     """Returns (range index, value) for each value of each `range(start, start + count)`."""
@@ -23,3 +25,32 @@ def sort_unique(values: IntArray) -> IntArray:
     is_first = np.ones(len(values), np.bool_)
     is_first[1:] = values[1:] != values[:-1]
     return values[is_first]
+
+
+def factorize_values(values: IntArray) -> tuple[IntArray, IntArray]:
+    """Returns the ascending distinct values, and each value's index into them."""
+    distinct = sort_unique(values)
+    # A direct-mapped hash table resolves most values, and a binary search resolves the collisions.
+    slot_bits = len(distinct).bit_length() + 4
+    table = np.zeros(1 << slot_bits, np.int64)
+    table[_compute_hash_slots(distinct, slot_bits)] = np.arange(len(distinct))
+    labels = table.take(_compute_hash_slots(values, slot_bits))
+    collisions = np.flatnonzero(distinct.take(labels) != values)
+    labels[collisions] = np.searchsorted(distinct, values[collisions])
+    return distinct, labels
+
+
+def _compute_hash_slots(values: IntArray, slot_bits: int) -> IntArray:
+    hashes = values.astype(np.uint64)
+    hashes *= _FIBONACCI_MULTIPLIER
+    hashes >>= np.uint64(64 - slot_bits)
+    return hashes.view(np.int64)
+
+
+def raise_malloc_thresholds() -> None:
+    """Stops glibc from returning temporary arrays to the kernel, only to page-fault them in again.
+
+    Freeing a memory-mapped allocation of up to 32 MiB raises the dynamic mmap and trim thresholds; see
+    mallopt(3). The pages are never touched, and other allocators are unaffected.
+    """
+    np.empty(30 << 20, np.uint8)

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from skyledger.plan.arrays import FloatArray
-from skyledger.plan.sphere import compute_lengths, compute_quad_centers, normalize_vectors
+from skyledger.plan.sphere import compute_edges, compute_lengths, compute_quad_centers, normalize_vectors
 
 _LSSTCAM_RAFT_PITCH_DEG = 0.7055
 _LSSTCAM_DETECTOR_PITCH_DEG = 0.2345
@@ -47,6 +47,10 @@ class Camera:
     def detector_radius(self) -> float:
         """The longest chord from a detector's centre to one of its corners."""
         return float(compute_lengths(self.corner_vectors - self.center_vectors[:, None]).max())
+
+    @cached_property
+    def max_edge_length(self) -> float:
+        return float(compute_lengths(compute_edges(self.corner_vectors)).max())
 
     @cached_property
     def field_radius(self) -> float:

@@ -9,7 +9,7 @@ import numpy as np
 from cachetools import LRUCache
 from numpy.typing import NDArray
 
-from skyledger.plan.arrays import IntArray, sort_unique
+from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique
 from skyledger.plan.candidates import CandidateIndex
 from skyledger.plan.footprints import Footprints, compute_image_footprints
 from skyledger.plan.images import ImageColumns, describe_images
@@ -19,7 +19,7 @@ from skyledger.system.errors import SkyledgerError
 
 __all__ = ["ImageColumns", "ImageJobs", "PlanExpander", "ShardInputs"]
 
-_CHUNK_IMAGES = 8192  # Keeps the temporary arrays in the CPU cache.
+_CHUNK_IMAGES = 24_000  # Bounds the temporary arrays.
 _MAX_CACHED_JOBS = 4_000_000  # 24 MB
 _MAX_CACHED_INPUTS = 8_000_000  # About 60 MB
 _INDEX_BITS = 32
@@ -58,6 +58,7 @@ class PlanExpander:
     """Thread-safe. Results are cached and shared between callers, which must not modify them."""
 
     def __init__(self, plan: Plan) -> None:
+        raise_malloc_thresholds()
         self.plan = plan
         # Each lock is held while its cache is filled, so concurrent requests compute a result once.
         self._block_lock = threading.Lock()

@@ -37,3 +37,14 @@ class Exposures:
 
     def compute_axes(self, indexes: IntArray) -> FloatArray:
         return compute_camera_axes(self.ra[indexes], self.dec[indexes], self.rotation[indexes])
+
+    def select_rows(self, indexes: IntArray) -> "Exposures":
+        return Exposures(
+            ids=self.ids[indexes],
+            ra=self.ra[indexes],
+            dec=self.dec[indexes],
+            rotation=self.rotation[indexes],
+            mjd=self.mjd[indexes],
+            band_codes=self.band_codes[indexes],
+            band_names=self.band_names,
+        )

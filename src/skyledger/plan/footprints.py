@@ -11,7 +11,7 @@ from functools import cached_property
 import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
-from skyledger.plan.arrays import BoolArray, FloatArray, IntArray, expand_ranges, sort_unique
+from skyledger.plan.arrays import FloatArray, IntArray, expand_ranges, factorize_values
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.healpix import encode_cells
@@ -28,27 +28,32 @@ _MAX_COORDINATE = (1 << _COORDINATE_BITS) - 1
 class Footprints:
     """`quads` holds the projection of the images onto each face that they may touch."""
 
-    def __init__(self, corner_vectors: FloatArray, candidate_faces: BoolArray, exposure: IntArray) -> None:
-        """`candidate_faces` is a (face, exposure) mask, and `exposure` is each image's column in it."""
+    def __init__(
+        self, camera: Camera, corner_vectors: FloatArray, boresights: FloatArray, exposure: IntArray
+    ) -> None:
+        """`corner_vectors` has the shape (3, 4, image). `exposure` is each image's index in `boresights`."""
+        candidate_faces = find_candidate_faces(boresights, camera.field_radius)
         self.image_count = len(exposure)
         self.quads: dict[int, Quads] = {}
         for face in np.flatnonzero(candidate_faces.any(axis=1)).tolist():
-            if candidate_faces[face].all():
-                self.quads[face] = project_images(np.arange(self.image_count), corner_vectors, face)
-            else:
-                image = np.flatnonzero(candidate_faces[face].take(exposure))
-                self.quads[face] = project_images(image, corner_vectors.take(image, axis=-1), face)
+            image = np.flatnonzero(candidate_faces[face].take(exposure))
+            vectors = (
+                corner_vectors if len(image) == self.image_count else corner_vectors.take(image, axis=-1)
+            )
+            self.quads[face] = project_images(image, vectors, camera.max_edge_length, face)
 
     def group_by_extent(self, order: int) -> tuple[list[Extent], IntArray]:
         """Returns the distinct extents in cells of `order`, and each image's index into them."""
         extents: list[Extent] = []
         labels: IntArray = np.empty(0, np.int64)
         for face, bounds in self._bounds.items():
-            boxes, box_labels = _factorize_values(_pack_boxes(face, bounds >> (_COORDINATE_BITS - order)))
-            suffixes = [() if box == _NO_BOX else (box,) for box in boxes]
+            boxes, box_labels = factorize_values(_pack_boxes(face, bounds >> (_COORDINATE_BITS - order)))
+            suffixes = [() if box == _NO_BOX else (box,) for box in boxes.tolist()]
             if extents:
-                pairs, labels = _factorize_values(labels * len(boxes) + box_labels)
-                extents = [extents[pair // len(boxes)] + suffixes[pair % len(boxes)] for pair in pairs]
+                pairs, labels = factorize_values(labels * len(boxes) + box_labels)
+                extents = [
+                    extents[pair // len(boxes)] + suffixes[pair % len(boxes)] for pair in pairs.tolist()
+                ]
             else:
                 extents, labels = list(suffixes), box_labels
         return extents, labels
@@ -73,19 +78,18 @@ def compute_exposure_footprints(exposures: Exposures, camera: Camera, indexes: I
         axes[:, :, None, :, None], camera.corner_vectors.astype(np.float32)[:, :, None]
     )
     exposure = np.repeat(np.arange(len(indexes)), camera.detector_count)
-    return Footprints(vectors.reshape(3, 4, -1), find_candidate_faces(axes[2], camera.field_radius), exposure)
+    return Footprints(camera, vectors.reshape(3, 4, -1), axes[2], exposure)
 
 
 def compute_image_footprints(
     exposures: Exposures, camera: Camera, exposure_index: IntArray, detector: IntArray
 ) -> Footprints:
     """Projects single images, with results bit-identical to those of `compute_exposure_footprints`."""
-    indexes = sort_unique(exposure_index)
-    exposure = np.searchsorted(indexes, exposure_index)
+    indexes, exposure = factorize_values(exposure_index)
     axes = exposures.compute_axes(indexes).astype(np.float32)
     corners = camera.corner_vectors.astype(np.float32).take(detector, axis=-1)
     vectors = compute_dot_products(axes.take(exposure, axis=-1)[:, :, None], corners)
-    return Footprints(vectors, find_candidate_faces(axes[2], camera.field_radius), exposure)
+    return Footprints(camera, vectors, axes[2], exposure)
 
 
 def list_extent_cells(extents: Sequence[Extent], order: int) -> tuple[IntArray, IntArray]:
@@ -119,8 +123,3 @@ def _pack_boxes(face: int, bounds: IntArray) -> IntArray:
     first, last = (bounds[:, 0] << _COORDINATE_BITS) | bounds[:, 1]
     first |= face << (2 * _COORDINATE_BITS)
     return np.asarray((first.astype(np.int64) << (2 * _COORDINATE_BITS)) | last)
-
-
-def _factorize_values(values: IntArray) -> tuple[list[int], IntArray]:
-    distinct = sort_unique(values)
-    return distinct.tolist(), np.searchsorted(distinct, values)

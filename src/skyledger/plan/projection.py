@@ -15,7 +15,8 @@ from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
 from skyledger.plan.healpix import FACE_COUNT, POLAR_CAP_Z
 from skyledger.plan.sphere import (
     ARCSECOND,
-    compute_dot_products,
+    compute_edges,
+    compute_lengths,
     compute_quad_centers,
     evaluate_polynomial,
     normalize_vectors,
@@ -39,7 +40,6 @@ _ARCTANGENT_COEFFICIENTS = (
     -0.04214928,
     0.00847705,
 )
-_NEXT_CORNER = (1, 2, 3, 0)
 _POLAR_MERIDIANS = np.array([(1, 1), (-1, 1), (-1, -1), (1, -1)]) * math.sqrt(0.5)
 _EQUATORIAL_MERIDIANS = np.array([(1, 0), (0, 1), (-1, 0), (0, -1)])
 # The cosine and sine of each face's central meridian.
@@ -77,12 +77,13 @@ def find_candidate_faces(centers: FloatArray, radius: float) -> BoolArray:
     return np.asarray(is_near_square & (np.abs(y) - x <= 1.5 * radius + _MAX_PADDING))
 
 
-def project_images(image: IntArray, corner_vectors: FloatArray, face: int) -> Quads:
+def project_images(image: IntArray, corner_vectors: FloatArray, max_edge_length: float, face: int) -> Quads:
     """Covers the parts of the images that lie in `face`. `corner_vectors` has the shape (3, 4, image)."""
     vectors = _rotate_to_face(corner_vectors, face)
+    edge_length: FloatArray = np.array([max_edge_length], np.float32)
     levels = []
     while True:
-        quads = _project_quads(image, vectors, face)
+        quads = _project_quads(image, vectors, edge_length, face)
         is_near = _overlaps_lune(vectors) & ((quads.upper >= 0) & (quads.lower < 1)).all(axis=0)
         is_accurate = quads.padding <= _MAX_PADDING
         levels.append(quads.select_rows(is_near & is_accurate))
@@ -91,16 +92,10 @@ def project_images(image: IntArray, corner_vectors: FloatArray, face: int) -> Qu
             break
         image = np.tile(image[inaccurate], 4)
         vectors = _subdivide_quads(vectors.take(inaccurate, axis=-1))
+        edge_length = compute_lengths(compute_edges(vectors)).max(axis=0)
     if len(levels) == 1:
         return levels[0]
     return Quads._make(np.concatenate(columns, axis=-1) for columns in zip(*levels, strict=True))
-
-
-def compute_edges(corners: FloatArray) -> FloatArray:
-    """Returns the vector from each corner to the next. Axis 1 of `corners` has the four corners."""
-    edges = corners.take(_NEXT_CORNER, axis=1)
-    edges -= corners
-    return edges
 
 
 def _rotate_to_face(vectors: FloatArray, face: int | IntArray) -> FloatArray:
@@ -136,22 +131,22 @@ def _project_points(
     return coordinates
 
 
-def _project_quads(image: IntArray, vectors: FloatArray, face: int) -> Quads:
+def _project_quads(image: IntArray, vectors: FloatArray, edge_length: FloatArray, face: int) -> Quads:
     x, y, z = vectors
     axis_distance = np.sqrt(x * x + y * y)
     corners = _project_points(x, y, z, axis_distance, face)
-    padding = _bound_curvature_error(vectors, axis_distance) + _bound_cap_boundary_error(z) + _ROUNDING_ERROR
+    padding = _bound_curvature_error(edge_length, axis_distance) + _bound_cap_boundary_error(z)
+    padding += _ROUNDING_ERROR
     return Quads(image, corners, padding, corners.min(axis=1) - padding, corners.max(axis=1) + padding)
 
 
-def _bound_curvature_error(vectors: FloatArray, axis_distance: FloatArray) -> FloatArray:
+def _bound_curvature_error(edge_length: FloatArray, axis_distance: FloatArray) -> FloatArray:
     """Bounds how far a projected edge deviates from the line between its projected ends.
 
     Along a great circle, the second derivative of a face coordinate is below 2 / axis_distance, so the
     deviation is below length**2 / (4 * axis_distance). Beside a pole, the gradient limits it to 2 * length.
     """
-    edges = compute_edges(vectors)
-    length = np.sqrt(compute_dot_products(edges, edges).max(axis=0)) + _ROUNDING_ERROR
+    length = edge_length + _ROUNDING_ERROR
     clearance = np.maximum(axis_distance.min(axis=0) - 3 * length, length / 8)
     return np.asarray(length * length / (4 * clearance))
 
@@ -172,7 +167,7 @@ def _overlaps_lune(vectors: FloatArray) -> BoolArray:
 
 def _subdivide_quads(vectors: FloatArray) -> FloatArray:
     """Splits each quadrilateral into four, at the midpoints of its edges."""
-    midpoints = normalize_vectors(vectors + vectors.take(_NEXT_CORNER, axis=1))
+    midpoints = normalize_vectors(vectors + np.roll(vectors, -1, axis=1))
     centers = np.broadcast_to(compute_quad_centers(vectors)[:, None], vectors.shape)
     children = np.stack([vectors, midpoints, centers, np.roll(midpoints, 1, axis=1)], axis=1)
     return children.reshape(3, 4, -1)

@@ -4,7 +4,8 @@ import numpy as np
 
 from skyledger.plan.arrays import FloatArray, IntArray, expand_ranges
 from skyledger.plan.healpix import decode_cells, encode_cells
-from skyledger.plan.projection import Quads, compute_edges
+from skyledger.plan.projection import Quads
+from skyledger.plan.sphere import compute_edges
 
 _MIN_NORMAL = 1e-12  # Replaces the zero x component of a horizontal edge's normal.
 

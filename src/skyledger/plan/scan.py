@@ -1,15 +1,19 @@
 """The planner's parallel pass over every image: counts images by extent and finds the observed patches."""
 
+import multiprocessing
 import os
+import signal
+import threading
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from collections.abc import Iterable
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
-from skyledger.plan.arrays import IntArray, sort_unique
+from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import Extent, compute_exposure_footprints, list_extent_cells
@@ -19,13 +23,15 @@ from skyledger.plan.sphere import convert_to_degrees
 
 _CHUNK_IMAGES = 48_000
 _MAX_CHUNK_OVERLAPS = 2_000_000  # Bounds memory where a detector covers many patches.
-_MAX_THREADS = 8  # More threads only contend for the interpreter lock.
+_MIN_PARALLEL_IMAGES = 3_000_000  # Below this, starting processes takes longer than the scan.
+_MIN_IMAGES_PER_PROCESS = 700_000
+_TASKS_PER_PROCESS = 4
 _SAMPLES_PER_CELL = 2
 
 
 class ScanResult(NamedTuple):
     image_counts: Counter[Extent]
-    patches: IntArray  # Ascending; every patch with at least one input.
+    patches: IntArray  # Ascending.
 
 
 def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_order: int) -> ScanResult:
@@ -34,28 +40,59 @@ def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_o
     A sample that is spread over the sky is scanned first, and finds nearly all patches. After it, an image
     needs no rasterising if all patches in all cells of its extent are known.
     """
-    image_counts: Counter[Extent] = Counter()
-    patches: IntArray = np.empty(0, np.int64)
-    patches_per_image = (2 * camera.detector_radius / compute_cell_side(patch_order) + 1) ** 2
-    chunk_images = min(_CHUNK_IMAGES, int(_MAX_CHUNK_OVERLAPS / patches_per_image))
-    thread_count = min(os.cpu_count() or 1, _MAX_THREADS)
-    with ThreadPoolExecutor(thread_count) as executor:
+    process_count = _choose_process_count(len(exposures) * camera.detector_count)
+    shift = 2 * (patch_order - extent_order)
+    result = _merge_results([])
+    with _create_executor(process_count) as executor:
         for indexes in _split_sample(exposures, camera):
-            cells, patch_counts = np.unique(patches >> (2 * (patch_order - extent_order)), return_counts=True)
-            complete_cells = cells[patch_counts == 4 ** (patch_order - extent_order)]
-            scan_chunk = partial(_scan_chunk, exposures, camera, patch_order, extent_order, complete_cells)
-            chunk_size = max(chunk_images // camera.detector_count, 1)
-            chunks = [indexes[start : start + chunk_size] for start in range(0, len(indexes), chunk_size)]
-            found_patches = [patches]
-            for result in executor.map(scan_chunk, chunks):
-                image_counts.update(result.image_counts)
-                found_patches.append(result.patches)
-            patches = sort_unique(np.concatenate(found_patches))
-    return ScanResult(image_counts, patches)
+            cells, patch_counts = np.unique(result.patches >> shift, return_counts=True)
+            scanner = _Scanner(camera, patch_order, extent_order, cells[patch_counts == 1 << shift])
+            task_size = max(len(indexes) // (process_count * _TASKS_PER_PROCESS), scanner.chunk_size // 4) + 1
+            tasks = map(exposures.select_rows, _split_chunks(indexes, task_size))
+            result = _merge_results([result, _merge_results(executor.map(scanner.scan_exposures, tasks))])
+    return result
+
+
+@dataclass(frozen=True, eq=False)
+class _Scanner:
+    camera: Camera
+    patch_order: int
+    extent_order: int
+    complete_cells: IntArray  # The ascending cells of `extent_order` whose patches are all known.
+
+    @property
+    def chunk_size(self) -> int:
+        """The number of exposures that are projected at once."""
+        patches_per_image = (2 * self.camera.detector_radius / compute_cell_side(self.patch_order) + 1) ** 2
+        image_count = min(_CHUNK_IMAGES, int(_MAX_CHUNK_OVERLAPS / patches_per_image))
+        return max(image_count // self.camera.detector_count, 1)
+
+    def scan_exposures(self, exposures: Exposures) -> ScanResult:
+        raise_malloc_thresholds()
+        chunks = _split_chunks(np.arange(len(exposures)), self.chunk_size)
+        return _merge_results(self._scan_chunk(exposures, indexes) for indexes in chunks)
+
+    def _scan_chunk(self, exposures: Exposures, indexes: IntArray) -> ScanResult:
+        footprints = compute_exposure_footprints(exposures, self.camera, indexes)
+        extents, labels = footprints.group_by_extent(self.extent_order)
+        image_counts = Counter(dict(zip(extents, np.bincount(labels).tolist(), strict=True)))
+
+        extent_index, cells = list_extent_cells(extents, self.extent_order)
+        is_incomplete = self.complete_cells.searchsorted(cells) == self.complete_cells.searchsorted(cells + 1)
+        patches: list[IntArray] = [np.empty(0, np.int64)]
+        if is_incomplete.any():
+            can_add_patch = (np.bincount(extent_index, is_incomplete) > 0).take(labels)
+            for face, quads in footprints.quads.items():
+                selected = quads.select_rows(can_add_patch.take(quads.image))
+                _, face_patches = rasterize_quads(
+                    selected, self.patch_order, window_cell=face, window_order=0
+                )
+                patches.append(face_patches)
+        return ScanResult(image_counts, sort_unique(np.concatenate(patches)))
 
 
 def _split_sample(exposures: Exposures, camera: Camera) -> tuple[IntArray, IntArray]:
-    """Returns a few exposures from each cell smaller than the field, and all others. Both are in sky order."""
+    """Returns a few exposures from each cell smaller than the field, and all others, both in sky order."""
     order = sum(compute_cell_side(order) > camera.field_radius for order in range(MAX_PATCH_ORDER))
     cells = compute_cells(convert_to_degrees(exposures.ra), convert_to_degrees(exposures.dec), order)
     cells, indexes = np.divmod(np.sort(cells * len(cells) + np.arange(len(cells))), len(cells))
@@ -64,24 +101,46 @@ def _split_sample(exposures: Exposures, camera: Camera) -> tuple[IntArray, IntAr
     return indexes[is_sample], indexes[~is_sample]
 
 
-def _scan_chunk(
-    exposures: Exposures,
-    camera: Camera,
-    patch_order: int,
-    extent_order: int,
-    complete_cells: IntArray,
-    indexes: IntArray,
-) -> ScanResult:
-    footprints = compute_exposure_footprints(exposures, camera, indexes)
-    extents, labels = footprints.group_by_extent(extent_order)
-    image_counts = Counter(dict(zip(extents, np.bincount(labels).tolist(), strict=True)))
+def _split_chunks(indexes: IntArray, chunk_size: int) -> list[IntArray]:
+    return [indexes[start : start + chunk_size] for start in range(0, len(indexes), chunk_size)]
 
-    extent_index, cells = list_extent_cells(extents, extent_order)
-    is_incomplete = np.searchsorted(complete_cells, cells) == np.searchsorted(complete_cells, cells + 1)
+
+def _merge_results(results: Iterable[ScanResult]) -> ScanResult:
+    image_counts: Counter[Extent] = Counter()
     patches: list[IntArray] = [np.empty(0, np.int64)]
-    if is_incomplete.any():
-        can_add_patch = (np.bincount(extent_index, is_incomplete) > 0).take(labels)
-        for face, quads in footprints.quads.items():
-            selected = quads.select_rows(can_add_patch.take(quads.image))
-            patches.append(rasterize_quads(selected, patch_order, window_cell=face, window_order=0)[1])
+    for result in results:
+        image_counts.update(result.image_counts)
+        patches.append(result.patches)
     return ScanResult(image_counts, sort_unique(np.concatenate(patches)))
+
+
+def _choose_process_count(image_count: int) -> int:
+    if image_count < _MIN_PARALLEL_IMAGES:
+        return 1
+    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return min(core_count, image_count // _MIN_IMAGES_PER_PROCESS)
+
+
+def _create_executor(process_count: int) -> Executor:
+    """Uses processes because threads lose more to the interpreter lock than they gain.
+
+    See journal/planning-speed.md. The fork server is safe when the caller has other threads; `fork` is not.
+    """
+    if process_count == 1:
+        return ThreadPoolExecutor(max_workers=1)
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([__name__])
+    return ProcessPoolExecutor(process_count, context, _initialize_process)
+
+
+def _initialize_process() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # Ctrl-C prints no traceback per process.
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def _exit_with_parent() -> None:
+    """Without this, a pool process would wait on its task queue for ever after its parent is killed."""
+    parent = multiprocessing.parent_process()
+    assert parent is not None
+    parent.join()
+    os._exit(1)

@@ -87,3 +87,8 @@ def normalize_vectors(vectors: FloatArray) -> FloatArray:
 def compute_quad_centers(corners: FloatArray) -> FloatArray:
     """Returns the centres of quadrilaterals whose `corners` have the shape (3, 4, count)."""
     return normalize_vectors(corners[:, 0] + corners[:, 1] + corners[:, 2] + corners[:, 3])
+
+
+def compute_edges(corners: FloatArray) -> FloatArray:
+    """Returns the vector from each corner of a quadrilateral to the next. Axis 1 has the four corners."""
+    return corners.take((1, 2, 3, 0), axis=1) - corners
