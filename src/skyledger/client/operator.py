@@ -62,6 +62,25 @@ class OperatorClient:
     async def get_node_status(self, node: str, *, timeout_s: float = 2.0) -> NodeStatus:
         return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=timeout_s)
 
+    async def describe_missing_quorums(self) -> list[str]:
+        """Ask this site's registry nodes which nodes they wait for (R12)."""
+        nodes = self.cluster.list_nodes(self.site, Role.REGISTRY)
+        replies = await asyncio.gather(*map(self.get_node_status, nodes), return_exceptions=True)
+        statuses = [reply for reply in replies if isinstance(reply, NodeStatus)]
+        if not statuses:
+            return [f"none of {', '.join(nodes)} answers"]
+        awaited_nodes = {
+            f"{self.site}'s registry": {
+                node for status in statuses for node in status.registry.awaited_nodes
+            },
+            "the ledger": {node for status in statuses for node in status.ledger.awaited_nodes},
+        }
+        return [
+            f"{group} has no quorum and waits for {', '.join(sorted(nodes))}"
+            for group, nodes in awaited_nodes.items()
+            if nodes
+        ]
+
     async def commit_release(self, campaign: str, release: Release | None) -> None:
         """Publish `release`, or only check if it is None. After an `RpcError` the result is unknown."""
         request = operator.PublishRequest(campaign, release)

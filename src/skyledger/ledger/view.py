@@ -81,6 +81,7 @@ def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) 
         store_count=report.capacity.store_count,
         slot_seconds=report.slot_seconds or SlotUsage(),
         inbound_links=report.inbound_links,
+        slow_transfers=report.slow_transfers,
     )
 
 

@@ -31,6 +31,17 @@ class SlotUsage(msgspec.Struct):
     waiting_for_inputs: float = 0.0
 
 
+class Transfer(msgspec.Struct, frozen=True, order=True):
+    """A block on its way to another site. Ordered by the jobs that wait to run or to be accepted."""
+
+    waiting_job_count: int
+    age_s: float
+    block: int
+    source: str
+    target: str
+    size: int
+
+
 class SiteStatus(msgspec.Struct, kw_only=True):
     stale: bool
     age_s: float
@@ -46,6 +57,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     store_count: int  # Stores that are up and writable.
     slot_seconds: SlotUsage
     inbound_links: dict[str, dict[str, int]]  # `LinkCounters` fields, by source site.
+    slow_transfers: tuple[Transfer, ...] = ()  # The worst few inbound ones.
 
 
 class Status(msgspec.Struct, kw_only=True):

@@ -6,7 +6,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.ledger import Receipt
-from skyledger.protocol.operator import SlotUsage
+from skyledger.protocol.operator import SlotUsage, Transfer
 from skyledger.protocol.storage import Availability
 
 OFFER_HOLD_S = 3.0
@@ -39,6 +39,7 @@ class SiteReport(Message, frozen=True):
     failed_job_count: int = 0
     slot_seconds: SlotUsage | None = None
     inbound_links: dict[str, dict[str, int]] = msgspec.field(default_factory=dict)
+    slow_transfers: tuple[Transfer, ...] = ()
 
 
 class AgedReport(Message, frozen=True):
@@ -51,6 +52,11 @@ class Offer(Message, frozen=True):
 
     seal: Seal
     with_inputs: bool
+
+    @property
+    def size(self) -> int:
+        seal = self.seal
+        return seal.manifest.size + seal.published_bytes + (seal.input_bytes if self.with_inputs else 0)
 
 
 class OfferReply(Message, frozen=True):

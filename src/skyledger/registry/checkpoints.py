@@ -30,11 +30,6 @@ class Handoff:
     is_frontier: bool
     started_at: float
 
-    @property
-    def size(self) -> int:
-        seal = self.offer.seal
-        return seal.manifest.size + seal.published_bytes + (seal.input_bytes if self.offer.with_inputs else 0)
-
 
 class CheckpointPlanner:
     def __init__(self, campaign: SiteCampaign) -> None:
@@ -78,7 +73,11 @@ class CheckpointPlanner:
         if receipt.has_inputs or handoff.offer.seal not in self._receipts:
             self._receipts[handoff.offer.seal] = receipt
         if handoff.is_frontier:
-            change = handoff.size if now - handoff.started_at < FRONTIER_WINDOW_S else -handoff.size // 2
+            change = (
+                handoff.offer.size
+                if now - handoff.started_at < FRONTIER_WINDOW_S
+                else -handoff.offer.size // 2
+            )
             window = self._frontier_windows[handoff.site] + change
             self._frontier_windows[handoff.site] = max(window, MIN_FRONTIER_WINDOW_BYTES)
 
@@ -138,5 +137,5 @@ class CheckpointPlanner:
 
     def _add_load(self, handoff: Handoff, sign: int) -> None:
         self._offer_counts[handoff.site] += sign
-        self._offered_bytes[handoff.site] += sign * handoff.size
-        self._frontier_bytes[handoff.site] += sign * handoff.size * handoff.is_frontier
+        self._offered_bytes[handoff.site] += sign * handoff.offer.size
+        self._frontier_bytes[handoff.site] += sign * handoff.offer.size * handoff.is_frontier

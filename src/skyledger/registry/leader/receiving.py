@@ -1,12 +1,14 @@
 """Takes in other sites' blocks: for their checkpoints, for this site's patch jobs, and to restore copies."""
 
 import asyncio
+import heapq
 import itertools
 from collections.abc import Callable
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.ledger import LedgerDelta, Receipt
+from skyledger.protocol.operator import Transfer
 from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.sites import OFFER_HOLD_S, Offer, OfferReply
 from skyledger.protocol.storage import Availability, Purpose, Sourcing
@@ -14,9 +16,12 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import PlanHeld
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.holding import Holder
+from skyledger.system.clock import get_time
 
 MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 32}
 MAX_PREFETCHES = 1024
+SLOW_TRANSFER_S = 2.0
+MAX_SLOW_TRANSFERS = 3
 
 
 class Receiver:
@@ -28,6 +33,7 @@ class Receiver:
             purpose: {} for purpose in Purpose
         }
         self._missing: dict[Purpose, dict[tuple[str, int], Offer]] = {purpose: {} for purpose in MAX_FETCHES}
+        self._started_at: dict[tuple[Purpose, Offer], float] = {}
         self._scanned_sequence = 0
         self._scanned_fences: tuple[str, ...] = ()
         self._prefetch_count = 0
@@ -40,6 +46,22 @@ class Receiver:
         """Return the accepted blocks that this site's patch jobs wait for."""
         self._scan_ledger()
         return [offer.seal.manifest for offer in self._missing[Purpose.INPUT].values()]
+
+    def list_slow_transfers(self) -> tuple[Transfer, ...]:
+        transfers = []
+        for (purpose, offer), started_at in self._started_at.items():
+            if purpose != Purpose.REPAIR and (age_s := get_time() - started_at) > SLOW_TRANSFER_S:
+                campaign, block = (
+                    self._context.get_campaign(offer.seal.manifest.campaign),
+                    offer.seal.manifest.block,
+                )
+                waiting_blocks = filter(campaign.is_assigned, campaign.graph.readers[block])
+                job_count = sum(campaign.graph.job_counts[each] for each in (block, *waiting_blocks))
+                source = campaign.ledger.records[block].owner
+                transfers.append(
+                    Transfer(job_count, round(age_s, 1), block, source, campaign.site, offer.size)
+                )
+        return tuple(heapq.nlargest(MAX_SLOW_TRANSFERS, transfers))
 
     async def receive_offer(self, caller: Identity, offer: Offer) -> OfferReply:
         manifest = offer.seal.manifest
@@ -92,6 +114,7 @@ class Receiver:
         seal, block = offer.seal, offer.seal.manifest.block
         # Within a checkpoint's share, manifests go before frontier packs, which may become unnecessary.
         priority = self._get_priority(block) if purpose == Purpose.INPUT else float(not offer.with_inputs)
+        self._started_at[purpose, offer] = get_time()
         try:
             result = await self._holder.hold_block(
                 campaign, seal, purpose, priority, with_inputs=offer.with_inputs
@@ -100,7 +123,7 @@ class Receiver:
                 await self._context.commit_entry(Receipt(seal, campaign.site, offer.with_inputs))
             return result
         finally:
-            del self._transfers[purpose][offer]
+            del self._transfers[purpose][offer], self._started_at[purpose, offer]
             self._classify_block(campaign, campaign.ledger.records[block])
 
     async def _fetch_plan(self) -> None:

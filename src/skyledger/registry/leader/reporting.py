@@ -105,6 +105,7 @@ class Reporter:
             capacity=self._describe_capacity(),
             refused_file_count=self._receiver.refused_file_count + self._monitor.count_refused_files(),
             inbound_links=self._monitor.sum_link_counters(),
+            slow_transfers=self._receiver.list_slow_transfers(),
         )
         if (campaign := context.machine.latest_campaign) is None:
             return report

@@ -1,0 +1,168 @@
+"""`skyledger submit`, `status` and `transfers`."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+from rich.filesize import decimal as format_bytes
+from rich.table import Column, Table
+
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+    run_coroutine,
+)
+from skyledger.client.operator import OperatorClient
+from skyledger.config.campaign import load_campaign
+from skyledger.net.leader import RETRYABLE_CODES
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.operator import SiteStatus, Status, Transfer
+from skyledger.system.errors import SkyledgerError
+
+WATCH_INTERVAL_S = 1.0
+
+app = typer.Typer()
+console = Console(highlight=False, markup=False)
+
+CampaignOption = Annotated[str | None, typer.Option(help="The campaign's name. Default: the latest.")]
+
+
+@app.command("submit")
+def submit_campaign(
+    campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml")],
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Plan a campaign and start it on a running cluster. Safe to repeat."""
+    from skyledger.plan.builder import build_plan  # Deferred, so that `status` starts quickly.
+
+    config = load_campaign(campaign_path)
+
+    async def submit_plan() -> int:
+        async with open_operator(cluster_path, site) as client:
+            plan = await asyncio.to_thread(build_plan, config)
+            await client.submit_campaign(config, plan)
+            return sum(plan.graph.job_counts)
+
+    job_count = run_coroutine(submit_plan())
+    if as_json:
+        print_json({"campaign": config.name, "total_job_count": job_count})
+    else:
+        print(f"submitted campaign {config.name} with {job_count:,} jobs")
+
+
+@app.command("status")
+def show_status(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    watch: Annotated[
+        bool, typer.Option("--watch", help="Repeat every second while the campaign runs.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the campaign's progress as one site sees it."""
+
+    async def print_statuses() -> None:
+        async with open_operator(cluster_path, site) as client:
+            while True:
+                status = await _get_explained_status(client, campaign)
+                (print_json if as_json else _print_status)(status)
+                if not watch or status.state not in ("none", "running"):
+                    return
+                await asyncio.sleep(WATCH_INTERVAL_S)
+
+    run_coroutine(print_statuses())
+
+
+@app.command("transfers")
+def show_transfers(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH, site: SiteOption = None, as_json: JsonOption = False
+) -> None:
+    """Show each link's backlog and traffic, and the transfers that hold up the most jobs."""
+
+    async def get_status() -> Status:
+        async with open_operator(cluster_path, site) as client:
+            return await client.get_status()
+
+    sites = run_coroutine(get_status()).sites
+    links = {
+        f"{source}>{target}": counters
+        for target in sites
+        for source, counters in sites[target].inbound_links.items()
+    }
+    stragglers = sorted((item for status in sites.values() for item in status.slow_transfers), reverse=True)
+    if as_json:
+        print_json({"links": links, "stragglers": stragglers})
+    else:
+        _print_transfers(links, stragglers)
+
+
+async def _get_explained_status(client: OperatorClient, campaign: str | None) -> Status:
+    """Add the names of the awaited nodes if the site or the ledger has no quorum."""
+    try:
+        status = await client.get_status(campaign)
+    except RpcError as error:
+        if error.code not in RETRYABLE_CODES:
+            raise
+        raise SkyledgerError("; ".join(await client.describe_missing_quorums()) or str(error)) from error
+    if status.stale:
+        status.problems += await client.describe_missing_quorums()
+    return status
+
+
+def _create_table(first_header: str, *headers: str) -> Table:
+    return Table(first_header, *(Column(header, justify="right") for header in headers), box=None)
+
+
+def _print_status(status: Status) -> None:
+    total = max(status.total_job_count, 1)
+    print(f"campaign {status.campaign}: {status.state}" if status.campaign else "no campaign")
+    if status.stale:
+        print(f"STALE: {status.observer} has no ledger quorum, so these counts are frozen")
+        print(f"{status.observer} itself has done {status.local_done_job_count:,} jobs")
+    print(
+        f"accepted {status.accepted_job_count:,} of {status.total_job_count:,} jobs "
+        f"({status.accepted_job_count / total:.1%}); provisionally done {status.done_job_count / total:.1%}"
+    )
+    table = _create_table("site", "state", "owned", "accepted", "done", "refused", "failed", "slots")
+    for name, site in status.sites.items():
+        counts = (
+            site.owned_job_count,
+            site.accepted_job_count,
+            site.done_job_count,
+            site.refused_job_count,
+            site.failed_job_count,
+            site.slot_count,
+        )
+        table.add_row(name, _describe_site_state(site), *(f"{count:,}" for count in counts))
+    console.print(table)
+    for problem in status.problems:
+        print(f"problem: {problem}")
+    if status.release:
+        print(f"release: {status.release}")
+
+
+def _describe_site_state(site: SiteStatus) -> str:
+    contact = f"stale {site.age_s:.0f} s" if site.stale else "live"
+    return f"fenced, {contact}" if site.fenced else contact
+
+
+def _print_transfers(links: dict[str, dict[str, int]], stragglers: list[Transfer]) -> None:
+    kinds = ("backlog", "input", "frontier", "manifest", "published", "repeated")
+    table = _create_table("link", *kinds)
+    for link, counters in sorted(links.items()):
+        table.add_row(link, *(format_bytes(counters[f"{kind}_bytes"]) for kind in kinds))
+    console.print(table)
+    for item in stragglers:
+        print(
+            f"{item.source}>{item.target}: block {item.block} ({format_bytes(item.size)}) has held up "
+            f"{item.waiting_job_count:,} jobs for {item.age_s:.0f} s"
+        )

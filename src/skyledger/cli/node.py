@@ -1,0 +1,153 @@
+"""`skyledger node`: the long-running processes. Each imports only what its role needs."""
+
+import contextlib
+import logging
+import os
+import sys
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from random import Random
+from typing import Annotated
+
+import typer
+
+from skyledger.cli.common import DEFAULT_CLUSTER_PATH, ClusterOption, JsonOption, print_json, run_coroutine
+from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
+from skyledger.net.rpc import Identity, Network
+from skyledger.net.transport import open_network
+from skyledger.system.disk import LocalDisk
+from skyledger.system.errors import InputError
+
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+
+app = typer.Typer(name="node", help="Run one node of a cluster.", no_args_is_help=True)
+
+NameOption = Annotated[str, typer.Option(help="The node's name in the cluster file: SITE-ROLE-INDEX.")]
+DataOption = Annotated[Path | None, typer.Option(help="Default: data/NAME beside the cluster file.")]
+
+
+@app.command("registry")
+def serve_registry(
+    name: NameOption,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    data_directory: DataOption = None,
+    runtime_directory: Annotated[
+        Path | None,
+        typer.Option(help="Must be memory-backed, so that a reboot empties it. Default: in /dev/shm."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run a member of a site's registry and of the ledger."""
+    from skyledger.node.registry import run_registry
+
+    cluster = load_cluster(cluster_path)
+    node = _find_node(cluster, name, Role.REGISTRY)
+    disk = _open_disk(cluster_path, name, data_directory)
+    runtime_disk = LocalDisk(runtime_directory or _create_runtime_directory(node))
+    _serve_node(
+        cluster,
+        cluster_path,
+        Identity(node.site, node.role),
+        name,
+        as_json,
+        lambda network: run_registry(name, cluster, network, disk, runtime_disk, Random()),
+    )
+
+
+@app.command("store")
+def serve_store(
+    name: NameOption,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    data_directory: DataOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run a store."""
+    from skyledger.node.store import run_store
+
+    cluster = load_cluster(cluster_path)
+    node = _find_node(cluster, name, Role.STORE)
+    disk = _open_disk(cluster_path, name, data_directory)
+    _serve_node(
+        cluster,
+        cluster_path,
+        Identity(node.site, node.role),
+        name,
+        as_json,
+        lambda network: run_store(name, cluster, network, disk, Random()),
+    )
+
+
+@app.command("worker")
+def serve_worker(
+    site: Annotated[str, typer.Option(help="The site to work for.")],
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    name: Annotated[
+        str | None, typer.Option(help="Recorded in provenance. Default: SITE-worker-HOSTNAME.")
+    ] = None,
+    slots: Annotated[int, typer.Option(min=1, help="The number of concurrent jobs.")] = 1,
+    pipeline_path: Annotated[
+        Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run jobs. Workers may start and stop at any time."""
+    from skyledger.worker.service import run_worker
+
+    cluster = load_cluster(cluster_path)
+    cluster.check_site(site)
+    worker_name = name or f"{site}-worker-{os.uname().nodename}"
+    if pipeline_path is not None:
+        sys.path.append(str(pipeline_path.resolve()))
+    _serve_node(
+        cluster,
+        cluster_path,
+        Identity(site, Role.WORKER),
+        worker_name,
+        as_json,
+        lambda network: run_worker(worker_name, cluster, network, Random(), slots),
+    )
+
+
+def _find_node(cluster: ClusterConfig, name: str, role: Role) -> Node:
+    names = [node.name for node in cluster.nodes.values() if node.role == role]
+    if name not in names:
+        raise InputError(f"--name: the cluster file has no {role} node {name!r}; its first is {names[0]!r}")
+    return cluster.nodes[name]
+
+
+def _open_disk(cluster_path: Path, name: str, data_directory: Path | None) -> LocalDisk:
+    return LocalDisk(data_directory or cluster_path.parent / "data" / name)
+
+
+def _create_runtime_directory(node: Node) -> Path:
+    """Without shared memory the directory is new at each start, so every restart counts as a reboot (R12)."""
+    if not SHARED_MEMORY_DIRECTORY.is_dir():
+        return Path(tempfile.mkdtemp(prefix="skyledger-"))
+    parent = SHARED_MEMORY_DIRECTORY / f"skyledger-{os.getuid()}"
+    parent.mkdir(mode=0o700, exist_ok=True)
+    if parent.lstat().st_uid != os.getuid():
+        raise InputError(f"{parent} belongs to another user; pass --runtime-directory")
+    return parent / f"{node.name}-{node.host}-{node.port}"
+
+
+def _serve_node(
+    cluster: ClusterConfig,
+    cluster_path: Path,
+    identity: Identity,
+    name: str,
+    as_json: bool,
+    run_node: Callable[[Network], Awaitable[None]],
+) -> None:
+    """Run until killed. A node needs no orderly shutdown, because it must survive a crash anyway."""
+
+    async def serve_forever() -> None:
+        async with open_network(cluster, cluster_path.parent, identity, name) as network:
+            if as_json:
+                print_json({"name": name, "site": identity.site, "role": identity.role, "pid": os.getpid()})
+            logging.getLogger(__name__).info("%s started", name)
+            await run_node(network)
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    with contextlib.suppress(KeyboardInterrupt):
+        run_coroutine(serve_forever())
