@@ -18,10 +18,12 @@ _COST_PER_FILE = 32 << 10  # Opening a file takes about as long as hashing this 
 
 
 def list_files(directory: Path, prefix: str = "") -> dict[str, int]:
-    """Return each file's size by relative path. Raises `ValueError` for a link or a special file."""
+    """Return each file's size by relative path. Raises `ValueError` for an entry no export has."""
     sizes = {}
     with os.scandir(directory / prefix) as entries:
         for entry in entries:
+            if not entry.name.isprintable():
+                raise ValueError(f"{prefix + entry.name!r} is not a valid file name")
             if entry.is_dir(follow_symlinks=False):
                 sizes.update(list_files(directory, f"{prefix}{entry.name}/"))
             elif entry.is_file(follow_symlinks=False):

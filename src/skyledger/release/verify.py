@@ -8,6 +8,7 @@ import functools
 import hashlib
 import multiprocessing
 import os
+import re
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -46,6 +47,8 @@ def verify_release(
     """Verify an export. Only a `root_digest` from a trusted source detects a consistently rewritten one."""
     if not directory.is_dir():
         raise InputError(f"release directory {directory} is not a directory")
+    if root_digest is not None and not re.fullmatch("[0-9a-fA-F]{64}", root_digest):
+        raise InputError(f"root digest {root_digest!r} is not 64 hexadecimal digits")
     try:
         summary = _read_summary(directory, root_digest)
         sizes = list_files(directory)

@@ -1,0 +1,211 @@
+"""A finished campaign in memory, behind the interface of `OperatorClient`."""
+
+import asyncio
+import hashlib
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from skyledger.config.campaign import (
+    CampaignConfig,
+    ExposuresConfig,
+    PipelineConfig,
+    Policy,
+    SkyConfig,
+    StageConfig,
+)
+from skyledger.config.cluster import ClusterConfig, SiteConfig
+from skyledger.formats.catalog import encode_leaf
+from skyledger.formats.manifest import build_manifest
+from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.plan.builder import build_plan
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.healpix import compute_positions
+from skyledger.plan.plan import Plan, encode_plan
+from skyledger.protocol.files import FileRef, describe_document, hash_manifests
+from skyledger.protocol.operator import CampaignRecords
+from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
+from skyledger.protocol.storage import SealRequest
+from skyledger.release.export import export_release
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import ReleaseRefusedError
+
+NAME = "dr1"
+SITES = ("lyra", "westhaven", "northmoor")
+POINTINGS = [(0.0, 0.0), (358.0, 0.8), (10.0, 89.7), (200.0, -89.9)]
+EXCLUDED_DETECTOR = 94
+PATCH_ORDER = 4
+ROWS_PER_PATCH = 100
+
+
+def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalog")) -> Plan:
+    path = directory / "exposures.csv"
+    rows = [f"{id_prefix}{11 - index},{ra},{dec}\n" for index, (ra, dec) in enumerate(POINTINGS)]
+    path.write_text("".join(["id,ra,dec\n", *rows]))
+    pipeline = PipelineConfig(
+        image=StageConfig(("mask", "image", "psf"), "pipeline:calibrate"),
+        patch=StageConfig(("coadd", "catalog"), "pipeline:stack", inputs=("mask", "image"), publish=publish),
+    )
+    exposures = ExposuresConfig(str(path), {"id": "id", "ra": "ra", "dec": "dec"})
+    return build_plan(CampaignConfig(NAME, exposures, pipeline, sky=SkyConfig(PATCH_ORDER, 0, 1000)))
+
+
+@dataclass
+class FakeStores:
+    files: dict[FileRef, bytes] = field(default_factory=dict)
+    holders: dict[FileRef, tuple[str, ...]] = field(default_factory=dict)
+    dead_site: str | None = None
+
+    def add_files(self, files, holders):
+        for file, contents in files:
+            self.files[file], self.holders[file] = contents, holders
+
+    async def put_files(self, files):
+        self.add_files(files, SITES[:1])
+
+    async def read_file(self, file, sites=()):
+        if file not in self.files or not {SITES[0], *sites} & set(self.holders[file]) - {self.dead_site}:
+            raise RpcError(ErrorCode.NOT_FOUND, f"no store has {file}")
+        return self.files[file]
+
+    async def read_files(self, files, sites=()):
+        return [await self.read_file(file, sites) for file in files]
+
+    async def read_ranges(self, ranges, sites=()):
+        return [(await self.read_file(file, sites))[offset : offset + size] for file, offset, size in ranges]
+
+
+class FakeCampaign:
+    """Runs and accepts every block. Subclasses override the `make` methods to produce wrong results."""
+
+    site = SITES[0]
+    cluster = ClusterConfig(dict.fromkeys(SITES, SiteConfig((), ())))
+
+    def __init__(self, plan: Plan) -> None:
+        self.plan = plan
+        self.stores = FakeStores()
+        self.release = None
+        self.catalogs: list[pa.Table] = []
+        self._expander = PlanExpander(plan)
+        contents = encode_plan(plan)
+        self.spec = CampaignSpec(
+            NAME, describe_document(NAME, contents), plan.graph, plan.pipeline, Policy(), {}
+        )
+        self.stores.add_files([(self.spec.plan, contents)], SITES[1:])
+        self.history = [OwnershipEvent(1.8e9, MoveReason.FENCE, SITES[2], [BlockRecord(0, SITES[0], 2)])]
+        self.blocks: dict[int, BlockRecord] = {}
+        for block in reversed(range(plan.graph.block_count)):
+            self._accept_block(block)
+
+    async def get_records(self, campaign=None):
+        blocks = [self.blocks[block] for block in sorted(self.blocks)]
+        return CampaignRecords(self.spec, blocks, self.history, self.release, None)
+
+    async def commit_release(self, campaign, release):
+        reasons = [
+            f"block {block} is not accepted" for block, record in self.blocks.items() if not record.seal
+        ]
+        lost_files = [f"{file} is lost" for file in self.stores.holders if file not in self.stores.files]
+        if reasons or lost_files:
+            raise ReleaseRefusedError(reasons + lost_files, is_permanent=bool(lost_files))
+        self.release = self.release or release
+
+    def publish_and_export(self, output_directory: Path) -> Path:
+        asyncio.run(publish_release(self))
+        asyncio.run(export_release(self, output_directory))
+        return output_directory
+
+    def make_catalog(self, patch: int) -> pa.Table:
+        row_count = 0 if patch % 7 == 1 else ROWS_PER_PATCH
+        dx, dy, flux = np.random.default_rng(patch).uniform(0.001, 0.999, (3, row_count))
+        ra, dec = compute_positions(np.full(row_count, patch), PATCH_ORDER, dx, dy)
+        return pa.table(
+            {"ra": ra, "dec": dec, "flux": flux, "band": pa.array(["r"] * row_count, pa.string())}
+        )
+
+    def make_seal_request(self, record: BlockRecord) -> SealRequest:
+        block, graph = record.block, self.plan.graph
+        return SealRequest(
+            campaign=NAME,
+            block=block,
+            epoch=record.epoch,
+            site=record.owner,
+            is_patch_block=graph.is_patch_block(block),
+            job_count=graph.job_counts[block],
+            plan_digest=self.spec.plan.digest,
+            pipeline=self.plan.pipeline,
+            inputs=[self.blocks[source].seal.manifest for source in graph.inputs[block]],
+            log_indexes=[],
+            registry_nodes=[],
+        )
+
+    def make_image_outcomes(self, block: int) -> Outcomes:
+        jobs = self._expander.expand_image_block(block)
+        ids = self.plan.exposures.ids[jobs.exposure_index]
+        images = list(zip(ids.tolist(), jobs.detector.tolist(), strict=True))
+        outputs = {
+            name: pa.array([_make_output(image, name) for image in images], pa.large_binary())
+            for name in self.plan.pipeline.image.outputs
+        }
+        exclusions = dict.fromkeys(np.flatnonzero(jobs.detector == EXCLUDED_DETECTOR), "dead amplifier")
+        return Outcomes(
+            np.arange(len(jobs)), ImageProvenance(ids, jobs.detector), outputs, 1, 1.8e9, exclusions
+        )
+
+    def make_patch_outcomes(self, shard: int) -> Outcomes:
+        inputs = self._expander.expand_shard(shard)
+        patches = inputs.patches.tolist()
+        ids = self.plan.exposures.ids[inputs.exposure_index]
+        input_counts, input_digests = [], []
+        for rows in np.split(inputs.images, inputs.offsets[1:-1]):
+            rows = rows[inputs.detector[rows] != EXCLUDED_DETECTOR]
+            images = sorted(zip(ids[rows].tolist(), inputs.detector[rows].tolist(), strict=True))
+            values = [_make_output(image, name) for image in images for name in ("image", "mask")]
+            input_counts.append(len(images))
+            input_digests.append(_hash_bytes(b"".join(map(_hash_bytes, values))))
+        exclusions = {job: "bright star" for job, patch in enumerate(patches) if patch % 11 == 5}
+        tables = [self.make_catalog(patch) for patch in patches]
+        self.catalogs += [table for job, table in enumerate(tables) if job not in exclusions]
+        leaves = [
+            encode_leaf(table, patch, PATCH_ORDER) for table, patch in zip(tables, patches, strict=True)
+        ]
+        contents, row_counts, schema_ids = map(list, zip(*leaves, strict=True))
+        outputs = {
+            "coadd": pa.array([make_coadd(patch) for patch in patches], pa.large_binary()),
+            "catalog": pa.array(contents, pa.large_binary()),
+        }
+        provenance = PatchProvenance(patches, input_counts, input_digests, row_counts, schema_ids)
+        return Outcomes(np.arange(len(patches)), provenance, outputs, 1, 1.8e9, exclusions)
+
+    def _accept_block(self, block: int) -> None:
+        holders = (SITES[block % 3], SITES[(block + 1) % 3])
+        record = BlockRecord(block, holders[0], 2 if block == 0 else 1)
+        request = self.make_seal_request(record)
+        completion, packs = build_completion(
+            self.make_patch_outcomes(block) if request.is_patch_block else self.make_image_outcomes(block),
+            campaign=NAME,
+            block=block,
+            epoch=request.epoch,
+            inputs_digest=hash_manifests(request.inputs),
+            slot_seconds=1.0,
+            worker=f"{record.owner}-worker-0",
+            pipeline=self.plan.pipeline,
+        )
+        seal, manifest = build_manifest(request, [completion])
+        self.stores.add_files([*packs, (seal.manifest, manifest)], holders)
+        self.blocks[block] = BlockRecord(block, record.owner, record.epoch, seal, holders)
+
+
+def make_coadd(patch: int) -> bytes:
+    return f"coadd {patch};".encode() * (patch % 3)
+
+
+def _make_output(image: tuple[int | str, int], name: str) -> bytes:
+    return f"{image}/{name}".encode()
+
+
+def _hash_bytes(contents: bytes) -> bytes:
+    return hashlib.sha256(contents).digest()

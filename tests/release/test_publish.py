@@ -1,0 +1,80 @@
+import asyncio
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.release.publish import check_release, publish_release
+from skyledger.release.verify import verify_release
+from skyledger.system.errors import ReleaseRefusedError
+from tests.release.campaigns import FakeCampaign
+
+
+def get_refusal(operation, campaign):
+    with pytest.raises(ReleaseRefusedError) as raised:
+        asyncio.run(operation(campaign))
+    assert campaign.release is None
+    return raised.value
+
+
+def test_release_is_reproducible_with_a_dead_site_and_safe_to_repeat(plan):
+    first, second = FakeCampaign(plan), FakeCampaign(plan)
+    second.stores.dead_site = "northmoor"
+    release = asyncio.run(publish_release(first))
+    assert release == first.release == asyncio.run(publish_release(first))
+    assert release == asyncio.run(publish_release(second))
+    assert all(file in first.stores.files for file in release.documents.values())
+
+
+def test_check_stores_and_commits_nothing(campaign):
+    files = dict(campaign.stores.files)
+    assert asyncio.run(check_release(campaign)) == "dr1"
+    assert (campaign.release, campaign.stores.files) == (None, files)
+
+
+def test_unaccepted_blocks_refuse_the_release(campaign):
+    for block in (0, 1):
+        campaign.blocks[block] = replace(campaign.blocks[block], seal=None)
+    refusal = get_refusal(publish_release, campaign)
+    assert sorted(refusal.reasons) == ["block 0 is not accepted", "block 1 is not accepted"]
+    assert not refusal.is_permanent
+
+
+def test_refusal_names_every_lost_manifest(campaign):
+    manifests = [campaign.blocks[block].seal.manifest for block in (0, 1, len(campaign.blocks) - 1)]
+    for manifest in manifests:
+        del campaign.stores.files[manifest]
+    refusal = get_refusal(publish_release, campaign)
+    assert {f"{manifest} is lost" for manifest in manifests} < set(refusal.reasons)
+    assert refusal.is_permanent
+
+
+def test_unavailable_stores_are_a_transient_refusal(campaign, monkeypatch):
+    async def fail_upload(files):
+        raise RpcError(ErrorCode.UNAVAILABLE, "too few stores")
+
+    monkeypatch.setattr(campaign.stores, "put_files", fail_upload)
+    refusal = get_refusal(publish_release, campaign)
+    assert "too few stores" in refusal.reasons[0]
+    assert not refusal.is_permanent
+
+
+@pytest.mark.parametrize("operation", [check_release, publish_release])
+def test_differing_catalog_schemas_refuse_the_release(plan, operation):
+    class MixedSchemas(FakeCampaign):
+        def make_catalog(self, patch):
+            return super().make_catalog(patch).drop_columns(["flux"] if patch % 2 else [])
+
+    refusal = get_refusal(operation, MixedSchemas(plan))
+    assert sorted("flux: double" in reason for reason in refusal.reasons) == [False, True]
+    assert refusal.is_permanent
+
+
+def test_arrow_types_with_one_parquet_type_are_one_schema(plan, tmp_path):
+    class MixedStrings(FakeCampaign):
+        def make_catalog(self, patch):
+            table = super().make_catalog(patch)
+            return table.set_column(3, "band", table["band"].cast(pa.large_string())) if patch % 2 else table
+
+    assert verify_release(MixedStrings(plan).publish_and_export(tmp_path / "release")).problems == []

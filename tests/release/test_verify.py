@@ -1,0 +1,200 @@
+import dataclasses
+import hashlib
+import json
+import random
+import shutil
+
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.records import BlockRecord
+from skyledger.release.verify import verify_release
+from tests.release.campaigns import FakeCampaign
+
+FILE_PATTERNS = [
+    "release.json",
+    "plan.bin",
+    "ownership.json",
+    "exclusions.jsonl",
+    "catalog/hats.properties",
+    "catalog/partition_info.csv",
+    "catalog/dataset/_common_metadata",
+    "catalog/dataset/*/*/*.parquet",
+    "outputs/coadd/*/*/*.bin",
+    "provenance/images/*.parquet",
+    "provenance/patches/*.parquet",
+]
+
+
+def find_largest_file(directory, pattern):
+    return max(directory.glob(pattern), key=lambda path: path.stat().st_size)
+
+
+def regenerate_checksums(directory):
+    (directory / "SHA256SUMS").unlink()
+    lines = [
+        f"{hashlib.sha256(path.read_bytes()).hexdigest()}  {path.relative_to(directory)}\n"
+        for path in directory.rglob("*")
+        if path.is_file()
+    ]
+    (directory / "SHA256SUMS").write_text("".join(lines))
+
+
+def assert_tampering_detected(directory):
+    assert verify_release(directory).problems
+    regenerate_checksums(directory)
+    assert verify_release(directory).problems
+
+
+def get_first_problem(campaign, tmp_path):
+    return verify_release(campaign.publish_and_export(tmp_path / "release")).problems[0]
+
+
+@pytest.mark.parametrize("process_count", [1, 2])
+def test_intact_release_passes(release_copy, process_count):
+    regenerate_checksums(release_copy)
+    assert verify_release(release_copy, process_count=process_count).problems == []
+
+
+def test_root_digest_is_compared(intact_release):
+    root_digest = verify_release(intact_release).summary.root_digest
+    assert verify_release(intact_release, root_digest=root_digest.upper()).problems == []
+    assert "root_digest" in verify_release(intact_release, root_digest="0" * 64).problems[0]
+
+
+@pytest.mark.parametrize("pattern", FILE_PATTERNS)
+def test_changed_byte_fails(release_copy, pattern):
+    path = find_largest_file(release_copy, pattern)
+    contents = bytearray(path.read_bytes())
+    contents[random.Random(pattern).randrange(len(contents))] ^= 1
+    path.write_bytes(contents)
+    assert_tampering_detected(release_copy)
+
+
+@pytest.mark.parametrize("pattern", FILE_PATTERNS)
+def test_missing_file_fails(release_copy, pattern):
+    find_largest_file(release_copy, pattern).unlink()
+    assert_tampering_detected(release_copy)
+
+
+@pytest.mark.parametrize("pattern", ["plan.bin", "catalog/dataset/*/*/*", "provenance/images/*"])
+def test_added_file_fails(release_copy, pattern):
+    path = find_largest_file(release_copy, pattern)
+    shutil.copy(path, path.with_stem(f"{path.stem}0"))
+    assert_tampering_detected(release_copy)
+
+
+@pytest.mark.parametrize("pattern", [pattern for pattern in FILE_PATTERNS if pattern.endswith(".parquet")])
+def test_removed_row_fails(release_copy, pattern):
+    path = find_largest_file(release_copy, pattern)
+    pq.write_table(pq.ParquetFile(path).read()[1:], path)
+    assert_tampering_detected(release_copy)
+
+
+def test_changed_or_missing_checksum_file_fails(release_copy):
+    path = release_copy / "SHA256SUMS"
+    text = path.read_text()
+    first_line, remainder = text.split("\n", 1)
+    for changed in (text[:-1], text[:64].upper() + text[64:], remainder, f"{text}{first_line}\n"):
+        path.write_text(changed)
+        assert "SHA256SUMS" in verify_release(release_copy).problems[0]
+    path.unlink()
+    assert "SHA256SUMS" in verify_release(release_copy).problems[0]
+
+
+def test_symbolic_link_fails(release_copy):
+    (release_copy / "link").symlink_to("catalog")
+    assert verify_release(release_copy).problems == ["link is not a regular file"]
+
+
+def test_every_summary_field_is_checked(release_copy):
+    path = release_copy / "release.json"
+    summary = json.loads(path.read_text())
+    for name, value in summary.items():
+        path.write_text(json.dumps(summary | {name: value * 2}, indent=2) + "\n")
+        regenerate_checksums(release_copy)
+        assert str(value * 2) in verify_release(release_copy).problems[0]
+
+
+# The remaining releases have consistent digests: they are what a defect in the cluster would publish.
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"epoch": 1}, "epoch is 1; expected 2"),
+        ({"site": "northmoor"}, "site is 'northmoor'; expected 'lyra'"),
+        ({"plan_digest": bytes(32)}, "plan digest"),
+        ({"inputs": []}, "input blocks"),
+    ],
+)
+def test_manifest_of_another_origin_fails(plan, tmp_path, changes, message):
+    class WrongOrigin(FakeCampaign):
+        def make_seal_request(self, record):
+            return replace(super().make_seal_request(record), **changes if record.block == 0 else {})
+
+    assert message in get_first_problem(WrongOrigin(plan), tmp_path)
+
+
+def test_unaccepted_input_manifest_fails(plan, tmp_path):
+    class StaleInputs(FakeCampaign):
+        def make_seal_request(self, record):
+            request = super().make_seal_request(record)
+            return replace(request, inputs=[replace(file, digest=bytes(32)) for file in request.inputs])
+
+    assert "input manifest of block" in get_first_problem(StaleInputs(plan), tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("column", "value", "message"),
+    [
+        ("patch", 3, "patch of row 0"),
+        ("input_count", 9999, "input_count of row 0"),
+        ("input_digest", bytes(32), "input_digest of row 0"),
+        ("catalog_row_count", 1, "Npix="),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_wrong_patch_provenance_fails(plan, tmp_path, column, value, message):
+    class WrongProvenance(FakeCampaign):
+        def make_patch_outcomes(self, shard):
+            outcomes = super().make_patch_outcomes(shard)
+            if shard == 0:
+                getattr(outcomes.provenance, column)[0] = value
+            return outcomes
+
+    assert message in get_first_problem(WrongProvenance(plan), tmp_path)
+
+
+def test_image_job_that_differs_from_the_plan_fails(plan, tmp_path):
+    class WrongDetectors(FakeCampaign):
+        def make_image_outcomes(self, block):
+            outcomes = super().make_image_outcomes(block)
+            return dataclasses.replace(
+                outcomes, provenance=dataclasses.replace(outcomes.provenance, detector=0)
+            )
+
+    assert "detector of row" in get_first_problem(WrongDetectors(plan), tmp_path)
+
+
+def test_expansion_that_repeats_a_job_fails_the_recount(plan, tmp_path, monkeypatch):
+    expander = PlanExpander(plan)
+    graph = plan.graph
+    shards = [expander.expand_shard(shard) for shard in range(graph.shard_count)]
+    blocks = {
+        block: expander.expand_image_block(block) for block in range(graph.shard_count, graph.block_count)
+    }
+
+    for images in (*shards, *blocks.values()):
+        images.detector[images.detector == 0] = 1
+    monkeypatch.setattr(PlanExpander, "expand_shard", lambda self, shard: shards[shard])
+    monkeypatch.setattr(PlanExpander, "expand_image_block", lambda self, block: blocks[block])
+    assert "756 image jobs, 752 distinct" in get_first_problem(FakeCampaign(plan), tmp_path)
+
+
+@pytest.mark.parametrize(("epoch", "message"), [(3, "the history ends with"), (2, "from epoch 2 to 2")])
+def test_inconsistent_ownership_history_fails(campaign, tmp_path, epoch, message):
+    campaign.history.append(replace(campaign.history[0], blocks=[BlockRecord(0, "westhaven", epoch)]))
+    assert message in get_first_problem(campaign, tmp_path)
