@@ -1,0 +1,86 @@
+"""Store processes and test files for the handoff and store benchmarks."""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+import tempfile
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, load_cluster, write_cluster
+from skyledger.net.certificates import create_certificates
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import Identity
+from skyledger.net.transport import open_network
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.store import CHECK_FILES
+from skyledger.store.client import StoreClient
+from skyledger.testbed.links import Link, open_link
+from skyledger.testbed.ports import reserve_address
+from skyledger.testbed.processes import PYTHON_MODULE_COMMAND, Process, open_process_group
+
+SOURCE, TARGET = "lyra", "westhaven"
+START_TIMEOUT_S = 60.0
+
+
+@dataclass(frozen=True)
+class LocalStores:
+    cluster_path: Path
+    link: Link
+    processes: list[Process]
+
+
+@contextlib.asynccontextmanager
+async def start_stores(
+    sites: Sequence[str], round_trip_ms: float = 150, mbit_s: float = 1000
+) -> AsyncIterator[LocalStores]:
+    """Start three stores at each of `sites`, and no registry. The third site is down, so no detour helps."""
+    async with contextlib.AsyncExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="skyledger-stores-")))
+        cluster_path = directory / "cluster.toml"
+
+        def reserve_addresses(count: int) -> tuple[str, ...]:
+            return tuple(stack.enter_context(reserve_address()) for _ in range(count))
+
+        proxy = ProxyConfig((SOURCE, TARGET), *reserve_addresses(1))
+        configs = {
+            site: SiteConfig(reserve_addresses(3), reserve_addresses(3))
+            for site in (SOURCE, TARGET, "northmoor")
+        }
+        cluster = ClusterConfig(configs, (proxy,))
+        write_cluster(cluster, cluster_path)
+        create_certificates(cluster, directory)
+        group = await stack.enter_async_context(open_process_group(directory / "logs"))
+        link = await stack.enter_async_context(
+            open_link(group, cluster, proxy, round_trip_ms=round_trip_ms, mbit_s=mbit_s)
+        )
+        command = [*PYTHON_MODULE_COMMAND, "skyledger", "node", "store", "--cluster", str(cluster_path)]
+        names = [name for site in sites for name in cluster.list_nodes(site, Role.STORE)]
+        processes = [group.add_process(name, [*command, "--name", name]) for name in names]
+        for process in processes:
+            process.start()
+            stack.callback(process.check_exit)
+        yield LocalStores(cluster_path, link, processes)
+
+
+@contextlib.asynccontextmanager
+async def open_client(cluster_path: Path, site: str, role: Role) -> AsyncIterator[StoreClient]:
+    """Yield a client once every store of `site` answers."""
+    cluster = load_cluster(cluster_path)
+    async with open_network(
+        cluster, cluster_path.parent, Identity(site, role), f"{site}-{role}-benchmark"
+    ) as network:
+        await asyncio.gather(
+            *(
+                LeaderClient(network, [store]).call(CHECK_FILES, [], timeout_s=START_TIMEOUT_S)
+                for store in cluster.list_nodes(site, Role.STORE)
+            )
+        )
+        yield StoreClient(network, cluster)
+
+
+def make_pack(block: int, size: int) -> tuple[FileRef, bytes]:
+    contents = os.urandom(size)
+    return FileRef("benchmark", block, 1, FileKind.INPUT, hashlib.sha256(contents).digest(), size), contents

@@ -1,0 +1,200 @@
+import asyncio
+
+import pytest
+
+from skyledger.config.cluster import Role
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Retention, Sourcing
+from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, Piece
+from skyledger.store.layout import format_path
+from skyledger.store.peers import StorePeers
+from tests.formats.builders import complete_jobs
+from tests.store.harness import (
+    FROM_LYRA,
+    LOCAL,
+    MEGABYTE,
+    make_file,
+    measure_duration,
+    simulate_test,
+    start_cluster,
+)
+
+HELD, DEGRADED, UNREACHABLE, LOST = Availability
+
+
+@pytest.mark.parametrize("size", [0, 1000, 5 * MEGABYTE])
+@simulate_test
+async def test_concurrent_requests_share_one_transfer_and_give_two_copies(size):
+    cluster = await start_cluster(store_count=5)
+    file, contents = await cluster.put_file(size)
+    results = await asyncio.gather(*(cluster.hold_files("westhaven", [file]) for _ in range(3)))
+    assert results == [[HELD]] * 3
+    assert len(cluster.list_holders(file, "westhaven")) == 2
+    assert await cluster.connect_client("westhaven").read_file(file) == contents
+    assert cluster.fabric.byte_counts["lyra", "westhaven"] < 1.01 * size + 4000
+
+
+@simulate_test
+async def test_repair_notices_deleted_copies_and_finds_the_last_one():
+    cluster = await start_cluster(sites=["lyra"], store_count=10)
+    ranking = cluster.rank_stores(make_file(1)[0])
+    for store in ranking[:7]:
+        cluster.processes[store].kill()
+    file, _ = await cluster.put_file(1000)
+    await cluster.restart_stores(ranking[:7])
+    for store in ranking[7:9]:
+        cluster.disks[store].remove_file(format_path(file))
+    assert await cluster.hold_files("lyra", [file], LOCAL) == [HELD]
+    assert cluster.list_holders(file) == [*ranking[:2], ranking[9]]
+
+
+@simulate_test
+async def test_full_stores_pass_the_transfer_to_the_next_store():
+    cluster = await start_cluster()
+    file, _ = await cluster.put_file(1000)
+    ranking = cluster.rank_stores(file, "westhaven")
+    for store in ranking[:2]:
+        cluster.disks[store].set_full()
+    assert await cluster.hold_files("westhaven", [file]) == [DEGRADED]
+    assert cluster.list_holders(file, "westhaven") == ranking[2:]
+
+
+@simulate_test
+async def test_corrupt_source_copies_are_skipped_until_none_remains():
+    cluster = await start_cluster()
+    file, _ = await cluster.put_file(MEGABYTE)
+    for site, expected in [("westhaven", HELD), ("northmoor", LOST)]:
+        cluster.disks[cluster.list_holders(file)[0]].flip_bytes(format_path(file), 900_000)
+        assert await cluster.hold_files(site, [file]) == [expected]
+    assert await cluster.hold_files("northmoor", [file], Sourcing(("lyra", "westhaven"), Purpose.REPAIR)) == [
+        HELD
+    ]
+
+
+@pytest.mark.parametrize("store", ["lyra-store-1", "westhaven-store-1"])
+@simulate_test
+async def test_lost_requires_an_answer_from_every_store(store):
+    cluster = await start_cluster()
+    file, _ = make_file(10)
+    assert await cluster.hold_files("westhaven", [file]) == [LOST]
+    cluster.processes[store].pause()
+    duration_s, result = await measure_duration(cluster.hold_files("westhaven", [file]))
+    assert result == [UNREACHABLE]
+    assert duration_s < 8
+
+
+@simulate_test
+async def test_copy_that_arrives_during_the_search_is_not_lost(monkeypatch):
+    file, contents = make_file(10)
+    search_site = StorePeers.search_site
+
+    async def search_and_move_copy(*arguments):
+        results = await search_site(*arguments)
+        await network.call("lyra-store-0", PUT_PIECES, [Piece(file, 0, contents)], timeout_s=1)
+        cluster.disks["lyra-store-0"].remove_file(format_path(file))
+        await network.call("lyra-store-0", CHECK_FILES, [file], timeout_s=1)
+        return results
+
+    monkeypatch.setattr(StorePeers, "search_site", search_and_move_copy)
+    cluster = await start_cluster(sites=["lyra"])
+    network = cluster.connect_network()
+    assert await cluster.hold_files("lyra", [file], LOCAL) == [UNREACHABLE]
+
+
+@simulate_test
+async def test_file_that_the_source_dropped_is_not_lost_even_after_a_restart():
+    cluster = await start_cluster()
+    file, _ = await cluster.put_file(10)
+    await cluster.apply_retention("lyra", Retention("dr1", 1, 1, None, True))
+    assert await cluster.hold_files("westhaven", [file]) == [UNREACHABLE]
+    cluster.fabric.disconnect("lyra-registry-0")
+    await cluster.restart_stores(cluster.list_stores(), loses_power=False)
+    assert await cluster.hold_files("westhaven", [file]) == [UNREACHABLE]
+
+
+@simulate_test
+async def test_isolated_source_ends_a_long_backlog_within_seconds():
+    cluster = await start_cluster()
+    cluster.fabric.set_bandwidth("lyra", "westhaven", MEGABYTE)
+    files = await cluster.put_many_files(100, 100_000)
+    holding = asyncio.create_task(cluster.hold_files("westhaven", files))
+    await asyncio.sleep(2)
+    cluster.fabric.isolate_site("lyra")
+    duration_s, results = await measure_duration(holding)
+    assert set(results) == {HELD, UNREACHABLE}
+    assert duration_s < 7
+    cluster.fabric.heal_all()
+    await asyncio.sleep(1)
+    assert set(await cluster.hold_files("westhaven", files)) == {HELD}
+
+
+@simulate_test
+async def test_revocation_cancels_a_transfer_and_deletes_its_chunks():
+    cluster = await start_cluster(sites=["lyra", "westhaven"])
+    cluster.fabric.set_bandwidth("lyra", "westhaven", MEGABYTE)
+    file, _ = await cluster.put_file(10 * MEGABYTE)
+    holding = asyncio.create_task(cluster.hold_files("westhaven", [file]))
+    await asyncio.sleep(1)
+    await cluster.apply_retention("westhaven", Retention("dr1", 1, 2, None, False))
+    assert await holding == [UNREACHABLE]
+    await asyncio.sleep(15)
+    assert cluster.fabric.byte_counts["lyra", "westhaven"] < 3 * MEGABYTE
+    assert not any(cluster.disks[store].list_files() for store in cluster.list_stores("westhaven"))
+    assert cluster.sum_link_counter("backlog_bytes") == 0
+    assert (
+        sum(heartbeat.refused_file_count for heartbeat in cluster.registries["westhaven"].heartbeats.values())
+        == 1
+    )
+
+
+@pytest.mark.parametrize("completion_count", [10, 400])
+@simulate_test
+async def test_block_is_fetched_by_kind_without_a_round_trip_per_pack(completion_count):
+    cluster = await start_cluster()
+    completions = [complete_jobs(range(4 * index, 4 * index + 4)) for index in range(completion_count)]
+    packs = [pack for completion, _ in completions[:10] for pack in completion.packs]
+    seal = await cluster.seal_completions(completions, 4 * completion_count)
+    client = cluster.connect_client("westhaven", Role.REGISTRY)
+    blocks = [BlockFiles(seal.manifest, (FileKind.INPUT,), FROM_LYRA)]
+    duration_s, result = await measure_duration(client.hold_blocks(blocks))
+    assert result == [HELD]
+    assert duration_s < (0.45 if completion_count == 10 else 1.5)
+    for pack in packs:
+        assert len(cluster.list_holders(pack, "westhaven")) == (2 if pack.kind == FileKind.INPUT else 0)
+
+    pack = next(pack for pack in packs if pack.kind == FileKind.INPUT)
+    for disk in cluster.disks.values():
+        disk.remove_file(format_path(pack))
+    assert await client.hold_blocks([*blocks, BlockFiles(seal.manifest, (), FROM_LYRA)]) == [LOST, HELD]
+
+
+@pytest.mark.parametrize("seed", range(8))
+@simulate_test
+async def test_random_faults_never_give_lost_or_wrong_bytes(seed):
+    cluster = await start_cluster(seed=seed)
+    cluster.fabric.set_bandwidth("lyra", "westhaven", 0.5 * MEGABYTE)
+    random = cluster.random
+    sizes = [5 * MEGABYTE, *(random.randrange(200_000) for _ in range(20))]
+    items = [await cluster.put_file(size, block, block=block) for block, size in enumerate(sizes)]
+
+    async def hold_until_done(file):
+        await asyncio.sleep(random.uniform(0, 10))
+        while (result := await cluster.hold_files("westhaven", [file])) != [HELD]:
+            assert result != [LOST]
+            await asyncio.sleep(0.5)
+
+    holding = asyncio.gather(*(hold_until_done(file) for file, _ in items * 2))
+    cluster.fabric.loss_probability = 0.01
+    for _ in range(12):
+        store = random.choice(cluster.list_stores() + cluster.list_stores("westhaven"))
+        cluster.processes[store].pause()
+        await asyncio.sleep(random.uniform(0, 3))
+        cluster.processes[store].resume()
+        if random.random() < 0.5:
+            await cluster.restart_stores([store])
+    cluster.fabric.heal_all()
+    await asyncio.wait_for(holding, 60)
+    await cluster.restart_stores(cluster.list_stores("westhaven"))
+    for file, contents in items:
+        assert len(cluster.list_holders(file, "westhaven")) >= 2
+        assert await cluster.connect_client("westhaven").read_file(file) == contents
