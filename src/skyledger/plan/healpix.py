@@ -79,7 +79,7 @@ def compute_positions(
     Uniform offsets give positions that are uniform on the sphere.
     """
     turns, radius, z = compute_cylindrical_positions(cells, order, dx, dy)
-    return (turns - np.floor(turns)) * 360, np.degrees(np.arctan2(z, radius))
+    return np.asarray((turns - np.floor(turns)) * 360, np.float64), np.degrees(np.arctan2(z, radius))
 
 
 def compute_cylindrical_positions(

@@ -37,7 +37,7 @@ class Plan:
 
 
 class _StoredPlan(msgspec.Struct, array_like=True):
-    """The MessagePack document after the header. A `bytes` field without a comment is `_compress_integers`'s."""
+    """The MessagePack document after the header. Uncommented `bytes` fields are compressed integers."""
 
     graph: BlockGraph
     pipeline: PipelineSpec

@@ -51,5 +51,5 @@ def _generate_dithers(
     radius = _DITHER_RADIUS * np.sqrt(random.random(count))
     angle = random.uniform(0, math.tau, count)
     offsets = np.array([radius * np.cos(angle), radius * np.sin(angle), np.ones(count)])
-    axes = compute_camera_axes(*quantize_angles([[field.ra], [field.dec], [0]]))
+    axes = compute_camera_axes(*quantize_angles([[field.ra], [field.dec], [0.0]]))
     return convert_to_ra_dec(compute_dot_products(axes, offsets))

@@ -41,7 +41,9 @@ def _get_column(table: Table, name: str) -> Column:
 
 def _parse_offsets(table: Table, x: Column, y: Column, angle_unit: str | None) -> FloatArray:
     """Returns each row's (x, y) in radians."""
-    offsets = np.array([table.parse_column(x, parse_number), table.parse_column(y, parse_number)]).T
+    offsets: FloatArray = np.array(
+        [table.parse_column(x, parse_number), table.parse_column(y, parse_number)]
+    ).T
     unit = x.unit if x.unit in DEGREES_PER_UNIT else angle_unit
     if unit is None and np.abs(offsets).max() <= math.radians(_MAX_OFFSET_DEG):
         raise InputError(

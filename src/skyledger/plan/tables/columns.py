@@ -69,7 +69,7 @@ class Table:
     def parse_column(
         self, column: Column, parse_value: Callable[[Any], ValueT], default: ValueT | None = None
     ) -> list[ValueT]:
-        """Applies `parse_value`, which may raise ValueError. A null is an error unless there is a `default`."""
+        """Applies `parse_value`, which may raise ValueError. Nulls are errors without a `default`."""
         parsed = []
         for row, value in enumerate(map(_clean_value, column.values)):
             try:

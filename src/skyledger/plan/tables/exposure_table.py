@@ -78,7 +78,7 @@ def _choose_column(table: Table, key: str, override: str | None) -> Column | Non
         matches = [column for column in matches if column.name == override] or matches
         if any(column.values != matches[0].values for column in matches[1:]):
             raise InputError(
-                f"{table.path}: each of the columns {[column.name for column in matches]} could be the {key}; "
+                f"{table.path}: each of {[column.name for column in matches]} could be the {key}; "
                 f"set exposures.columns.{key} to one of them"
             )
         if matches:
@@ -198,6 +198,6 @@ def _infer_detector_size(table: Table) -> tuple[float, float]:
         if min(size_deg) >= 0.001 and max(size_deg) <= 10:
             return size_deg
     raise InputError(
-        f"{table.path}: each row is one detector, but {', '.join(_DETECTOR_SIZE_NAMES)} do not give its size; "
-        "set camera.detector_size_deg"
+        f"{table.path}: each row is one detector, but {', '.join(_DETECTOR_SIZE_NAMES)} do not give its "
+        "size; set camera.detector_size_deg"
     )

@@ -68,12 +68,11 @@ def _read_with_astropy(path: Path, requested: frozenset[str], file_format: str) 
             data = astropy.table.Table.read(path, format=file_format)
         except Exception as error:  # astropy's parsers have no common exception type.
             raise InputError(f"{path}: cannot read the table as {file_format}: {error}") from error
-    columns = []
-    for name in _select_names(data.colnames, requested):
-        if isinstance(data[name], astropy.table.Column):
-            columns.append(Column(name, data[name].tolist(), str(data[name].unit or "")))
-        else:  # A mixin column, such as Time or Angle.
-            columns.append(Column(name, data[name].value.tolist(), str(data[name].info.unit or "")))
+    columns = [
+        # A Time column has no unit attribute.
+        Column(name, data[name].value.tolist(), str(getattr(data[name], "unit", None) or ""))
+        for name in _select_names(data.colnames, requested)
+    ]
     return Table(path, data.colnames, columns)
 
 
@@ -140,7 +139,7 @@ def _find_header(lines: Iterable[str], requested: frozenset[str]) -> tuple[int, 
     candidates: list[tuple[int, str, list[str]]] = []
     for line_number, line in enumerate(lines, start=1):
         for delimiter in _DELIMITERS:
-            fields = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+            fields = next(csv.reader([line.removeprefix("#")], delimiter=delimiter, skipinitialspace=True))
             candidates.append((line_number, delimiter, [field.strip() for field in fields]))
 
     def rank_candidate(candidate: tuple[int, str, list[str]]) -> tuple[bool, int]:

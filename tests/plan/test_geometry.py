@@ -1,0 +1,54 @@
+import numpy as np
+import pytest
+
+from skyledger.plan.camera import build_lsstcam, build_single_detector_camera
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.sphere import compute_sine_cosine
+from tests.plan import oracle
+from tests.plan.plans import SPECIAL_POSITIONS, build_plan_around
+
+
+def assert_inputs_match_brute_force(plan):
+    patches_by_image = oracle.collect_patches_by_image(PlanExpander(plan))
+    assert len(patches_by_image) == plan.exposure_count * plan.camera.detector_count
+    for image, patches in patches_by_image.items():
+        expected = oracle.sample_overlapping_patches(plan, *image)
+        assert expected <= patches, image
+        for patch in patches - expected:
+            assert oracle.measure_distance_arcsec(plan, *image, patch) < 60, (image, patch)
+
+
+@pytest.mark.parametrize("position", SPECIAL_POSITIONS)
+def test_lsstcam_inputs_match_brute_force(position):
+    assert_inputs_match_brute_force(build_plan_around(SPECIAL_POSITIONS[position], 2))
+
+
+@pytest.mark.parametrize("position", SPECIAL_POSITIONS)
+@pytest.mark.parametrize(("side_deg", "patch_order"), [(0.03, 13), (6.0, 6), (0.5, 2)])
+def test_inputs_match_brute_force_for_other_detector_and_patch_sizes(position, side_deg, patch_order):
+    camera = build_single_detector_camera("test", side_deg, side_deg / 2)
+    center = SPECIAL_POSITIONS[position]
+    assert_inputs_match_brute_force(
+        build_plan_around(center, 20, camera=camera, spread_deg=side_deg, patch_order=patch_order)
+    )
+
+
+def test_polynomial_sine_and_cosine_match_libm():
+    turns = np.linspace(-2, 2, 10_001)
+    expected = np.sin(2 * np.pi * turns), np.cos(2 * np.pi * turns)
+    np.testing.assert_allclose(compute_sine_cosine(turns), expected, rtol=0, atol=1e-14)
+
+
+def test_lsstcam_uses_rubin_detector_numbers():
+    names = build_lsstcam().detector_names
+    assert (len(names), names[0], names[94], names[188]) == (189, "R01_S00", "R22_S11", "R43_S22")
+
+
+def test_described_position_is_the_rotated_detector_center():
+    plan = build_plan_around((0, -60), 3)
+    images = PlanExpander(plan).describe_images(np.full(189, 2), np.arange(189))
+    pointing = oracle.get_pointing(plan, 2)
+    ra, dec = np.degrees(oracle.deproject_offsets(*pointing, *plan.camera.corners.mean(axis=1).T))
+    np.testing.assert_allclose([images.ra, images.dec], [ra % 360, dec], rtol=0, atol=1e-4)
+    np.testing.assert_allclose(images.rotation, np.degrees(pointing[2]) % 360)
+    assert (images.exposure_id[0], images.band[0]) == (2, "r")
