@@ -16,10 +16,8 @@ from skyledger.config.campaign import (
     Section,
     load_campaign,
 )
-from skyledger.config.cluster import Role
+from skyledger.config.cluster import MIN_PACK_COPIES, SITE_COUNT, Role
 from skyledger.config.loading import convert_document, read_toml
-
-SITE_COUNT = 3
 
 Bandwidth = Annotated[float, Meta(ge=0.001, le=1e6)]
 
@@ -125,7 +123,7 @@ class TestbedConfig(Section, frozen=True):
     workers: dict[str, Annotated[int, Meta(ge=0, le=1000)]] = msgspec.field(default_factory=dict)
     slots_per_worker: Annotated[int, Meta(ge=1, le=1_000_000)] = 1
     registry_nodes: Literal[3, 5] = 3
-    store_nodes: Annotated[int, Meta(ge=2, le=64)] = 3
+    store_nodes: Annotated[int, Meta(ge=MIN_PACK_COPIES, le=64)] = 3
     round_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 150.0
     link_mbit_s: Bandwidth = 1000.0
     timeout_s: PositiveSeconds = 600.0

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
-from skyledger.config.cluster import ClusterConfig, ProxyConfig
+from skyledger.config.cluster import ClusterConfig, ProxyConfig, split_address
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.emulator.messages import Command, Conditions, LinkSpec
 from skyledger.testbed.processes import PYTHON_MODULE_COMMAND, Process, ProcessGroup
@@ -77,11 +77,9 @@ async def open_link(
 ) -> AsyncIterator[Link]:
     """Yield a link whose emulator listens on loopback at the port of `proxy.address`."""
     nodes = {
-        f"{node.host}:{node.port}": (node.site, node.name)
-        for node in cluster.nodes.values()
-        if node.site in proxy.sites
+        node.address: (node.site, node.name) for node in cluster.nodes.values() if node.site in proxy.sites
     }
-    port = int(proxy.address.rpartition(":")[2])
+    _, port = split_address(proxy.address)
     command = (*PYTHON_MODULE_COMMAND, "skyledger.testbed.emulator")
     process = group.add_process("-".join(("link", *proxy.sites)), command)
     parent_socket, child_socket = socket.socketpair()

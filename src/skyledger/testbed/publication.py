@@ -43,7 +43,7 @@ class Publisher:
                     self._testbed.operators[site], self._testbed.paths.release, self._campaign
                 )
                 return
-            except (RpcError, ReleaseRefusedError) as error:
+            except RpcError as error:
                 await self._handle_failure("export", site, error)
 
     async def wait_for_final_state(self) -> str:
@@ -72,7 +72,7 @@ class Publisher:
             sites = self._list_publication_sites()
             return bool(sites) and site not in sites
 
-        attempt = asyncio.create_task(self._publish_at_site(site))
+        attempt = asyncio.create_task(publish_release(self._testbed.operators[site], self._campaign))
         superseded = asyncio.create_task(self._monitor.wait_until(is_superseded))
         try:
             await asyncio.wait((attempt, superseded), return_when=asyncio.FIRST_COMPLETED)
@@ -82,12 +82,6 @@ class Publisher:
         finally:
             attempt.cancel()
             superseded.cancel()
-
-    async def _publish_at_site(self, site: str) -> Release:
-        operator = self._testbed.operators[site]
-        if self._monitor.statuses[site].state == "blocked":
-            await operator.commit_release(self._campaign, None)  # Raises with every reason.
-        return await publish_release(operator, self._campaign)
 
     async def _handle_failure(self, operation: str, site: str, error: SkyledgerError) -> None:
         if isinstance(error, ReleaseRefusedError) and error.is_permanent:

@@ -7,6 +7,7 @@ import socket
 import struct
 from typing import NamedTuple, cast
 
+from skyledger.config.cluster import split_address
 from skyledger.testbed.emulator.channel import Channel, Flow
 from skyledger.testbed.emulator.messages import Conditions, LinkSpec
 
@@ -163,10 +164,9 @@ class DialerConnection(Connection):
 
     async def _open_tunnel(self, address: str, dialer: Peer, target: Peer) -> None:
         await self._proxy.wait_for_path(dialer, target)
-        host, _, port = address.rpartition(":")
         try:
             await asyncio.get_running_loop().create_connection(
-                lambda: TargetConnection(self._proxy, self, dialer, target), host, int(port)
+                lambda: TargetConnection(self._proxy, self, dialer, target), *split_address(address)
             )
         except OSError:
             await self._proxy.wait_for_path(target, dialer)

@@ -1,0 +1,85 @@
+"""`run` and `demo`: a whole campaign on one machine."""
+
+import asyncio
+import importlib.resources
+import signal
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from skyledger.cli.common import JsonOption, print_json, run_coroutine
+from skyledger.config.scenario import load_scenario
+from skyledger.testbed.cluster import TestbedOptions
+from skyledger.testbed.output import OutputPaths
+from skyledger.testbed.progress import open_progress_display
+from skyledger.testbed.report import Report
+from skyledger.testbed.runner import run_scenario, verify_output
+
+app = typer.Typer()
+
+OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the release, report and logs.")]
+VerifyOption = Annotated[bool, typer.Option(help="Verify the exported release.")]
+KeepDataOption = Annotated[bool, typer.Option("--keep-data", help="Keep the nodes' data directories.")]
+
+
+@app.command("demo")
+def run_demo(
+    output_directory: OutputOption = Path("output/demo"),
+    verify: VerifyOption = True,
+    keep_data: KeepDataOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Run a small campaign through a site outage to a verified release."""
+    with importlib.resources.as_file(importlib.resources.files("skyledger.testbed") / "demo.toml") as path:
+        run_scenario_file(path, output_directory, verify, keep_data, as_json)
+
+
+@app.command("run")
+def run_scenario_file(
+    scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO.toml")],
+    output_directory: OutputOption,
+    verify: VerifyOption = True,
+    keep_data: KeepDataOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Start three sites on this machine, run a scenario with its faults, and export the release."""
+    scenario, options = load_scenario(scenario_path), TestbedOptions(keep_data=keep_data)
+    with open_progress_display() as display:
+        run = run_scenario(scenario, output_directory, options, display.show_status)
+        report = run_coroutine(_cancel_on_sigterm(run))
+        if verify:
+            verify_output(report, output_directory)
+    if as_json:
+        print_json(report)
+    else:
+        _print_summary(report, OutputPaths(output_directory))
+
+
+async def _cancel_on_sigterm(run: Coroutine[Any, Any, Report]) -> Report:
+    """Give SIGTERM the clean-up that asyncio gives SIGINT."""
+    task = asyncio.create_task(run)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel, signal.SIGTERM)
+    try:
+        return await task
+    except asyncio.CancelledError as error:
+        if signal.SIGTERM in error.args:
+            raise typer.Exit(128 + signal.SIGTERM) from None
+        raise
+
+
+def _print_summary(report: Report, paths: OutputPaths) -> None:
+    print(f"release: {paths.release} ({'verified' if report.verified else 'not verified'})")
+    print(f"report:  {paths.report}")
+    print(f"catalog: {report.catalog_row_count:,} rows")
+    print(
+        f"jobs:    {report.accepted_job_count:,} accepted, {report.reassigned_job_count:,} reassigned, "
+        f"{report.refused_job_count:,} late results refused"
+    )
+    if report.efficiency is not None:
+        print(f"ideal:   {report.ideal_s:.1f} s, efficiency {report.efficiency:.3f}")
+    for fault in report.faults:
+        if not fault.fired:
+            print(f"fault never fired: {fault}")
+    print(f"makespan_s={report.makespan_s:.1f} accepted_jobs_per_s={report.accepted_jobs_per_s:.0f}")
