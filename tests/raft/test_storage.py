@@ -114,7 +114,8 @@ def test_interrupted_write_is_atomic(history, batch, crash_countdown, is_power_l
 @property_settings
 @given(histories, st.data())
 def test_flipped_bit_sets_blank_unless_it_is_in_the_final_frame(history, data):
-    node, versions = create_node(history)
+    # The final frame names no new snapshot: losing one that does is detectable, and also sets blank.
+    node, versions = create_node([*history, [("append", 99)]])
     nonce = node.state.nonce
     files = {path: content for path, content in node.disk.copy_contents().items() if content}
     path = data.draw(st.sampled_from(sorted(files)))

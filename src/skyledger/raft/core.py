@@ -16,6 +16,7 @@ from skyledger.raft.follower import Follower
 from skyledger.raft.leader import Leader
 from skyledger.raft.log import Payload, Snapshot, StoredPayloads
 from skyledger.raft.messages import (
+    CandidacyNotice,
     FollowerReply,
     LeaderRequest,
     Message,
@@ -68,7 +69,7 @@ class RaftCore:
     def take_messages(self) -> list[Message]:
         """Return the control messages to send. They wait for the fsync of a term or vote, not of entries."""
         if not self.state.is_hard_state_durable:
-            return []
+            return self._election.take_notices()
         if self.leader is not None:
             self.leader.send_due_heartbeat()
         messages = list(self.state.outbox.values())
@@ -169,6 +170,8 @@ class RaftCore:
         elif isinstance(body, VoteReply):
             self._election.handle_reply(message, body)
             self._advance_election()
+        elif isinstance(body, CandidacyNotice):
+            self._election.reset_timer()
 
     def _advance_election(self) -> None:
         if self._election.has_won_vote:

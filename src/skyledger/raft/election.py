@@ -2,7 +2,9 @@
 
 from random import Random
 
-from skyledger.raft.messages import Message, Nonces, VoteReply, VoteRequest
+from msgspec.structs import replace
+
+from skyledger.raft.messages import CandidacyNotice, Message, Nonces, VoteReply, VoteRequest
 from skyledger.raft.quorum import Status
 from skyledger.raft.state import HardState, NodeState
 
@@ -10,6 +12,7 @@ from skyledger.raft.state import HardState, NodeState
 TIMEOUT_RANGE = (1.0, 1.5)
 RETRY_RANGE = (0.2, 0.5)  # Also the first timeout after a start: a refused pre-vote disturbs nobody.
 PRE_VOTE_REFUSAL = 0.7  # Below the lowest timeout, since peers hear the last heartbeat at different times.
+MAX_NOTICE_DURATION = 10  # Bounds how long a candidate with a hung disk delays an election.
 
 
 class Election:
@@ -24,6 +27,7 @@ class Election:
         self._deadline_s = self._draw_deadline(RETRY_RANGE)
         self._refusal_deadline_s = 0.0
         self._has_deferred = False
+        self._next_notice_s = self._notice_deadline_s = 0.0
 
     @property
     def is_due(self) -> bool:
@@ -60,7 +64,18 @@ class Election:
         state.hard_state = HardState(state.term, (state.node, state.nonce))
         self._electorate = dict(state.known_nonces)
         self._votes = {}
+        self._notice_deadline_s = state.clock_s + MAX_NOTICE_DURATION * state.timing.election_timeout_s
         self._request_votes(is_pre_vote=False)
+
+    def take_notices(self) -> list[Message]:
+        """Once per tick of a candidate's fsync, reset its peers' timers, or they would split the vote."""
+        state = self._state
+        if self._votes is None or not self._next_notice_s <= state.clock_s < self._notice_deadline_s:
+            return []
+        self._next_notice_s = state.clock_s + state.timing.heartbeat_s
+        return [
+            replace(state.build_message(peer, CandidacyNotice()), term=state.term - 1) for peer in state.peers
+        ]
 
     def handle_request(self, message: Message, request: VoteRequest) -> None:
         state = self._state

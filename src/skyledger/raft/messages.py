@@ -24,6 +24,10 @@ class VoteReply(_Body, frozen=True):
     is_granted: bool
 
 
+class CandidacyNotice(_Body, frozen=True):
+    """The sender won a pre-vote in this term, and will request votes once its next term is on disk."""
+
+
 class Heartbeat(_Body, frozen=True):
     commit_index: int
     read_sequence: int
@@ -74,7 +78,7 @@ class TermRejection(_Body, frozen=True):
 
 LeaderRequest = Heartbeat | Append | SnapshotChunk
 FollowerReply = Ack | AppendRejection | ChunkReply
-Body = VoteRequest | VoteReply | LeaderRequest | FollowerReply | TermRejection
+Body = VoteRequest | VoteReply | CandidacyNotice | LeaderRequest | FollowerReply | TermRejection
 
 
 class Message(msgspec.Struct, array_like=True):
