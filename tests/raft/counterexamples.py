@@ -36,9 +36,9 @@ def forget_term(cluster: ScriptedCluster) -> None:
 
 
 def repeat_candidacy(cluster: ScriptedCluster) -> None:
-    """Node 1 forgets that it led term 2, and asks node 2 for the same vote again."""
+    """Node 1 forgets that it led term 2, and asks for the same votes again."""
     cluster.run_election(1, {1, 2}, is_connected=False)
-    for body_type, sender, target in ((VoteRequest, 1, 2), (VoteReply, 2, 1)):
+    for body_type, sender, target in ((VoteRequest, 1, 0), (VoteRequest, 1, 2), (VoteReply, 2, 1)):
         cluster.deliver_message(cluster.find_messages(body_type, sender, target)[-1])
         cluster.exchange_messages(())
     cluster.roll_back_node(1)
