@@ -89,7 +89,7 @@ class CampaignRunner:
         else:
             stage = self._patch_stage if isinstance(batch, PatchBatch) else self._image_stage
             group = JobGroup(lease, stage, batch, np.arange(len(batch)))
-            self._slots.enqueue_jobs(group, is_urgent=lease.grant.is_urgent)
+            self._slots.enqueue_jobs(group)
 
     def _accept_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
         self._table.finish_jobs(lease, results.indexes)

@@ -34,25 +34,26 @@ class SlotPool:
         self._executor = executor
         self._outbox = outbox
         self._on_results = on_results
-        self._queue: deque[JobGroup] = deque()
+        self._urgent_queue: deque[JobGroup] = deque()
+        self._normal_queue: deque[JobGroup] = deque()
         self._calls: dict[Call, asyncio.Task[None]] = {}
         self._has_changed = asyncio.Event()
         self._last_job_seconds = 0.0
 
     @property
     def queue_length(self) -> int:
-        return len(self._queue)
+        return len(self._urgent_queue) + len(self._normal_queue)
 
-    def enqueue_jobs(self, group: JobGroup, *, is_urgent: bool) -> None:
-        if is_urgent:
-            self._queue.appendleft(group)
-        else:
-            self._queue.append(group)
+    def enqueue_jobs(self, group: JobGroup) -> None:
+        self._get_queue(group.lease).append(group)
         self._has_changed.set()
 
     def drop_cancelled_jobs(self) -> None:
         """Free the slots of cancelled leases. A thread keeps its slot until its function returns."""
-        self._queue = deque(group for group in self._queue if not group.lease.is_cancelled)
+        self._urgent_queue, self._normal_queue = (
+            deque(group for group in queue if not group.lease.is_cancelled)
+            for queue in (self._urgent_queue, self._normal_queue)
+        )
         for call, task in self._calls.items():
             is_async = call.group.stage.style is not CallStyle.SYNC
             if call.group.lease.is_cancelled and is_async and not task.cancelling():
@@ -68,10 +69,13 @@ class SlotPool:
                     interval_s = REFILL_INTERVAL_SHARE * self._last_job_seconds
                     await asyncio.sleep(min(interval_s, MAX_REFILL_INTERVAL_S))
 
+    def _get_queue(self, lease: LeaseState) -> deque[JobGroup]:
+        return self._urgent_queue if lease.grant.is_urgent else self._normal_queue
+
     def _start_calls(self, tasks: asyncio.TaskGroup) -> bool:
         """Fill the free slots, and return whether an async generator was started."""
         has_generator = False
-        while self._queue and self._free_slot_count:
+        while self.queue_length and self._free_slot_count:
             call = Call(self._take_jobs(), self._executor, self._accept_results)
             self._free_slot_count -= call.slot_count
             self._calls[call] = tasks.create_task(self._run_call(call))
@@ -81,7 +85,8 @@ class SlotPool:
         return has_generator
 
     def _take_jobs(self) -> JobGroup:
-        group = self._queue.popleft()
+        queue = self._urgent_queue or self._normal_queue
+        group = queue.popleft()
         if group.stage.style is CallStyle.ASYNC_GENERATOR:
             job_count = self._free_slot_count
         elif group.stage.is_batch:
@@ -91,13 +96,14 @@ class SlotPool:
         job_count = min(max(job_count, 1), MAX_CALL_JOBS)
         if job_count >= len(group.indexes):
             return group
-        self._queue.appendleft(group.select_jobs(group.indexes[job_count:]))
+        queue.appendleft(group.select_jobs(group.indexes[job_count:]))
         return group.select_jobs(group.indexes[:job_count])
 
     async def _run_call(self, call: Call) -> None:
         for indexes in reversed(await call.run()):
             if not call.group.lease.is_cancelled:
-                self.enqueue_jobs(call.group.select_jobs(indexes), is_urgent=True)
+                self._get_queue(call.group.lease).appendleft(call.group.select_jobs(indexes))
+                self._has_changed.set()
 
     def _accept_results(self, call: Call, results: Results) -> None:
         if call.group.lease.is_cancelled:

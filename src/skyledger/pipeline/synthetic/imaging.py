@@ -19,7 +19,8 @@ from skyledger.plan.sphere import compute_dot_products
 
 NOISE_SIGMA = 60.0
 
-_MAX_DITHER = sky.DETECTOR_SIDE / 16
+_MAX_SHIFT = sky.DETECTOR_SIDE / 16
+_MAX_ROTATION = 1 / 8  # Moves a pixel by half a bin of the stack, relative to its neighbour.
 _VIGNETTING = 0.06
 _DETECTION_THRESHOLD = 3 * NOISE_SIGMA
 _CHUNK_BYTES = 1 << 18  # Of finished images; keeps the temporary arrays in the CPU cache.
@@ -62,10 +63,11 @@ def process_images(batch: ImageBatch, job_seeds: Seeds, noise_seeds: Seeds) -> d
 
 def _compute_detector_frames(batch: ImageBatch, job_seeds: Seeds) -> FloatArray:
     east, north, outward = sky.compute_frames(batch.ra, batch.dec)
-    rotation = np.radians(batch.rotation)
-    sine, cosine = np.sin(rotation), np.cos(rotation)
     # Without a dither, repeated pointings would repeat their resampling error instead of averaging it out.
-    dx, dy = (2 * draw_uniform(job_seeds, Stream.DITHER, 2) - 1) * _MAX_DITHER
+    dither = 2 * draw_uniform(job_seeds, Stream.DITHER, 3) - 1
+    dx, dy = dither[:2] * _MAX_SHIFT
+    rotation = np.radians(batch.rotation) + dither[2] * _MAX_ROTATION
+    sine, cosine = np.sin(rotation), np.cos(rotation)
     east, north, center = east - dx * outward, north - dy * outward, outward + dx * east + dy * north
     return np.array([east * cosine - north * sine, east * sine + north * cosine, center])
 

@@ -1,0 +1,228 @@
+"""A worker's whole site in one object: a scripted registry leader and in-memory stores."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import asynccontextmanager
+from functools import cache
+from random import Random
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyroaring import BitMap
+
+from skyledger.config.campaign import (
+    CampaignConfig,
+    ExposuresConfig,
+    PipelineConfig,
+    SkyConfig,
+    SyntheticExposures,
+    SyntheticPipeline,
+)
+from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
+from skyledger.formats.manifest import build_manifest, read_output_locations
+from skyledger.formats.rows_header import validate_completion
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, RpcError
+from skyledger.plan.builder import build_plan
+from skyledger.plan.plan import Plan, encode_plan
+from skyledger.protocol.files import FileRef, describe_document
+from skyledger.protocol.storage import SealRequest
+from skyledger.protocol.store import (
+    CHECK_FILES,
+    PUT_PIECES,
+    READ_RANGES,
+    CheckReply,
+    FileRanges,
+    FileState,
+    Piece,
+)
+from skyledger.protocol.work import (
+    POLL_INTERVAL_S,
+    POLL_WORK,
+    REPORT_WORK,
+    Completion,
+    Failure,
+    Lease,
+    PollReply,
+    PollRequest,
+    ReportReply,
+    ReportRequest,
+    Verdict,
+)
+from skyledger.system.clock import wait_for_event
+from skyledger.worker.service import run_worker
+
+PIPELINE_MODULE = "pipeline_under_test"
+_ADDRESSES = tuple(f"127.0.0.1:{port}" for port in range(1, 6))  # Never dialled.
+CLUSTER = ClusterConfig(
+    {"lyra": SiteConfig(_ADDRESSES[:3], _ADDRESSES[3:], allowed_pipelines=(PIPELINE_MODULE,))}
+)
+PATCH_BLOCK, IMAGE_BLOCK = 0, 1
+
+
+@cache
+def build_one_shard_plan(exposure_count: int = 1, **parameters: object) -> Plan:
+    """Return a plan of PATCH_BLOCK and IMAGE_BLOCK, with `parameters` for the synthetic pipeline."""
+    config = CampaignConfig(
+        name="test",
+        exposures=ExposuresConfig(synthetic=SyntheticExposures(exposure_count, ra=(89, 91), dec=(-1, 1))),
+        pipeline=PipelineConfig(synthetic=SyntheticPipeline(**parameters)),
+        sky=SkyConfig(patch_order=7, shard_order=0, shard_jobs=10**9),
+    )
+    plan = build_plan(config)
+    assert plan.graph.block_count == 2
+    return plan
+
+
+async def wait_until(condition: Callable[[], object], timeout_s: float = 120) -> None:
+    async with asyncio.timeout(timeout_s):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+class FakeSite:
+    """Implements `Network.call`. A method named in `errors` fails with that code."""
+
+    identity = Identity("lyra", Role.WORKER)
+
+    def __init__(self, plan: Plan) -> None:
+        self.plan = plan
+        self.files: dict[FileRef, bytearray] = {}
+        self.manifests: dict[int, FileRef] = {}
+        self.errors: dict[str, ErrorCode] = {}
+        self.put_state = FileState.HELD
+        self.polls: list[PollRequest] = []
+        self.reads: list[FileRanges] = []
+        self.completions: list[Completion] = []
+        self.failures: list[Failure] = []
+        self.cancelled_slot_seconds = 0.0
+        self._grants: list[Lease] = []
+        self._cancelled_ids: list[int] = []
+        self._lease_ids = itertools.count(1)
+        self._has_grants = asyncio.Event()
+        self.start_campaign("test")
+
+    def start_campaign(self, name: str) -> None:
+        contents = encode_plan(self.plan)
+        self.plan_file = describe_document(name, contents)
+        self.files[self.plan_file] = bytearray(contents)
+
+    @asynccontextmanager
+    async def start_worker(self, slot_count: int) -> AsyncIterator[None]:
+        async with asyncio.TaskGroup() as tasks:
+            worker = tasks.create_task(run_worker("lyra-worker-0", CLUSTER, self, Random(0), slot_count))
+            yield
+            worker.cancel()
+
+    def grant_lease(self, block: int, jobs: Iterable[int] | None = None, *, attempt: int = 1) -> int:
+        bitmap = BitMap(range(self.plan.graph.job_counts[block]) if jobs is None else jobs)
+        inputs = [self.manifests[source] for source in self.plan.graph.inputs[block]]
+        lease_id = next(self._lease_ids)
+        self._grants.append(Lease(lease_id, block, 1, bitmap.serialize(), attempt, inputs, attempt > 1))
+        self._has_grants.set()
+        return lease_id
+
+    def cancel_lease(self, lease_id: int) -> None:
+        self._cancelled_ids.append(lease_id)
+
+    async def wait_until_idle(self) -> None:
+        await wait_until(lambda: not self._grants)
+        poll_count = len(self.polls)
+        await wait_until(lambda: len(self.polls) > poll_count and not self.polls[-1].leases)
+
+    async def run_block(self, block: int) -> pa.Table:
+        """Lease all jobs of `block`, and return its manifest."""
+        self.grant_lease(block)
+        await wait_until(
+            lambda: self.failures or len(self.list_done_jobs(block)) == self.plan.graph.job_counts[block]
+        )
+        assert not self.failures, self.failures[0].message
+        return self.seal_block(block)
+
+    def seal_block(self, block: int) -> pa.Table:
+        graph = self.plan.graph
+        request = SealRequest(
+            campaign=self.plan_file.campaign,
+            block=block,
+            epoch=1,
+            site="lyra",
+            is_patch_block=graph.is_patch_block(block),
+            job_count=graph.job_counts[block],
+            plan_digest=self.plan_file.digest,
+            pipeline=self.plan.pipeline,
+            inputs=[self.manifests[source] for source in graph.inputs[block]],
+            log_indexes=[],
+            registry_nodes=[],
+        )
+        seal, contents = build_manifest(request, [item for item in self.completions if item.block == block])
+        self.manifests[block], self.files[seal.manifest] = seal.manifest, bytearray(contents)
+        return pq.ParquetFile(pa.BufferReader(contents)).read(use_threads=False)
+
+    def list_done_jobs(self, block: int = IMAGE_BLOCK) -> list[int]:
+        """Return the jobs of all completions, ascending, with duplicates."""
+        bitmaps = [BitMap.deserialize(item.jobs) for item in self.completions if item.block == block]
+        return sorted(itertools.chain.from_iterable(bitmaps))
+
+    def get_failure_messages(self) -> dict[int, str]:
+        return {job: item.message for item in self.failures for job in BitMap.deserialize(item.jobs)}
+
+    def read_outputs(self, block: int, name: str) -> list[bytes]:
+        locations = read_output_locations(bytes(self.files[self.manifests[block]]), [name])
+        output = locations.outputs[name]
+        return [
+            bytes(self.files[locations.packs[pack_index]][offset : offset + size]) if size else b""
+            for pack_index, offset, size in zip(output.pack_index, output.offset, output.size, strict=True)
+        ]
+
+    async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE, via_site=None):
+        assert method is not REPORT_WORK or lane != CONTROL_LANE
+        await asyncio.sleep(0.001)
+        if method.name in self.errors:
+            raise RpcError(self.errors[method.name], f"{target}: injected error")
+        if method is POLL_WORK:
+            return await self.answer_poll(request)
+        if method is REPORT_WORK:
+            return self._answer_report(request)
+        if method is CHECK_FILES:
+            return CheckReply(
+                [FileState.HELD if file in self.files else FileState.ABSENT for file in request], 1
+            )
+        handlers = {PUT_PIECES.name: self._put_piece, READ_RANGES.name: self._read_ranges}
+        return list(map(handlers[method.name], request))
+
+    async def answer_poll(self, request: PollRequest) -> PollReply:
+        self.polls.append(request)
+        if request.campaign != self.plan_file.campaign:
+            return PollReply(self.plan_file, [], [])
+        if not self._grants and not request.leases:
+            self._has_grants.clear()
+            await wait_for_event(self._has_grants, POLL_INTERVAL_S)
+        reply = PollReply(self.plan_file, self._grants, self._cancelled_ids)
+        self._grants, self._cancelled_ids = [], []
+        return reply
+
+    def _answer_report(self, request: ReportRequest) -> ReportReply:
+        graph = self.plan.graph
+        for item in request.completions:
+            job_count, is_patch_block = graph.job_counts[item.block], graph.is_patch_block(item.block)
+            validate_completion(item, job_count, self.plan.pipeline, is_patch_block)
+            assert all(pack in self.files for pack in item.packs), "R2: reported before it was stored"
+        self.completions += request.completions
+        self.failures += request.failures
+        self.cancelled_slot_seconds += request.cancelled_slot_seconds
+        return ReportReply([Verdict(False, BitMap().serialize()) for _ in request.completions])
+
+    def _put_piece(self, piece: Piece) -> FileState:
+        if self.put_state is FileState.HELD:
+            if piece.file not in self.files:
+                self.files[piece.file] = bytearray(piece.file.size)
+            self.files[piece.file][piece.offset : piece.offset + len(piece.data)] = piece.data
+        return self.put_state
+
+    def _read_ranges(self, ranges: FileRanges) -> bytes | FileState:
+        self.reads.append(ranges)
+        if ranges.file not in self.files:
+            return FileState.ABSENT
+        view = memoryview(self.files[ranges.file])
+        bounds = zip(ranges.offsets, ranges.sizes, strict=True)
+        return b"".join(view[offset : offset + size] for offset, size in bounds)
