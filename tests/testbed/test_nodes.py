@@ -101,7 +101,7 @@ def test_rollback_restores_a_consistent_earlier_disk(tmp_path):
             await wait_for_write(node)
             await node.process.kill()
             latest_size = get_file_size(node.data_directory / "second")
-            await node.replace_disk(tmp_path / "copy")
+            await node.replace_disk(tmp_path / "copy", tmp_path / "old")
             restored_size = get_file_size(node.data_directory / "second")
             assert 0 < restored_size < latest_size
             assert get_file_size(node.data_directory / "first") - restored_size in (0, 1)

@@ -17,6 +17,8 @@ from skyledger.testbed.progress import open_progress_display
 from skyledger.testbed.report import Report
 from skyledger.testbed.runner import run_scenario, verify_output
 
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
 app = typer.Typer()
 
 OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the release, report and logs.")]
@@ -48,7 +50,7 @@ def run_scenario_file(
     scenario, options = load_scenario(scenario_path), TestbedOptions(keep_data=keep_data)
     with open_progress_display() as display:
         run = run_scenario(scenario, output_directory, options, display.show_status)
-        report = run_coroutine(_cancel_on_sigterm(run))
+        report = run_coroutine(_cancel_on_signal(run))
         if verify:
             verify_output(report, output_directory)
     if as_json:
@@ -57,16 +59,24 @@ def run_scenario_file(
         _print_summary(report, OutputPaths(output_directory))
 
 
-async def _cancel_on_sigterm(run: Coroutine[Any, Any, Report]) -> Report:
-    """Give SIGTERM the clean-up that asyncio gives SIGINT."""
-    task = asyncio.create_task(run)
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel, signal.SIGTERM)
-    try:
-        return await task
-    except asyncio.CancelledError as error:
-        if signal.SIGTERM in error.args:
-            raise typer.Exit(128 + signal.SIGTERM) from None
-        raise
+async def _cancel_on_signal(run: Coroutine[Any, Any, Report]) -> Report:
+    """Turn SIGINT and SIGTERM into a cancellation, so that the run cleans up and writes its report."""
+    loop, task = asyncio.get_running_loop(), asyncio.create_task(run)
+    received_signals: list[int] = []
+
+    def cancel_run(signal_number: int) -> None:
+        if not received_signals:
+            task.cancel()
+        received_signals.append(signal_number)
+
+    for signal_number in STOP_SIGNALS:
+        loop.add_signal_handler(signal_number, cancel_run, signal_number)
+    await asyncio.wait([task])
+    for signal_number in STOP_SIGNALS:
+        loop.remove_signal_handler(signal_number)
+    if received_signals:
+        raise typer.Exit(128 + received_signals[0])
+    return task.result()
 
 
 def _print_summary(report: Report, paths: OutputPaths) -> None:

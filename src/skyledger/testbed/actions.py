@@ -6,10 +6,12 @@ from random import Random
 
 from skyledger.config.scenario import Action, Fault
 from skyledger.testbed.cluster import Testbed
+from skyledger.testbed.disks import remove_path
 from skyledger.testbed.emulator.messages import Conditions
 from skyledger.testbed.links import Link
 from skyledger.testbed.nodes import Effect, LocalNode
 from skyledger.testbed.targets import list_candidates
+from skyledger.testbed.tasks import run_uninterrupted
 
 _NODE_EFFECTS = {
     Action.KILL_SITE: Effect.DOWN,
@@ -30,6 +32,8 @@ class FaultAction:
         self._testbed = testbed
         self._fault = fault
         self._index = index
+        self._scratch_directory = testbed.paths.disk_copies / str(index)
+        self._old_disks_directory = self._scratch_directory / "replaced"
         self._nodes: list[LocalNode] = []
 
     async def copy_disks(self) -> None:
@@ -49,6 +53,10 @@ class FaultAction:
                 await node.process.kill()
             await self._modify_disk(node)
 
+    async def delete_unused_disks(self) -> None:
+        """Follows `apply_fault` separately, because deleting a large disk can outlast `duration_s`."""
+        await run_uninterrupted(remove_path, self._scratch_directory)
+
     async def repeat_resets(self, interval_s: float) -> None:
         while True:
             for link in self._list_links():
@@ -67,14 +75,14 @@ class FaultAction:
         if self._fault.reboot or action in (Action.KILL_SITE, Action.DESTROY_SITE):
             node.delete_runtime_directory()
         if action in (Action.WIPE_DISK, Action.DESTROY_SITE):
-            await node.replace_disk(None)
+            await node.replace_disk(None, self._old_disks_directory / node.name)
         elif action == Action.ROLLBACK_DISK:
-            await node.replace_disk(self._get_copy_directory(node))
+            await node.replace_disk(self._get_copy_directory(node), self._old_disks_directory / node.name)
         elif action == Action.CORRUPT_DISK:
             await node.corrupt_disk(Random(f"{self._index}-{node.name}"))
 
     def _get_copy_directory(self, node: LocalNode) -> Path:
-        return self._testbed.paths.disk_copies / f"{self._index}-{node.name}"
+        return self._scratch_directory / node.name
 
     def _list_links(self) -> list[Link]:
         fault = self._fault

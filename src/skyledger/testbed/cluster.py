@@ -14,7 +14,7 @@ from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
 from skyledger.node.setup import initialize_cluster
 from skyledger.system.clock import get_time
-from skyledger.testbed.disks import measure_disk_usage, remove_path
+from skyledger.testbed.disks import measure_disk_usage, remove_path, remove_subdirectories
 from skyledger.testbed.links import Link, open_link
 from skyledger.testbed.nodes import LocalNode
 from skyledger.testbed.output import OutputPaths, lock_output_directory
@@ -83,6 +83,7 @@ async def open_testbed(
         stack.callback(remove_path, paths.disk_copies)
         if not options.keep_data:
             stack.callback(remove_path, paths.cluster)
+            stack.callback(remove_subdirectories, paths.data)
         cluster = _build_cluster(scenario, lambda: stack.enter_context(reserve_address()))
         paths.cluster.mkdir()
         write_cluster(cluster, paths.cluster_file)

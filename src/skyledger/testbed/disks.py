@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
@@ -24,6 +25,12 @@ def remove_path(path: Path) -> None:
         shutil.rmtree(path)
     else:
         path.unlink(missing_ok=True)
+
+
+def remove_subdirectories(directory: Path) -> None:
+    """Use parallel threads: a run leaves many small files, and each removal waits for the file system."""
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(remove_path, directory.glob("*")))
 
 
 def corrupt_files(directory: Path, random: Random) -> None:

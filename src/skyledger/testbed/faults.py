@@ -17,6 +17,8 @@ from skyledger.testbed.targets import select_targets
 
 logger = logging.getLogger(__name__)
 
+_SITE_ACTIONS = (Action.ISOLATE_SITE, Action.KILL_SITE, Action.DESTROY_SITE)
+
 
 class FaultRecord(msgspec.Struct):
     action: Action
@@ -28,6 +30,8 @@ class FaultRecord(msgspec.Struct):
     ended_at: float | None = None
 
     def __str__(self) -> str:
+        if self.action in _SITE_ACTIONS:
+            return f"{self.action} {self.site}"
         return f"{self.action} {', '.join(self.nodes or filter(None, (self.site, self.peer)))}"
 
 
@@ -55,9 +59,8 @@ class FaultInjector:
         return [entry.record for entry in self._schedule]
 
     def list_disconnected_sites(self) -> list[str]:
-        site_actions = (Action.ISOLATE_SITE, Action.KILL_SITE, Action.DESTROY_SITE)
         active_records = (record for record in self.records if record.fired and record.ended_at is None)
-        return [record.site for record in active_records if record.action in site_actions]
+        return [record.site for record in active_records if record.action in _SITE_ACTIONS]
 
     async def run(self) -> None:
         """Inject the faults. `at_s` counts from this call. Cancellation undoes nothing."""
@@ -91,7 +94,7 @@ class FaultInjector:
         await self._wait_for_trigger(trigger)
         targets = await select_targets(self._testbed, [entry.fault for entry in group])
         for entry, nodes in zip(group, targets, strict=True):
-            tasks.create_task(self._run_fault(entry, nodes))
+            tasks.create_task(self._run_fault(entry, nodes, tasks))
 
     async def _wait_for_trigger(self, trigger: Trigger) -> None:
         if trigger.at_s is not None:
@@ -103,12 +106,15 @@ class FaultInjector:
         else:
             await self._publication_started.wait()
 
-    async def _run_fault(self, entry: _ScheduledFault, nodes: list[LocalNode]) -> None:
+    async def _run_fault(
+        self, entry: _ScheduledFault, nodes: list[LocalNode], tasks: asyncio.TaskGroup
+    ) -> None:
         fault, record = entry.fault, entry.record
         deadline = None if fault.duration_s is None else get_time() + fault.duration_s
         record.fired, record.started_at, record.nodes = True, time.time(), [node.name for node in nodes]
         await entry.action.apply_fault(nodes)
         entry.applied.set()
+        tasks.create_task(entry.action.delete_unused_disks())
         logger.info("fault started: %s", record)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout_at(deadline):

@@ -14,7 +14,7 @@ from skyledger.system.clock import get_time
 
 ResultT = TypeVar("ResultT")
 
-POLL_INTERVAL_S = 0.1
+POLL_INTERVAL_S = 0.2
 # The wait for the next poll counts towards the makespan, so polls are more frequent near the end.
 FINAL_POLL_INTERVAL_S = 0.025
 FINAL_PROGRESS = 0.999

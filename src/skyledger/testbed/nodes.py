@@ -12,6 +12,7 @@ from random import Random
 from skyledger.config.cluster import Role
 from skyledger.testbed.disks import corrupt_files, mirror_directory, remove_path
 from skyledger.testbed.processes import Process
+from skyledger.testbed.tasks import run_uninterrupted
 
 logger = logging.getLogger(__name__)
 
@@ -71,26 +72,28 @@ class LocalNode:
     async def corrupt_disk(self, random: Random) -> None:
         async with self._disk_lock:
             self._is_corrupted = True
-            await asyncio.to_thread(corrupt_files, self.data_directory, random)
+            await run_uninterrupted(corrupt_files, self.data_directory, random)
 
     async def copy_disk(self, copy_directory: Path) -> None:
         """Take a consistent copy. The node is stopped only for the files that change during a first pass."""
         async with self._disk_lock:
             started_at = time.time()
-            await asyncio.to_thread(mirror_directory, self.data_directory, copy_directory)
+            await run_uninterrupted(mirror_directory, self.data_directory, copy_directory)
             self._is_copying_disk = True
             try:
                 self._apply_effect(Effect.PAUSED)
                 await self.process.wait_until_stopped()
-                await asyncio.to_thread(mirror_directory, self.data_directory, copy_directory, started_at)
+                await run_uninterrupted(mirror_directory, self.data_directory, copy_directory, started_at)
             finally:
                 self._is_copying_disk = False
                 self._apply_effect(Effect.PAUSED)
 
-    async def replace_disk(self, copy_directory: Path | None) -> None:
-        """Replace the disk of a node that is down with `copy_directory`, or with an empty one."""
+    async def replace_disk(self, copy_directory: Path | None, old_directory: Path) -> None:
+        """Move the disk of a node that is down to `old_directory`, and install `copy_directory` if given."""
         async with self._disk_lock:
-            await asyncio.to_thread(remove_path, self.data_directory)
+            if self.data_directory.exists():
+                old_directory.parent.mkdir(parents=True, exist_ok=True)
+                self.data_directory.rename(old_directory)
             if copy_directory is not None:
                 copy_directory.rename(self.data_directory)
 

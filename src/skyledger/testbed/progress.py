@@ -29,7 +29,7 @@ class ProgressDisplay(logging.Handler):
     def show_status(self, status: Status, elapsed_s: float) -> None:
         for site, site_status in status.sites.items():
             state = _describe_site(site_status)
-            if self._site_states.setdefault(site, state) != state:
+            if not status.stale and self._site_states.setdefault(site, state) != state:
                 self._site_states[site] = state
                 self._print_line(f"{site} is {state}")
         total_count = max(status.total_job_count, 1)

@@ -86,8 +86,13 @@ class Publisher:
     async def _handle_failure(self, operation: str, site: str, error: SkyledgerError) -> None:
         if isinstance(error, ReleaseRefusedError) and error.is_permanent:
             raise error
-        if str(error) != str(self.last_error):
-            logger.info("retrying the %s, which failed at %s: %s", operation, site, error)
+        if self.last_error is None or _summarize_error(error) != _summarize_error(self.last_error):
+            logger.info("retrying the %s, which failed at %s: %s", operation, site, _summarize_error(error))
         self.last_error = error
         self._failure_counts[site] += 1
         await asyncio.sleep(RETRY_DELAY_S)
+
+
+def _summarize_error(error: SkyledgerError) -> str:
+    """A refusal can have a reason for every block."""
+    return error.reasons[0] if isinstance(error, ReleaseRefusedError) else str(error)

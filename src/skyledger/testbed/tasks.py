@@ -1,10 +1,11 @@
-"""Background tasks that last as long as a block of code."""
+"""Tasks and threads that do not outlive the code that starts them."""
 
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Coroutine
-from typing import Any
+from typing import Any, TypeVarTuple
 
+ArgumentsT = TypeVarTuple("ArgumentsT")
 TaskStarter = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
 
 
@@ -27,3 +28,12 @@ async def open_background_tasks() -> AsyncIterator[TaskStarter]:
         while isinstance(error, ExceptionGroup):
             error = error.exceptions[0]
         raise error from error.__cause__
+
+
+async def run_uninterrupted(function: Callable[[*ArgumentsT], None], *arguments: *ArgumentsT) -> None:
+    """Like `asyncio.to_thread`, but a cancelled call waits for the thread, so clean-up cannot race it."""
+    future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+    try:
+        await asyncio.shield(future)
+    finally:
+        await future
