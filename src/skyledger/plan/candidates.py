@@ -53,23 +53,25 @@ class CandidateIndex:
     def find_images(self, cells: Sequence[tuple[int, int]]) -> tuple[IntArray, IntArray]:
         """Returns ascending (exposure index, detector) of the images whose extent may intersect all `cells`.
 
-        Each item of `cells` is (cell, order).
+        `cells` holds (cell, order) pairs in nested order.
         """
-        bounds = [_compute_cell_bounds(cell, order) for cell, order in cells]
+        # Around a vertex, the first and last cells are diagonally opposite, so the others exclude little.
+        bounds = [_compute_cell_bounds(cell, order) for cell, order in dict.fromkeys([cells[0], cells[-1]])]
         indexes = self._find_exposures(bounds)
-        chunk_size = max(_CHUNK_IMAGES // self._camera.detector_count, 1)
         normals = np.concatenate([cell.normals for cell in bounds], axis=1)
         offsets = np.concatenate([cell.offsets for cell in bounds]) - self._extent_radius
         # Rotating a few normals into each camera frame costs less than rotating every detector to the sky.
         axes = self._exposures.compute_axes(indexes).swapaxes(0, 1)
         camera_normals = compute_dot_products(axes, normals[:, :, None, None]).astype(np.float32)
         centers = self._camera.center_vectors.astype(np.float32)
-        is_candidate = np.ones((len(indexes), self._camera.detector_count), np.bool_)
-        for start in range(0, len(indexes), chunk_size):
+        # Exposures are the inner axis because numpy broadcasts much faster along a long one.
+        is_candidate = np.ones((self._camera.detector_count, len(indexes)), np.bool_)
+        chunk_size = _CHUNK_IMAGES // (len(indexes) + 1) + 1
+        for start in range(0, self._camera.detector_count, chunk_size):
             chunk = slice(start, start + chunk_size)
             for normal, offset in zip(camera_normals, offsets.tolist(), strict=True):
-                is_candidate[chunk] &= compute_dot_products(normal[:, chunk, None], centers) >= offset
-        row, detector = np.divmod(np.flatnonzero(is_candidate), self._camera.detector_count)
+                is_candidate[chunk] &= compute_dot_products(centers[:, chunk, None], normal) >= offset
+        row, detector = np.divmod(np.flatnonzero(is_candidate.T), self._camera.detector_count)
         return indexes[row], detector.astype(np.int16)
 
     def _find_exposures(self, bounds: Sequence[_CellBounds]) -> IntArray:

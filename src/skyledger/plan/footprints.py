@@ -74,11 +74,10 @@ class Footprints:
 def compute_exposure_footprints(exposures: Exposures, camera: Camera, indexes: IntArray) -> Footprints:
     """Projects every detector of the exposures at `indexes`, in (exposure, detector) order."""
     axes = exposures.compute_axes(indexes).astype(np.float32)
-    vectors = compute_dot_products(
-        axes[:, :, None, :, None], camera.corner_vectors.astype(np.float32)[:, :, None]
-    )
+    corners = np.tile(camera.corner_vectors.astype(np.float32), len(indexes))
+    vectors = compute_dot_products(axes.repeat(camera.detector_count, axis=-1)[:, :, None], corners)
     exposure = np.repeat(np.arange(len(indexes)), camera.detector_count)
-    return Footprints(camera, vectors.reshape(3, 4, -1), axes[2], exposure)
+    return Footprints(camera, vectors, axes[2], exposure)
 
 
 def compute_image_footprints(
