@@ -4,6 +4,7 @@ Geometry uses unit vectors, with (x, y, z) on axis 0, so the poles and RA 0 are 
 Lengths are in radians, and `ra` and `dec` in degrees.
 """
 
+import functools
 import math
 from typing import NamedTuple
 
@@ -26,7 +27,7 @@ PSF_RADIUS = 3.5 * PSF_SIGMA
 # Neighbours stay over 5 PSF_SIGMA apart, where blending changes a flux by about 0.1% at most.
 _STAR_JITTER = 0.2
 # Images whose centres round to one point of a cubic lattice share one search for stars.
-_LATTICE_STEP = math.radians(0.08)
+_LATTICE_STEP = math.radians(0.14)
 _SEARCH_RADIUS = math.sqrt(0.5) * DETECTOR_SIDE + PSF_RADIUS + math.sqrt(0.75) * _LATTICE_STEP
 # The probe nearest to a star lies in that star's cell, even where cells are most elongated.
 _PROBE_STEP = math.radians(0.04)
@@ -93,21 +94,28 @@ def find_nearby_stars(centers: FloatArray) -> tuple[FloatArray, FloatArray]:
     The results are vectors with the shape (xyz, detectors, stars) and fluxes with the shape (detectors,
     stars). Each detector's stars are in cell order, followed by padding with a flux of 0.
     """
-    lattice_points = np.rint(centers / _LATTICE_STEP)
-    keys = (lattice_points[0] * 4096 + lattice_points[1]) * 4096 + lattice_points[2]
-    _, first_indexes, search_indexes = np.unique(keys, return_index=True, return_inverse=True)
-    east, north, outward = compute_frames(*convert_to_ra_dec(lattice_points[:, first_indexes, None]))
+    points = np.rint(centers / _LATTICE_STEP).astype(np.int64)
+    keys = (points[0] * 4096 + points[1]) * 4096 + points[2]
+    _, first_indexes, point_indexes = np.unique(keys, return_index=True, return_inverse=True)
+    nearby = _search_stars(points[:, first_indexes].tobytes()).take(point_indexes, axis=1)
+    return nearby[:3], nearby[3]
+
+
+@functools.lru_cache(maxsize=32)  # Consecutive small batches usually have the same lattice points.
+def _search_stars(lattice_points: bytes) -> FloatArray:
+    """Return x, y, z and flux of the stars within _SEARCH_RADIUS, with the shape (4, points, stars)."""
+    points = np.frombuffer(lattice_points, np.int64).reshape(3, -1, 1).astype(np.float64)
+    east, north, outward = compute_frames(*convert_to_ra_dec(points))
     probes = outward + east * _PROBE_OFFSETS[0] + north * _PROBE_OFFSETS[1]
     cells = np.sort(compute_cells(*convert_to_ra_dec(probes), STAR_ORDER))
-
-    is_distinct = np.ones(cells.shape, np.bool_)
-    is_distinct[:, 1:] = cells[:, 1:] != cells[:, :-1]
-    star_counts = is_distinct.sum(axis=1, keepdims=True)
-    stars = generate_stars(cells[is_distinct])
+    point_indexes, probe_indexes = np.nonzero(np.diff(cells, prepend=-1))
+    ra, dec, flux = generate_stars(cells[point_indexes, probe_indexes])
+    stars = np.array([*compute_vectors(ra, dec), flux])
+    is_near = compute_lengths(stars[:3] - outward[:, point_indexes, 0]) < _SEARCH_RADIUS
+    star_counts = np.bincount(point_indexes[is_near], minlength=len(cells))
     table = np.zeros((4, len(cells), star_counts.max()), np.float32)
-    table[:, np.arange(table.shape[2]) < star_counts] = [*compute_vectors(stars.ra, stars.dec), stars.flux]
-    nearby = table.take(search_indexes, axis=1)
-    return nearby[:3], nearby[3]
+    table[:, np.arange(table.shape[2]) < star_counts[:, None]] = stars[:, is_near]
+    return table
 
 
 def _build_probe_offsets() -> FloatArray:

@@ -15,12 +15,16 @@ from skyledger.plan.healpix import compute_cell_side, compute_cells, compute_pos
 
 MAX_INJECTED_ROWS = 4
 
+# With 4.21 bins per default pixel, the rounding errors of neighbouring pixels are uncorrelated.
+_MIN_BIN_SIDE = sky.DETECTOR_SIDE / 8 / 4.21
 _OVERSAMPLING = 4  # Bins of the stack per pixel of the coadd, on each axis.
 _MAX_COADD_PIXELS = 128
 _MAX_PATCH_RADIUS = 1.05  # From a HEALPix cell's centre to its farthest corner, in cell sides.
 _MIN_INJECTED_DEPTH = 0.5  # A star outside the images is not flagged.
 _MAX_FLUX_ERROR = 1e6  # That of a position which no image covers. Its flux is about 0.
 _CHUNK_VALUES = 1 << 16  # Keeps the temporary arrays in the CPU cache.
+# Added to each pixel, so that one pass accumulates both the sum and the count of a bin.
+_COUNT_UNIT = 2.0**30
 
 
 class Stack:
@@ -29,7 +33,7 @@ class Stack:
     def __init__(self, job: PatchJob) -> None:
         self._axes = sky.compute_frames(job.ra, job.dec)[:2]
         width = 2 * (_MAX_PATCH_RADIUS * compute_cell_side(job.order) + sky.PSF_RADIUS)
-        self._bin_side = max(sky.PSF_SIGMA / 2, width / (_MAX_COADD_PIXELS * _OVERSAMPLING))
+        self._bin_side = max(_MIN_BIN_SIDE, width / (_MAX_COADD_PIXELS * _OVERSAMPLING))
         self._bin_count = _OVERSAMPLING * math.ceil(width / self._bin_side / _OVERSAMPLING)
         # A border of one bin collects the pixels that fall outside.
         self._padded_planes = np.zeros((2, self._bin_count + 2, self._bin_count + 2))
@@ -45,10 +49,12 @@ class Stack:
         column, row = coordinates.clip(0, side - 1, out=coordinates).astype(np.int32)
         row *= side
         row += column
-        bins = row.ravel().astype(np.intp)
         sums, counts = self._padded_planes.reshape(2, -1)
-        sums += np.bincount(bins, pixels.astype(np.float64, "C").ravel(), side * side)
-        counts += np.bincount(bins, None, side * side)
+        totals = np.zeros(side * side)
+        np.add.at(totals, row.ravel().astype(np.intp), np.add(pixels, _COUNT_UNIT, order="C").ravel())
+        new_counts = np.rint(totals / _COUNT_UNIT)
+        counts += new_counts
+        sums += totals - new_counts * _COUNT_UNIT
 
     def measure_fluxes(self, ra: FloatArray, dec: FloatArray) -> FloatArray:
         """Fit the PSF at each position. Return the rows flux, flux error and depth in images."""

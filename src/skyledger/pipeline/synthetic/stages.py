@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import AsyncIterator, Callable, Mapping
+from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -15,7 +16,10 @@ from skyledger.plan.arrays import BoolArray
 from skyledger.system.clock import get_time
 
 STRAGGLER_FACTOR = 100
+MAX_INLINE_BYTES = 1 << 18  # About 1 ms of computation, for which a switch to a thread is not worthwhile.
 TIMER_RESOLUTION_S = 0.001  # uvloop truncates its clock and rounds its timers to this.
+# Deadlines are rounded up to this share of the median sleep, so that batches share wake-ups of the loop.
+TIMER_SLACK_SHARE = 0.001
 FAILURE_MESSAGE = "synthetic failure, drawn with pipeline.synthetic.failure_rate"
 
 _BatchT = TypeVar("_BatchT", ImageBatch, PatchBatch)
@@ -59,10 +63,13 @@ async def _run_jobs_with_sleep(
 
     # In order of completion, so that each yield is a slice.
     order = sleep_s.argsort(kind="stable")
-    outputs = await asyncio.to_thread(process, batch.select_jobs(order), job_seeds[order], noise_seeds[order])
+    compute = partial(process, batch.select_jobs(order), job_seeds[order], noise_seeds[order])
+    outputs = compute() if _is_small(batch) else await asyncio.to_thread(compute)
     errors = _list_errors(is_failed[order])
     computation_s = (get_time() - started_at) / len(batch)
     deadlines = sleep_s[order] + (started_at + computation_s + TIMER_RESOLUTION_S)
+    if slack_s := TIMER_SLACK_SHARE * median_s:
+        deadlines = np.ceil(deadlines / slack_s) * slack_s
     start = 0
     while start < len(batch):
         while (remaining_s := deadlines.item(start) - get_time()) > 0:
@@ -71,6 +78,11 @@ async def _run_jobs_with_sleep(
         columns = {name: column[rows] for name, column in outputs.items()}
         yield BatchResult(columns, errors and errors[rows], order[rows])
         start = rows.stop
+
+
+def _is_small(batch: ImageBatch | PatchBatch) -> bool:
+    job_bytes = 32 * batch.parameters["image_pixels"] ** 2 + batch.parameters["image_bytes"]
+    return isinstance(batch, ImageBatch) and len(batch) * job_bytes <= MAX_INLINE_BYTES
 
 
 def _draw_attempts(batch: ImageBatch | PatchBatch, job_seeds: Seeds) -> tuple[Seeds, BoolArray, BoolArray]:
