@@ -49,7 +49,10 @@ class Holder:
 
     async def hold_documents(self, documents: Sequence[FileRef]) -> list[Availability]:
         sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.INPUT, priority=float("inf"))
-        return await self._context.stores.hold_files(documents, sourcing)
+        results = await self._context.stores.hold_files(documents, sourcing)
+        if len(sourcing.sites) < len(self._context.other_sites):  # A silent site may have a copy.
+            return [min(result, Availability.UNREACHABLE) for result in results]
+        return results
 
     def list_losses(self, campaign: SiteCampaign) -> list[FileRef]:
         """Return the accepted blocks that this site's patch jobs need and cannot get."""

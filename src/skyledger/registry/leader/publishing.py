@@ -125,7 +125,9 @@ def judge_findings(campaign: SiteCampaign, findings: Findings) -> PublishReply:
             continue
         record = campaign.ledger.records.get(file.block)
         possible_holders = record.holders if record else campaign.ledger.totals
-        if all(results.get(site) == Availability.LOST for site in (*results, *possible_holders)):
+        is_lost = all(results.get(site) == Availability.LOST for site in (*results, *possible_holders))
+        # The next attempt rebuilds a document that the ledger does not name yet.
+        if is_lost and (record or file in campaign.ledger.list_documents()):
             reasons.append(describe_loss(file))
             is_permanent = True
         else:

@@ -37,9 +37,11 @@ class Receiver:
         self._scanned_sequence = 0
         self._scanned_fences: tuple[str, ...] = ()
         self._prefetch_count = 0
+        self._held_releases: set[str] = set()
         self.refused_file_count = 0
         self._changed = context.watch_entries(LedgerDelta, Receipt)
         context.start_task(repeat_step, self._fetch_plan, context.watch_entries(LedgerDelta))
+        context.start_task(repeat_step, self._fetch_release_documents)
         context.start_task(repeat_step, self._fetch_missing_blocks, self._changed)
 
     def list_missing_inputs(self) -> list[FileRef]:
@@ -132,6 +134,14 @@ class Receiver:
             (availability,) = await self._holder.hold_documents([campaign.ledger.spec.plan])
             if availability == Availability.HELD:
                 await self._context.commit_entry(PlanHeld(campaign.name))
+
+    async def _fetch_release_documents(self) -> None:
+        """The ledger lists no holders of documents, so every site holds them all."""
+        for campaign in list(self._context.machine.ledger.campaigns.values()):
+            if campaign.header.release and campaign.name not in self._held_releases:
+                results = await self._holder.hold_documents(campaign.list_documents())
+                if max(results) == Availability.HELD:
+                    self._held_releases.add(campaign.name)
 
     async def _fetch_missing_blocks(self) -> None:
         self._scan_ledger()

@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+from collections.abc import Iterable
 
 from skyledger.protocol.files import FileKind, Seal
-from skyledger.protocol.ledger import Reassign
+from skyledger.protocol.ledger import Reassign, Receipt
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Sourcing
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.entries import StoresAudited, decode_completion
+from skyledger.registry.entries import BlockSealed, Entry, StoresAudited, decode_completion
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.holding import Holder
 from skyledger.registry.leader.ledger_link import LedgerLink
@@ -32,11 +33,25 @@ class Repairer:
         self._link = link
         self._holder = holder
         self._monitor = monitor
-        self._audit_tokens: dict[str, int] | None = None
-        self._unaudited: dict[tuple[SiteCampaign, int], None] = {}
+        self._audit_tokens = context.machine.audited_tokens
+        self._unaudited: dict[tuple[SiteCampaign, int], int] = {}  # The log index at which each was added.
+        # An earlier leader may have seen a store change.
+        self._has_store_changed = bool(context.machine.audited_tokens)
         self.suspect_blocks: set[int] = set()  # Of the latest campaign: a read or a handoff of them failed.
         context.start_task(repeat_step, self._audit_stores, None, AUDIT_INTERVAL_S)
         context.start_task(repeat_step, self._repair_suspect_blocks)
+        context.machine.observers.append(self._observe_entry)
+        if campaign := context.machine.latest_campaign:
+            self._schedule_audit(campaign, campaign.progress)
+
+    def _observe_entry(self, entry: Entry) -> None:
+        """An audit misses the files that were stored before it and are registered after it."""
+        if self._has_store_changed and isinstance(entry, BlockSealed | Receipt):
+            manifest = entry.seal.manifest
+            self._schedule_audit(self._context.get_campaign(manifest.campaign), [manifest.block])
+
+    def _schedule_audit(self, campaign: SiteCampaign, blocks: Iterable[int]) -> None:
+        self._unaudited |= {(campaign, block): self._context.group.applied_index for block in blocks}
 
     async def _repair_suspect_blocks(self) -> None:
         for block in sorted(self.suspect_blocks):
@@ -45,25 +60,25 @@ class Repairer:
 
     async def _audit_stores(self) -> None:
         machine, tokens = self._context.machine, self._monitor.get_contents_tokens()
-        if tokens == machine.audited_tokens:
+        if tokens == machine.audited_tokens and not self._unaudited:
             return
         campaigns = list(machine.campaigns.values())
         if tokens != self._audit_tokens:
+            self._has_store_changed |= not self._audit_tokens.items() <= tokens.items()
             self._audit_tokens = tokens
-            self._unaudited = dict.fromkeys(
-                (item, block) for item in campaigns for block in item.ledger.records
-            )
+            for campaign in campaigns:
+                self._schedule_audit(campaign, campaign.ledger.records)
         documents = [document for campaign in campaigns for document in campaign.ledger.list_documents()]
         has_documents = all(result in SETTLED for result in await self._holder.hold_documents(documents))
-        pending = iter(list(self._unaudited))
+        pending = iter(list(self._unaudited.items()))
 
         async def audit_blocks() -> None:
-            for campaign, block in pending:
-                if await self._repair_block(campaign, block) in SETTLED:
-                    del self._unaudited[campaign, block]
+            for key, log_index in pending:
+                if await self._repair_block(*key) in SETTLED and self._unaudited[key] == log_index:
+                    del self._unaudited[key]
 
         await asyncio.wait([self._context.start_task(audit_blocks) for _ in range(AUDIT_CONCURRENCY)])
-        if has_documents and not self._unaudited:
+        if has_documents and not self._unaudited and tokens != machine.audited_tokens:
             await self._context.commit_entry(StoresAudited(tokens))
 
     async def _repair_block(self, campaign: SiteCampaign, block: int) -> Availability:
@@ -94,7 +109,8 @@ class Repairer:
         if availability == Availability.LOST and campaign.is_assigned(block, move.expected_epoch):
             logger.warning("block %d lost every copy of a file and will be redone", block)
             await self._link.propose_command(Reassign(campaign.name, MoveReason.LOSS, campaign.site, [move]))
-        return availability
+        # A checkpoint in flight may still accept a lost block, whose files must then come from its holder.
+        return min(availability, Availability.UNREACHABLE)
 
     async def _repair_packs(self, seal: Seal) -> Availability:
         return max(
