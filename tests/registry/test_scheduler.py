@@ -1,5 +1,6 @@
 import pytest
 
+from skyledger.registry.entries import Donation
 from tests.ledger.fixtures import BORDER, I0, I1, LYRA, NORTHMOOR, P0, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
 
@@ -73,3 +74,11 @@ def test_straggler_gets_one_copy_elsewhere_and_the_loser_is_cancelled():
     assert not site.scheduler.detect_stragglers(now=21.0)
     site.complete_jobs(copy.block, decode_jobs(copy))
     assert site.scheduler.cancel_leases(site.leases.workers["a"]) == [slow.lease_id]
+
+
+def test_image_block_whose_readers_are_all_donated_is_still_leased():
+    site = SiteHarness()
+    site.poll_work("a", 1000)
+    moves = [site.campaign.describe_move(block, LYRA) for block in range(BORDER)]
+    site.apply_entry(Donation(site.campaign.name, moves))
+    assert [lease.block for lease in site.poll_work("a", 1000)] == [BORDER]

@@ -23,7 +23,8 @@ def order_blocks(campaign: SiteCampaign) -> list[int]:
     exports = [block for block in assigned if campaign.list_reader_sites(block)]
     exports.sort(key=graph.readers.__getitem__)
     sweep = (block for shard in shards for block in (*graph.inputs[shard], shard))
-    return list(dict.fromkeys([*exports, *filter(campaign.is_assigned, sweep)]))
+    # The sweep omits an image block whose readers are all donated, until the ledger has moved them.
+    return list(dict.fromkeys([*exports, *filter(campaign.is_assigned, sweep), *assigned]))
 
 
 class RunQueue:
