@@ -12,11 +12,12 @@ from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.concurrency import Batcher, split_batches
 from skyledger.store.directory import StoreDirectory
 from skyledger.store.retention import BlockKey, RetentionTable
-from skyledger.system.disk import Disk
+from skyledger.system.disk import Disk, is_disk_full
 
 logger = logging.getLogger(__name__)
 
 DELETE_BATCH_FILES = 64
+FULL_DISK_RETRY_S = 2.0
 
 
 class Inventory:
@@ -37,9 +38,20 @@ class Inventory:
         self._commit_lock = asyncio.Lock()
 
     async def load_index(self) -> None:
-        files = await asyncio.to_thread(self._directory.recover_files)
+        files = await self._recover_files()
         self._unsynced_files.update(files)
         self._add_files(files)
+
+    async def _recover_files(self) -> list[FileRef]:
+        """A new store cannot create its directories on a full disk, so it waits for free space."""
+        while True:
+            try:
+                return await asyncio.to_thread(self._directory.recover_files)
+            except OSError as error:
+                if not is_disk_full(error):
+                    raise
+                logger.warning("cannot start until the disk has free space: %s", error)
+            await asyncio.sleep(FULL_DISK_RETRY_S)
 
     def _add_files(self, files: Iterable[FileRef]) -> None:
         for file in files:
