@@ -1,9 +1,9 @@
 """An in-memory `Disk` that tracks which changes are durable. It needs no event loop."""
 
 import contextlib
-import copy
 import errno
 import os
+import pickle
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from random import Random
@@ -121,7 +121,9 @@ class SimulatedFile:
         return len(self._get_inode().content)
 
     def sync(self) -> None:
-        self._get_inode().unsynced_changes.clear()
+        inode = self._get_inode()
+        changes, inode.unsynced_changes = inode.unsynced_changes, []
+        self._disk.observe_sync(self._path, [change.data for change in changes if change.data])
 
     def close(self) -> None:
         self._get_inode()
@@ -171,6 +173,7 @@ class SimulatedDisk:
             else:
                 unsynced.append(operation)
         self._unsynced_operations = unsynced[::-1]
+        self.observe_sync(path, [])
 
     def rename_file(self, source: str, target: str) -> None:
         inode = self._find_inode(source)
@@ -201,6 +204,25 @@ class SimulatedDisk:
         """Return the paths of all files, recursively."""
         return [path for path, _ in self._root.walk_files()]
 
+    def read_file(self, path: str) -> bytes | None:
+        """Return the contents of `path`, or None if it does not exist."""
+        try:
+            return bytes(self._find_inode(path).content)
+        except FileNotFoundError:
+            return None
+
+    def is_durable(self, path: str) -> bool:
+        """Return whether the file `path` exists and would survive any power loss unchanged."""
+        entry = self._root
+        for name in path.split("/"):
+            location, entry = (entry, name), entry.entries.get(name)
+            if entry is None or any(location in operation.entries for operation in self._unsynced_operations):
+                return False
+        return not entry.unsynced_changes
+
+    def observe_sync(self, path: str, data: list[bytes]) -> None:
+        """Let a subclass see that `path` was synced, which made the writes of `data` durable."""
+
     def set_full(self, is_full: bool = True, *, free_bytes: int = 0) -> None:
         """While `is_full`, files grow by `free_bytes` in total, and then writes fail with ENOSPC."""
         self._free_bytes = free_bytes if is_full else None
@@ -222,7 +244,12 @@ class SimulatedDisk:
 
     def copy(self) -> "SimulatedDisk":
         """Return an independent disk with the same contents and the same unsynced changes."""
-        return copy.deepcopy(self)
+        disk = SimulatedDisk()
+        state = pickle.dumps(
+            (self._root, self._unsynced_operations, self._free_bytes)
+        )  # Faster than deepcopy.
+        disk._root, disk._unsynced_operations, disk._free_bytes = pickle.loads(state)
+        return disk
 
     def restore(self, snapshot: "SimulatedDisk") -> None:
         """Roll back to `snapshot`, a result of `copy`, which stays reusable."""

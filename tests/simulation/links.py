@@ -109,8 +109,9 @@ class Topology:
             stream.last_arrival = max(stream.last_arrival, arrival)
             schedule_callback(stream.last_arrival, deliver)
 
-        links = [stream.link] if stream.queued_bytes else [self.links[pair] for pair in route]
-        link = min(links, key=lambda link: link.bytes_per_s)
+        link = stream.link if stream.queued_bytes else self.links[route[0]]
+        if len(route) > 1 and not stream.queued_bytes:
+            link = min((self.links[pair] for pair in route), key=lambda link: link.bytes_per_s)
         if stream.queued_bytes or link.bytes_per_s < float("inf"):
             link.enqueue_frame(stream, _Frame(size, propagate_frame))
         else:

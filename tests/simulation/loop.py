@@ -9,6 +9,8 @@ from random import Random
 from typing import Any, TypeVar
 from unittest import mock
 
+import msgspec
+
 from skyledger.system.errors import SkyledgerError
 
 ResultT = TypeVar("ResultT")
@@ -27,6 +29,21 @@ class SimulationError(AssertionError):
     """The simulation deadlocked, livelocked or exceeded its virtual timeout."""
 
 
+class _Handle(msgspec.Struct, eq=False):
+    """Replaces `asyncio.Handle` and `asyncio.TimerHandle`, which cost more than most callbacks."""
+
+    callback: Callable[..., object]
+    arguments: tuple
+    context: contextvars.Context
+    is_cancelled: bool = False
+
+    def cancel(self) -> None:
+        self.is_cancelled = True
+
+    def cancelled(self) -> bool:
+        return self.is_cancelled
+
+
 class SimulatedProcess:
     """Owns the tasks that it creates, and every task, callback and executor call that those start."""
 
@@ -35,7 +52,7 @@ class SimulatedProcess:
         self.is_paused = False
         self.is_killed = False
         self.state_listeners: list[Callable[[], None]] = []
-        self.deferred_handles: list[asyncio.Handle] = []
+        self.deferred_handles: list[_Handle] = []
         self.context = contextvars.Context()
         self.context.run(_current_process.set, self)
 
@@ -84,7 +101,7 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         self._timeout_s = timeout_s
         self._now = 0.0
         self._busy_iterations = 0
-        self._timers: list[tuple[float, int, asyncio.TimerHandle]] = []
+        self._timers: list[tuple[float, int, _Handle]] = []
         self._timer_sequence = itertools.count()  # Timers with equal deadlines fire in creation order.
         # Strong references, so that the garbage collector never decides when a `finally` block runs.
         self._tasks: dict[asyncio.Task, SimulatedProcess | None] = {}
@@ -94,8 +111,26 @@ class SimulatedLoop(asyncio.BaseEventLoop):
     def time(self) -> float:
         return self._now
 
+    def run_forever(self) -> None:
+        # Python 3.11 looks up the running loop with a getpid system call, which is slow in a sandbox.
+        with (
+            mock.patch("asyncio.get_running_loop", lambda: self),
+            mock.patch.multiple(
+                asyncio.events, get_running_loop=lambda: self, _get_running_loop=lambda: self
+            ),
+        ):
+            super().run_forever()
+
+    def call_soon(self, callback, *args, context=None):
+        handle = _Handle(callback, args, contextvars.copy_context() if context is None else context)
+        self._ready.append(handle)
+        return handle
+
+    def call_later(self, delay, callback, *args, context=None):
+        return self.call_at(self._now + delay, callback, *args, context=context)
+
     def call_at(self, when, callback, *args, context=None):
-        timer = asyncio.TimerHandle(when, callback, args, self, context)
+        timer = _Handle(callback, args, contextvars.copy_context() if context is None else context)
         heapq.heappush(self._timers, (when, next(self._timer_sequence), timer))
         return timer
 
@@ -130,7 +165,7 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         if not is_abandoned and not _is_killed(get_current_process()):
             self._record_failure(error, context["message"])
 
-    def requeue_handles(self, handles: list[asyncio.Handle]) -> None:
+    def requeue_handles(self, handles: list[_Handle]) -> None:
         self._ready.extendleft(reversed(handles))
 
     def cancel_tasks(self, process: SimulatedProcess | None) -> None:
@@ -181,7 +216,7 @@ class SimulatedLoop(asyncio.BaseEventLoop):
                 raise SimulationError(f"livelock: the loop is never idle, running {self._ready[0]}")
             return
         self._busy_iterations = 0
-        while self._timers and self._timers[0][2].cancelled():
+        while self._timers and self._timers[0][2].is_cancelled:
             heapq.heappop(self._timers)
         if not self._timers:
             raise SimulationError(f"deadlock at {self._now:.6f} s: {list(self._tasks)}")
@@ -194,20 +229,43 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         ready, timers = self._ready, self._timers
         while timers and timers[0][0] <= self._now:
             timer = heapq.heappop(timers)[2]
-            if not _is_killed(timer._context.get(_current_process)):
+            if not _is_killed(timer.context.get(_current_process)):
                 ready.append(timer)
         for _ in range(len(ready)):
             handle = ready.popleft()
-            if handle._cancelled:
+            if handle.is_cancelled:
                 continue
-            process = handle._context.get(_current_process)
+            process = handle.context.get(_current_process)
             if process is not None and process.is_paused:
                 process.deferred_handles.append(handle)
-            else:
-                handle._run()
+                continue
+            try:
+                handle.context.run(handle.callback, *handle.arguments)
+            except (Exception, asyncio.CancelledError) as error:
+                details = {"message": f"Exception in callback {handle.callback}", "exception": error}
+                handle.context.run(self.call_exception_handler, details)
+
+    def _check_running(self) -> None:
+        """`run_forever` has already made this the running loop."""
 
     def _write_to_self(self) -> None:
         """There is no selector for `call_soon_threadsafe` to wake."""
+
+
+class _OrderedSet(dict):
+    def add(self, item: object) -> None:
+        self[item] = None
+
+    def discard(self, item: object) -> None:
+        self.pop(item, None)
+
+
+class _OrderedTaskGroup(asyncio.TaskGroup):
+    """Cancels its tasks in creation order. The order of the standard `set` depends on memory addresses."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._tasks = _OrderedSet()
 
 
 def run_simulation(
@@ -215,7 +273,10 @@ def run_simulation(
 ) -> ResultT:
     """Return the result of `coroutine`, or raise the first unhandled exception of any task or callback."""
     loop = SimulatedLoop(seed, timeout_s)
-    with mock.patch("time.time", lambda: START_TIMESTAMP + loop.time()):
+    with (
+        mock.patch("time.time", lambda: START_TIMESTAMP + loop.time()),
+        mock.patch("asyncio.TaskGroup", _OrderedTaskGroup),
+    ):
         try:
             return loop.run_until_complete(coroutine)
         except RuntimeError:

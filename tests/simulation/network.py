@@ -2,12 +2,13 @@
 
 import asyncio
 import contextvars
+import functools
 from collections.abc import Callable
-from dataclasses import dataclass, replace
 from random import Random
 from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import CONTROL_LANE, MAX_MESSAGE_BYTES, ErrorCode, Identity, Method, RpcError
@@ -19,9 +20,10 @@ from tests.simulation.loop import SimulatedProcess, get_current_process, raise_i
 HEADER_BYTES = 32
 MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES
 
+_get_decoder = functools.cache(msgspec.msgpack.Decoder)
 
-@dataclass(frozen=True, slots=True)
-class NetworkEvent:
+
+class NetworkEvent(msgspec.Struct, frozen=True):
     """A request or one-way message as it reaches its handler, or a reply as it leaves it."""
 
     kind: Literal["request", "reply", "message"]
@@ -87,7 +89,7 @@ class SimulatedNetwork:
             del connection.pending_calls[future]
         if isinstance(outcome, RpcError):
             raise RpcError(outcome.code, str(outcome), leader=outcome.leader)
-        return msgspec.msgpack.decode(outcome, type=method.reply_type)
+        return _get_decoder(method.reply_type).decode(outcome)
 
     def send(self, target, method, message, *, lane=CONTROL_LANE) -> None:
         raise_if_killed()
@@ -102,10 +104,12 @@ class SimulatedNetwork:
 
         def deliver_request() -> None:
             if server := connection.server:
-                context = server.process.context.copy() if server.process else None
-                asyncio.get_running_loop().call_soon(
-                    server._dispatch_request, connection, method.name, payload, future, context=context
-                )
+                context = server.process.context.copy() if server.process else contextvars.Context()
+                call = (server._dispatch_request, connection, method.name, payload, future)
+                if server.is_paused:
+                    asyncio.get_running_loop().call_soon(*call, context=context)
+                else:
+                    context.run(*call)
 
         if not self._fabric.draw_loss():
             connection.send_frame(REQUEST, HEADER_BYTES + len(payload), deliver_request)
@@ -124,7 +128,7 @@ class SimulatedNetwork:
             if future is not None:
                 self._send_reply(connection, future, error)
             return
-        request = msgspec.msgpack.decode(payload, type=method.request_type)
+        request = _get_decoder(method.request_type).decode(payload)
         kind = "message" if future is None else "request"
         event = NetworkEvent(kind, connection.client.name, self.name, method, request)
         self._fabric.notify_observers(event)

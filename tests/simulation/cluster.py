@@ -1,0 +1,237 @@
+"""Three whole sites in one process, with every invariant checked as they run."""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
+from random import Random
+from typing import TypeVar
+from unittest import mock
+
+from skyledger.client.operator import OperatorClient
+from skyledger.config.cluster import Role
+from skyledger.net.leader import RETRYABLE_CODES
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.records import MoveReason, Release
+from skyledger.raft.group import RaftGroup
+from skyledger.release.publish import publish_release
+from skyledger.system.clock import get_time
+from skyledger.system.errors import ReleaseRefusedError
+from tests.simulation.hosts import Host, RegistryHost, StoreHost, WorkerHost
+from tests.simulation.invariants.ledger import CampaignFacts
+from tests.simulation.invariants.monitor import Monitor
+from tests.simulation.invariants.outcome import check_accepted_manifests, iterate_pending_repairs
+from tests.simulation.invariants.violations import ViolationError
+from tests.simulation.loop import SimulatedProcess, run_simulation
+from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNetwork
+from tests.simulation.pipeline import PipelineBehavior
+from tests.simulation.settings import (
+    LYRA,
+    RAFT_LIMITS,
+    SITES,
+    SMALL_CONSTANTS,
+    Settings,
+    build_shared_expander,
+    build_small_plan,
+)
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+CAMPAIGN = "dr1"
+POLL_INTERVAL_S = 0.25
+SIMULATION_TIMEOUT_S = 900.0
+
+
+class SimulatedCluster:
+    def __init__(self, settings: Settings) -> None:
+        self.settings = settings
+        self.config = settings.build_cluster_config()
+        self.plan = build_small_plan(settings.plan_seed)
+        self.monitor = Monitor(self.config)
+        self.pipeline = PipelineBehavior(Random(f"pipeline-{settings.seed}"), **settings.pipeline)
+        self.fabric = SimulatedFabric(self.config, Random(f"network-{settings.seed}"))
+        self.fabric.observers.append(self._observe_event)
+        self.hosts: dict[str, Host] = {}
+        self.operators: dict[str, OperatorClient] = {}
+        self.surviving_sites = list(SITES)
+        self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
+        self.trace = hashlib.sha256()  # Of the time, endpoints and method of every call.
+        self._random = Random(f"hosts-{settings.seed}")
+        self._event_waiters: dict[asyncio.Future[NetworkEvent], Callable[[NetworkEvent], object]] = {}
+
+    @property
+    def campaign(self) -> CampaignFacts:
+        """The latest campaign, as the ledger has committed it."""
+        return next(reversed(self.monitor.ledger.facts.values()))
+
+    def start_hosts(self) -> None:
+        for name, node in self.config.nodes.items():
+            if node.role == Role.REGISTRY:
+                self.hosts[name] = RegistryHost(name, self.fabric, self.monitor, self._random)
+            else:
+                self.hosts[name] = StoreHost(
+                    name, self.fabric, self.monitor.files.create_disk(name), self._random
+                )
+            self.hosts[name].start()
+        for site in SITES:
+            self.operators[site] = OperatorClient(self.connect_client(site, Role.OPERATOR), self.config)
+            SimulatedProcess(f"{site}-poller").create_task(self._poll_status(site))
+            for _ in range(self.settings.worker_count):
+                self.add_worker(site, self.settings.slot_count)
+
+    def connect_client(self, site: str, role: Role) -> SimulatedNetwork:
+        return self.fabric.connect(f"{site}-{role}-client", Identity(site, role))
+
+    def add_worker(self, site: str, slot_count: int) -> Host:
+        name = f"{site}-worker-{len(self.list_hosts(site, Role.WORKER))}"
+        host = self.hosts[name] = WorkerHost(name, self.fabric, slot_count, self._random)
+        host.start()
+        return host
+
+    def list_hosts(self, site: str | None = None, role: Role | None = None) -> list[Host]:
+        return [
+            host for host in self.hosts.values() if site in (None, host.site) and role in (None, host.role)
+        ]
+
+    def find_leader(self, site: str) -> RegistryHost | None:
+        hosts = self.list_hosts(site, Role.REGISTRY)
+        return next((host for host in hosts if host.node and host.node.registry_group.is_leader), None)
+
+    def isolate_site(self, site: str) -> None:
+        self.fabric.isolate_site(site)
+        self.monitor.view.silent_since.setdefault(site, get_time())
+
+    def heal_site(self, site: str) -> None:
+        self.fabric.heal_site(site)
+        if site in self.surviving_sites:
+            self.monitor.view.silent_since.pop(site, None)
+
+    def destroy_site(self, site: str) -> None:
+        self.surviving_sites.remove(site)
+        self.lost_sites.append(site)
+        self.monitor.view.silent_since.setdefault(site, get_time())
+        for host in self.list_hosts(site):
+            host.destroy()
+
+    def wipe_stores(self, site: str) -> None:
+        """Exceed the fault budget: the site loses every copy of its files, and keeps its registry."""
+        self.lost_sites.append(site)
+        self.monitor.allowed_moves.add(MoveReason.LOSS)
+        for host in self.list_hosts(site, Role.STORE):
+            host.wipe_disk()
+            host.start()
+
+    async def wait_until(self, predicate: Callable[[], object], description: str) -> None:
+        deadline = get_time() + self.settings.liveness_timeout_s
+        while not predicate():
+            if get_time() > deadline:
+                raise ViolationError("liveness", f"timeout at {deadline:.1f} s waiting until {description}")
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def wait_for_event(self, predicate: Callable[[NetworkEvent], object]) -> NetworkEvent:
+        """Return the next request or reply that satisfies `predicate`, at its virtual time."""
+        future = asyncio.get_running_loop().create_future()
+        self._event_waiters[future] = predicate
+        try:
+            return await future
+        finally:
+            del self._event_waiters[future]
+
+    async def wait_for_acceptance(self) -> None:
+        await self.wait_until(lambda: self.campaign.is_complete, "every block is accepted")
+
+    async def wait_for_repairs(self) -> None:
+        iterate_pending = partial(
+            iterate_pending_repairs, self.monitor.files, self.monitor.ledger, self.lost_sites
+        )
+        try:
+            await self.wait_until(lambda: not any(iterate_pending()), "copies are restored")
+        except ViolationError as error:
+            error.add_note("\n".join(iterate_pending()))
+            raise
+        hosts = [host for host in self.list_hosts(role=Role.REGISTRY) if not host.is_destroyed]
+        await self.wait_until(lambda: all(host.is_voter for host in hosts), "every registry node is a voter")
+
+    async def submit_campaign(self, name: str = CAMPAIGN, site: str = LYRA) -> None:
+        config = self.settings.build_campaign_config(name)
+        await self._retry_command(lambda client: client.submit_campaign(config, self.plan), site)
+
+    async def publish_release(self, site: str = LYRA) -> Release:
+        return await self._retry_command(partial(publish_release, campaign=self.campaign.spec.name), site)
+
+    async def finish_campaign(self) -> Release:
+        """Require a consistent release and restored copies, with no manual step."""
+        await self.wait_for_acceptance()
+        release = self.campaign.release or await self.publish_release()
+        await self.wait_for_repairs()
+        check_accepted_manifests(self.monitor.files, self.campaign, self.plan)
+        return release
+
+    async def _retry_command(
+        self, command: Callable[[OperatorClient], Awaitable[ResultT]], site: str
+    ) -> ResultT:
+        """Repeat `command` after transient failures, at a random surviving site."""
+        deadline = get_time() + self.settings.liveness_timeout_s
+        while True:
+            try:
+                if site in self.surviving_sites:
+                    return await command(self.operators[site])
+            except (RpcError, ReleaseRefusedError) as error:
+                if not _is_transient(error):
+                    raise
+                if get_time() > deadline:
+                    raise ViolationError("liveness", f"an operator's command still fails: {error}") from error
+                logger.info("retrying a command that failed at %s: %s", site, error)
+                await asyncio.sleep(POLL_INTERVAL_S)
+            site = self._random.choice(self.surviving_sites)
+
+    async def _poll_status(self, site: str) -> None:
+        """The monitor checks each reply."""
+        while site in self.surviving_sites:
+            await asyncio.sleep(self._random.uniform(0.1, 1.0))
+            with contextlib.suppress(RpcError):
+                await self.operators[site].get_status(timeout_s=0.1)
+
+    def _observe_event(self, event: NetworkEvent) -> None:
+        if event.kind != "message":
+            self.trace.update(f"{get_time()} {event.source} {event.target} {event.method.name}".encode())
+            self.monitor.observe_network_event(event)
+            for future, predicate in self._event_waiters.items():
+                if not future.done() and predicate(event):
+                    future.set_result(event)
+
+
+def _is_transient(error: RpcError | ReleaseRefusedError) -> bool:
+    if isinstance(error, ReleaseRefusedError):
+        return not error.is_permanent
+    return error.code in (*RETRYABLE_CODES, ErrorCode.NOT_FOUND)  # A cut-off site may lack the campaign.
+
+
+def run_cluster(
+    script: Callable[[SimulatedCluster], Awaitable[object]], settings: Settings
+) -> SimulatedCluster:
+    """Run `script` on a new cluster. Raise the first violation, or a node's unhandled exception."""
+    cluster = SimulatedCluster(settings)
+
+    async def run_script() -> None:
+        cluster.start_hosts()
+        await script(cluster)
+
+    def create_node(name: str, *arguments: object, **options: object) -> object:
+        return cluster.hosts[name].create_node(*arguments, **options)
+
+    replacements = SMALL_CONSTANTS | {
+        "skyledger.node.registry.RegistryNode": create_node,
+        "skyledger.node.registry.RaftGroup": partial(RaftGroup, limits=RAFT_LIMITS),
+        "skyledger.worker.preparation.PlanExpander": lambda _: build_shared_expander(cluster.plan),
+        "tests.simulation.pipeline.behavior": cluster.pipeline,
+    }
+    with contextlib.ExitStack() as patches:
+        for target, value in replacements.items():
+            patches.enter_context(mock.patch(target, value))
+        run_simulation(run_script(), settings.seed, timeout_s=SIMULATION_TIMEOUT_S)
+    return cluster

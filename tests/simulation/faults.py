@@ -1,0 +1,272 @@
+"""Random overlapping faults. Each is undone after its duration, and data loss stays within the budget."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from random import Random
+
+from skyledger.config.cluster import Role
+from skyledger.protocol import ledger, sites, store, work
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.hosts import Host
+from tests.simulation.settings import SITES
+
+logger = logging.getLogger(__name__)
+
+Fault = Callable[[Host, float], Awaitable[None]]  # Takes the target and a duration in seconds.
+
+DURATIONS_S = (0.01, 0.3, 1.0, 2.5, 5.0, 8.0)
+LONG_FAULT_PROBABILITY = 0.04  # Of a seed whose faults outlast the timeouts of proposals and transfers.
+LONG_FAULT_SCALE = 7.0
+TRIGGER_TIMEOUT_S = 2.0
+# A fault at the instant of one of these calls hits intervals that a random time almost never does.
+TRIGGER_METHODS = (
+    store.PUT_PIECES,
+    store.SEAL_BLOCK,
+    store.HOLD_BLOCKS,
+    work.REPORT_WORK,
+    sites.OFFER_BLOCK,
+    sites.CONFIRM_FILES,
+    ledger.PROPOSE_COMMAND,
+)
+
+
+class DamageBudget:
+    """Between repairs, at most f registry nodes of a site lose data, and no file loses its last copy."""
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self.undetected_hosts: list[Host] = []  # Registry nodes that still run on a corrupt disk.
+        self._cluster = cluster
+        self._damaged_hosts: set[Host] = set()
+
+    def reserve_damage(self, host: Host) -> bool:
+        """Return whether `host` may lose fsynced data now."""
+        peers = [peer for peer in self._cluster.list_hosts(host.site, host.role) if peer is not host]
+        damaged = [peer for peer in peers if peer in self._damaged_hosts]
+        if host.role == Role.REGISTRY:
+            unrepaired = [peer for peer in damaged if peer in self.undetected_hosts or not peer.is_voter]
+            if len(unrepaired) >= len(peers) // 2:
+                return False
+        elif host.role == Role.STORE and damaged:
+            for file in host.disk.list_intact_files():
+                if not any(
+                    peer.disk.has_intact_copy(file) and peer.disk.is_durable(peer.disk.paths[file])
+                    for peer in peers
+                ):
+                    return False
+        self._damaged_hosts.add(host)
+        return True
+
+
+class FaultInjector:
+    def __init__(self, cluster: SimulatedCluster, random: Random) -> None:
+        self._duration_scale = LONG_FAULT_SCALE if random.random() < LONG_FAULT_PROBABILITY else 1.0
+        self._cluster = cluster
+        self._fabric = cluster.fabric
+        self._random = random
+        self._budget = DamageBudget(cluster)
+        self._weights: dict[Fault, float] = {
+            self.kill_node: 4,
+            self.cut_node_power: 3,
+            self.kill_site: 1,
+            self.cut_site_power: 1,
+            self.cut_all_power: 0.7,
+            self.pause_node: 3,
+            self.wipe_disk: 3,
+            self.roll_back_disk: 3,
+            self.corrupt_disk: 3,
+            self.fill_disk: 2,
+            self.fill_site_disks: 1,
+            self.isolate_node: 2,
+            self.isolate_site: 4,
+            self.cut_link: 2,
+            self.limit_link: 2,
+            self.reset_connections: 1,
+            self.drop_messages: 1,
+            self.add_worker: 1.5,
+            self.remove_workers: 1,
+        }
+
+    async def inject_faults(self, fault_count: int, window_s: float) -> None:
+        """Start `fault_count` faults within about `window_s`, and return once all are undone."""
+        async with asyncio.TaskGroup() as tasks:
+            for fault in self._random.choices(
+                list(self._weights), list(self._weights.values()), k=fault_count
+            ):
+                tasks.create_task(self.inject_fault(fault, window_s))
+
+    async def inject_fault(self, fault: Fault, window_s: float) -> None:
+        await asyncio.sleep(self._random.uniform(0, window_s))
+        host = await self._choose_target()
+        duration_s = self._random.choice(DURATIONS_S) * self._random.uniform(0.7, 1.3) * self._duration_scale
+        logger.info("fault %s on %s for %.2f s", fault.__name__, host.name, duration_s)
+        await fault(host, duration_s)
+        logger.info("fault %s on %s ended", fault.__name__, host.name)
+
+    async def crash_minority(self, site: str, window_s: float) -> None:
+        await asyncio.sleep(self._random.uniform(0, window_s))
+        hosts = self._choose_minority(site)
+        stop = self._random.choice((self._kill_host, Host.lose_power, Host.wipe_disk))
+        logger.info("fault %s on %s", stop.__name__, [host.name for host in hosts])
+        await self._restart_hosts(hosts, stop, self._random.choice(DURATIONS_S))
+
+    async def destroy_minority(self, site: str, window_s: float) -> None:
+        await asyncio.sleep(self._random.uniform(0, window_s))
+        for host in self._choose_minority(site):
+            logger.info("fault destroy on %s", host.name)
+            host.destroy()
+            if self._random.random() < 0.5:
+                self._fabric.isolate_node(host.name)
+
+    async def destroy_link(self, host: Host, _duration_s: float) -> None:
+        self._fabric.cut_link(host.site, self._choose_other_site(host), one_way=self._random.random() < 0.5)
+
+    async def destroy_site(self, host: Host, _duration_s: float) -> None:
+        self._cluster.destroy_site(host.site)
+        if self._random.random() < 0.5:  # Its addresses time out instead of refusing connections.
+            self._cluster.isolate_site(host.site)
+
+    async def wipe_site_stores(self, host: Host, _duration_s: float) -> None:
+        self._cluster.wipe_stores(host.site)
+
+    async def kill_node(self, host: Host, duration_s: float) -> None:
+        await self._restart_hosts([host], self._kill_host, duration_s)
+
+    async def kill_site(self, host: Host, duration_s: float) -> None:
+        hosts = self._cluster.list_hosts(host.site)
+        await self._restart_hosts(hosts, lambda target: target.kill(reboot=True), duration_s)
+
+    async def cut_node_power(self, host: Host, duration_s: float) -> None:
+        await self._restart_hosts([host], Host.lose_power, duration_s)
+
+    async def cut_site_power(self, host: Host, duration_s: float) -> None:
+        await self._restart_hosts(self._cluster.list_hosts(host.site), Host.lose_power, duration_s)
+
+    async def cut_all_power(self, _host: Host, duration_s: float) -> None:
+        await self._restart_hosts(self._cluster.list_hosts(), Host.lose_power, duration_s)
+
+    async def pause_node(self, host: Host, duration_s: float) -> None:
+        if process := host.process:
+            process.pause()
+            await asyncio.sleep(duration_s)
+            process.resume()
+
+    async def wipe_disk(self, host: Host, duration_s: float) -> None:
+        if self._budget.reserve_damage(host):
+            await self._restart_hosts([host], Host.wipe_disk, duration_s)
+
+    async def roll_back_disk(self, host: Host, duration_s: float) -> None:
+        snapshot = host.disk.copy()
+        await asyncio.sleep(duration_s)
+        if not host.is_destroyed and self._budget.reserve_damage(host):
+            self._kill_host(host)
+            host.disk.restore(snapshot)
+            host.start()
+
+    async def corrupt_disk(self, host: Host, duration_s: float) -> None:
+        paths = [path for path in host.disk.list_files() if host.disk.read_file(path)]
+        if not paths or not self._budget.reserve_damage(host):
+            return
+        for path in self._random.sample(paths, self._random.randint(1, min(len(paths), 6))):
+            host.disk.flip_bytes(path, self._random.randrange(len(host.disk.read_file(path))))
+        if host.role == Role.REGISTRY:  # Only a start rereads the whole log.
+            self._budget.undetected_hosts.append(host)
+            await asyncio.sleep(duration_s)
+            self._kill_host(host)
+            self._budget.undetected_hosts.remove(host)
+            host.start()
+
+    async def fill_disk(self, host: Host, duration_s: float) -> None:
+        host.disk.set_full(free_bytes=self._random.choice((0, 100, 3000)))
+        await asyncio.sleep(duration_s)
+        host.disk.set_full(False)
+
+    async def fill_site_disks(self, host: Host, duration_s: float) -> None:
+        hosts = self._cluster.list_hosts(host.site, host.role)
+        await asyncio.gather(*(self.fill_disk(target, duration_s) for target in hosts))
+
+    async def isolate_node(self, host: Host, duration_s: float) -> None:
+        self._fabric.isolate_node(host.name)
+        await asyncio.sleep(duration_s)
+        self._fabric.heal_node(host.name)
+
+    async def isolate_site(self, host: Host, duration_s: float) -> None:
+        self._cluster.isolate_site(host.site)
+        await asyncio.sleep(duration_s / 2 + self._cluster.settings.policy.fence_after_s)
+        self._cluster.heal_site(host.site)
+
+    async def cut_link(self, host: Host, duration_s: float) -> None:
+        peer = self._choose_other_site(host)
+        self._fabric.cut_link(host.site, peer, one_way=self._random.random() < 0.5)
+        await asyncio.sleep(duration_s)
+        self._fabric.heal_link(host.site, peer)
+
+    async def limit_link(self, host: Host, duration_s: float) -> None:
+        peer = self._choose_other_site(host)
+        self._fabric.set_bandwidth(host.site, peer, self._random.choice((2e4, 1e5, 1e6)))
+        await asyncio.sleep(duration_s)
+        self._fabric.set_bandwidth(host.site, peer, math.inf)
+
+    async def reset_connections(self, host: Host, duration_s: float) -> None:
+        name = self._random.choice((host.name, None))
+        for _ in range(4):
+            self._fabric.reset_connections(name)
+            await asyncio.sleep(duration_s / 4)
+
+    async def drop_messages(self, _host: Host, duration_s: float) -> None:
+        self._fabric.loss_probability = self._random.choice((0.01, 0.05, 0.2))
+        await asyncio.sleep(duration_s)
+        self._fabric.loss_probability = 0.0
+
+    async def add_worker(self, host: Host, duration_s: float) -> None:
+        if not host.is_destroyed:
+            worker = self._cluster.add_worker(host.site, self._random.choice((1, 8)))
+            await asyncio.sleep(duration_s)
+            worker.destroy()
+
+    async def remove_workers(self, host: Host, duration_s: float) -> None:
+        await self._restart_hosts(
+            self._cluster.list_hosts(host.site, Role.WORKER), Host.kill, 1.5 * duration_s
+        )
+
+    async def _restart_hosts(
+        self, hosts: Sequence[Host], stop: Callable[[Host], None], delay_s: float
+    ) -> None:
+        for host in hosts:
+            stop(host)
+        await asyncio.sleep(delay_s)
+        for host in self._random.sample(hosts, len(hosts)):
+            host.start()
+            await asyncio.sleep(self._random.uniform(0, 0.05))
+
+    def _kill_host(self, host: Host) -> None:
+        host.kill(reboot=self._random.random() < 0.5)
+
+    def _choose_minority(self, site: str) -> list[Host]:
+        """Return f registry nodes, the leader first, and one store."""
+        nodes, leader = self._cluster.list_hosts(site, Role.REGISTRY), self._cluster.find_leader(site)
+        self._random.shuffle(nodes)
+        nodes.sort(key=lambda host: host is not leader)
+        return [*nodes[: len(nodes) // 2], self._random.choice(self._cluster.list_hosts(site, Role.STORE))]
+
+    def _choose_other_site(self, host: Host) -> str:
+        return self._random.choice([site for site in SITES if site != host.site])
+
+    async def _choose_target(self) -> Host:
+        cluster, random = self._cluster, self._random
+        if random.random() < 0.4:
+            method, kind = random.choice(TRIGGER_METHODS), random.choice(("request", "reply"))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(TRIGGER_TIMEOUT_S):
+                    event = await cluster.wait_for_event(
+                        lambda item: item.method is method and item.kind == kind
+                    )
+                return cluster.hosts.get(
+                    random.choice((event.source, event.target)), cluster.hosts[event.target]
+                )
+        site = random.choice(cluster.surviving_sites)
+        role = random.choice((Role.REGISTRY, Role.REGISTRY, Role.STORE, Role.STORE, Role.WORKER))
+        leader = cluster.find_leader(site) if role == Role.REGISTRY and random.random() < 0.4 else None
+        return leader or random.choice(cluster.list_hosts(site, role))

@@ -1,0 +1,147 @@
+"""The simulated machines. Each runs the real entry point of one node."""
+
+import asyncio
+import contextvars
+from collections.abc import Coroutine
+from random import Random
+from typing import Any
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Identity
+from skyledger.node.registry import LEDGER_GROUP, RegistryNode, initialize_registry, run_registry
+from skyledger.node.store import run_store
+from skyledger.worker.service import run_worker
+from tests.simulation.disk import SimulatedDisk
+from tests.simulation.invariants.files import get_site
+from tests.simulation.invariants.monitor import Monitor
+from tests.simulation.loop import SimulatedProcess
+from tests.simulation.network import SimulatedFabric, SimulatedNetwork
+
+
+class Host:
+    role: Role
+
+    def __init__(self, name: str, fabric: SimulatedFabric, disk: SimulatedDisk, random: Random) -> None:
+        self.name = name
+        self.site = get_site(name)
+        self.disk = disk
+        self.runtime_disk = SimulatedDisk()
+        self.process: SimulatedProcess | None = None
+        self.boot_count = 0
+        self.is_destroyed = False
+        self._fabric = fabric
+        self._random = random
+
+    def start(self) -> None:
+        if self.process is None and not self.is_destroyed:
+            process = self.process = SimulatedProcess(self.name)
+            network = self._fabric.connect(self.name, Identity(self.site, self.role), process)
+            task = process.create_task(self._run_node(network, Random(self._random.getrandbits(64))))
+            task.add_done_callback(lambda _: self._report_exit(process, task), context=contextvars.Context())
+
+    def kill(self, *, reboot: bool = False) -> None:
+        if self.process is not None:
+            self.process.kill()
+            self.process = None
+        if reboot:
+            self.runtime_disk.wipe()
+            self.boot_count += 1
+
+    def lose_power(self) -> None:
+        self.kill(reboot=True)
+        self.disk.lose_power(self._random)
+
+    def wipe_disk(self) -> None:
+        self.kill(reboot=True)
+        self.disk.wipe()
+
+    def destroy(self) -> None:
+        self.wipe_disk()
+        self.is_destroyed = True
+
+    def _run_node(self, network: SimulatedNetwork, random: Random) -> Coroutine[Any, Any, None]:
+        raise NotImplementedError
+
+    def _report_exit(self, process: SimulatedProcess, task: asyncio.Task) -> None:
+        if not process.is_killed:
+            error = None if task.cancelled() else task.exception()
+            task.get_loop().call_exception_handler({"message": f"{self.name} exited", "exception": error})
+
+
+class StoreHost(Host):
+    role = Role.STORE
+
+    def _run_node(self, network: SimulatedNetwork, random: Random) -> Coroutine[Any, Any, None]:
+        return run_store(self.name, self._fabric.cluster, network, self.disk, random)
+
+
+class WorkerHost(Host):
+    role = Role.WORKER
+
+    def __init__(self, name: str, fabric: SimulatedFabric, slot_count: int, random: Random) -> None:
+        super().__init__(name, fabric, SimulatedDisk(), random)
+        self._slot_count = slot_count
+
+    def _run_node(self, network: SimulatedNetwork, random: Random) -> Coroutine[Any, Any, None]:
+        return run_worker(self.name, self._fabric.cluster, network, random, self._slot_count)
+
+
+class RegistryHost(Host):
+    role = Role.REGISTRY
+
+    def __init__(self, name: str, fabric: SimulatedFabric, monitor: Monitor, random: Random) -> None:
+        super().__init__(name, fabric, monitor.registry_disks[name], random)
+        self.node: RegistryNode | None = None
+        self._monitor = monitor
+        initialize_registry(self.disk)
+
+    @property
+    def is_voter(self) -> bool:
+        return self.node is not None and self.node.registry_group.is_voter and self.node.ledger_group.is_voter
+
+    def kill(self, *, reboot: bool = False) -> None:
+        super().kill(reboot=reboot)
+        self.node = None
+
+    def create_node(self, *arguments: Any, **options: Any) -> RegistryNode:
+        """Return a real node whose state machines report to the monitor."""
+        node = self.node = RegistryNode(self.name, *arguments, **options)
+        monitor, apply_registry, apply_ledger = self._monitor, node.registry.apply, node.ledger.apply
+        monitor.machines[self.name] = node.registry
+
+        def apply_registry_entry(index: int, data: bytes) -> object:
+            verdict = apply_registry(index, data)
+            monitor.observe_registry_entry(self.name, index, data, verdict)
+            return verdict
+
+        def apply_ledger_entry(index: int, data: bytes) -> object:
+            decision = apply_ledger(index, data)
+            monitor.observe_ledger_entry(self.name, node.ledger, data, decision)
+            return decision
+
+        node.registry.apply, node.ledger.apply = apply_registry_entry, apply_ledger_entry
+        for machine in (node.registry, node.ledger):
+            self._count_restores(machine)
+        return node
+
+    def _count_restores(self, machine: Any) -> None:
+        restore = machine.restore
+
+        def restore_snapshot(snapshot: bytes) -> None:
+            self._monitor.event_counts[f"{type(machine).__name__} restore"] += 1
+            restore(snapshot)
+
+        machine.restore = restore_snapshot
+
+    def _run_node(self, network: SimulatedNetwork, random: Random) -> Coroutine[Any, Any, None]:
+        send, monitor = network.send, self._monitor
+
+        def send_message(target, method, message, **options) -> None:
+            send(target, method, message, **options)
+            group = (
+                monitor.ledger_group if LEDGER_GROUP in method.name else monitor.registry_groups[self.site]
+            )
+            group.check_message(message, self.boot_count)
+
+        network.send = send_message
+        return run_registry(self.name, self._fabric.cluster, network, self.disk, self.runtime_disk, random)

@@ -1,0 +1,118 @@
+"""What has reached the disks, observed below the product's code."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection
+
+from skyledger.formats.manifest import Manifest
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.store.layout import FILES_DIRECTORY, parse_path
+from skyledger.system.clock import get_time
+from tests.simulation.disk import SimulatedDisk
+
+
+def get_site(node: str) -> str:
+    return node.partition("-")[0]
+
+
+class RegistryDisk(SimulatedDisk):
+    def __init__(self) -> None:
+        super().__init__()
+        self.synced_bytes: defaultdict[str, bytearray] = defaultdict(bytearray)  # By Raft group.
+
+    def observe_sync(self, path: str, data: list[bytes]) -> None:
+        self.synced_bytes[path.partition("/")[0]] += b"".join(data)
+
+
+class StoreDisk(SimulatedDisk):
+    def __init__(self, name: str, index: "FileIndex") -> None:
+        super().__init__()
+        self.name = name
+        self.paths: dict[FileRef, str] = {}  # Every file that was ever installed here.
+        self.loss_times: dict[FileRef, float] = {}  # Of durable copies; infinite until a fault destroys one.
+        self._index = index
+        self._unsynced_files: dict[FileRef, None] = {}
+
+    def rename_file(self, source: str, target: str) -> None:
+        super().rename_file(source, target)
+        if target.startswith(FILES_DIRECTORY) and (file := parse_path(target)):
+            self.paths[file] = target
+            self._unsynced_files[file] = None
+            self._index.containers.setdefault(file, self.read_file(target))
+
+    def observe_sync(self, path: str, data: list[bytes]) -> None:
+        for file in [file for file in self._unsynced_files if self.is_durable(self.paths[file])]:
+            del self._unsynced_files[file]
+            self.loss_times[file] = math.inf
+
+    def remove_file(self, path: str) -> None:
+        self._observe_removal(path)
+        super().remove_file(path)
+
+    def remove_directory(self, path: str) -> None:
+        for file_path in self.list_files():
+            if file_path.startswith(f"{path}/"):
+                self._observe_removal(file_path)
+        super().remove_directory(path)
+
+    def restore(self, snapshot: SimulatedDisk) -> None:
+        super().restore(snapshot)
+        present = [file for file, path in self.paths.items() if self.read_file(path) is not None]
+        self._unsynced_files = dict.fromkeys(present)
+        for file, loss_time in self.loss_times.items():
+            self.loss_times[file] = min(loss_time, get_time())
+        self.observe_sync("", [])
+
+    def lose_file(self, file: FileRef) -> None:
+        if file in self.loss_times:
+            self.loss_times[file] = min(self.loss_times[file], get_time())
+            super().remove_file(self.paths[file])
+
+    def has_intact_copy(self, file: FileRef) -> bool:
+        return file in self.paths and self.read_file(self.paths[file]) == self._index.containers[file]
+
+    def list_intact_files(self) -> list[FileRef]:
+        return list(filter(self.has_intact_copy, self.paths))
+
+    def _observe_removal(self, path: str) -> None:
+        if path.startswith(FILES_DIRECTORY) and (file := parse_path(path)) and self.has_intact_copy(file):
+            self._index.on_deletion(self.name, file)
+
+
+class FileIndex:
+    def __init__(self) -> None:
+        self.disks: dict[str, StoreDisk] = {}
+        self.containers: dict[FileRef, bytes] = {}
+        self.on_deletion: Callable[[str, FileRef], None] = lambda store, file: None
+        self._manifests: dict[FileRef, Manifest] = {}
+
+    def create_disk(self, store: str) -> StoreDisk:
+        return self.disks.setdefault(store, StoreDisk(store, self))
+
+    def get_contents(self, file: FileRef) -> bytes:
+        container = self.containers[file]
+        return container[len(container) - file.size :]
+
+    def get_manifest(self, file: FileRef) -> Manifest:
+        if file not in self._manifests:
+            self._manifests[file] = Manifest(self.get_contents(file))
+        return self._manifests[file]
+
+    def list_packs(self, manifest: FileRef, kinds: Collection[FileKind] = tuple(FileKind)) -> list[FileRef]:
+        return [pack for pack in self.get_manifest(manifest).header.list_packs() if pack.kind in kinds]
+
+    def count_synced_copies(self, file: FileRef, since: float = 0.0) -> Counter[str]:
+        """Count, by site, the copies that were fsynced and that no fault destroyed before `since`."""
+        disks = self.disks.values()
+        return Counter(get_site(disk.name) for disk in disks if disk.loss_times.get(file, -1.0) >= since)
+
+    def list_intact_stores(self, file: FileRef) -> list[str]:
+        return [name for name, disk in self.disks.items() if disk.has_intact_copy(file)]
+
+    def count_intact_copies(self, file: FileRef) -> Counter[str]:
+        return Counter(map(get_site, self.list_intact_stores(file)))
+
+
+def is_at_two_sites(copy_counts: Counter[str]) -> bool:
+    """Return whether two sites each have two copies."""
+    return sum(count >= 2 for count in copy_counts.values()) >= 2

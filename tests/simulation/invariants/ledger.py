@@ -1,0 +1,149 @@
+"""R1, R5 to R8, R10, P2 and P4, checked on every transition of the ledger and every deleted file."""
+
+from typing import NamedTuple
+
+from skyledger.ledger.state import Ledger
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.ledger import Checkpoint, Decision, Proposal, Reassign
+from skyledger.protocol.records import BlockRecord, CampaignSpec, Release
+from tests.simulation.invariants.files import FileIndex, is_at_two_sites
+from tests.simulation.invariants.violations import check_rule
+
+
+class CampaignFacts(NamedTuple):
+    spec: CampaignSpec
+    records: dict[int, BlockRecord]
+    release: Release | None
+
+    def get_manifest(self, block: int) -> FileRef | None:
+        seal = self.records[block].seal
+        return seal.manifest if seal else None
+
+    def has_unaccepted_reader(self, block: int) -> bool:
+        return not all(map(self.get_manifest, self.spec.graph.readers[block]))
+
+    def count_accepted_jobs(self) -> int:
+        return sum(self.spec.graph.job_counts[block] for block in filter(self.get_manifest, self.records))
+
+    @property
+    def is_complete(self) -> bool:
+        return all(map(self.get_manifest, self.records))
+
+
+LedgerFacts = dict[str, CampaignFacts]
+
+
+def copy_facts(ledger: Ledger) -> LedgerFacts:
+    return {
+        name: CampaignFacts(campaign.spec, dict(campaign.records), campaign.header.release)
+        for name, campaign in ledger.campaigns.items()
+    }
+
+
+class LedgerChecker:
+    def __init__(self, files: FileIndex) -> None:
+        self.facts: LedgerFacts = {}
+        self.history: dict[int, LedgerFacts] = {0: {}}  # By sequence.
+        self.decisions: list[tuple[Proposal, Decision]] = []
+        self._files = files
+        files.on_deletion = self._check_deletion
+
+    def list_needed_files(self, campaign: CampaignFacts, block: int) -> list[FileRef]:
+        """Return the files of an accepted block that must survive the loss of a site."""
+        manifest = campaign.get_manifest(block)
+        kinds = [FileKind.PUBLISHED, *([FileKind.INPUT] if campaign.has_unaccepted_reader(block) else [])]
+        return [manifest, *self._files.list_packs(manifest, kinds)] if manifest else []
+
+    def list_release_files(self, campaign: CampaignFacts) -> list[FileRef]:
+        documents = campaign.release.documents.values() if campaign.release else ()
+        outputs = (file for block in campaign.records for file in self.list_needed_files(campaign, block))
+        return [campaign.spec.plan, *documents, *outputs]
+
+    def is_deletable(self, file: FileRef) -> bool:
+        if file.kind == FileKind.DOCUMENT:
+            return False
+        campaign = self.facts[file.campaign]
+        if file.epoch < campaign.records[file.block].epoch:
+            return True
+        manifest = campaign.get_manifest(file.block)
+        if manifest is None or file == manifest:
+            return False
+        return file not in self._files.list_packs(manifest) or not (
+            file.kind == FileKind.PUBLISHED
+            or campaign.spec.policy.keep_intermediates
+            or campaign.has_unaccepted_reader(file.block)
+        )
+
+    def check_transition(
+        self, proposal: Proposal, decision: Decision, facts: LedgerFacts, attempt_start: float
+    ) -> None:
+        """`attempt_start` is when the publication attempt that may have made `proposal` began."""
+        previous, self.facts = self.facts, facts
+        self.history[decision.sequence] = facts
+        self.decisions.append((proposal, decision))
+        check_rule("P4", previous.keys() <= facts.keys(), "a campaign of %s disappeared", list(previous))
+        for name, after in facts.items():
+            if (before := previous.get(name)) is None:
+                copies = self._files.count_synced_copies(after.spec.plan)
+                check_rule("R1", is_at_two_sites(copies), "the plan has only the copies %s", copies)
+                continue
+            check_rule("R1", before.spec == after.spec, "the specification of campaign %s changed", name)
+            check_rule("R5", before == after or not decision.refusal, "refused %s had an effect", proposal)
+            for block, record in after.records.items():
+                if record != before.records[block]:
+                    self._check_record(proposal, before, after, block)
+            if before.release != after.release:
+                self._check_release(before, after, attempt_start)
+        if isinstance(command := proposal.command, Checkpoint) and not decision.refusal:
+            for item in command.blocks:
+                record = facts[command.campaign].records[item.seal.manifest.block]
+                check_rule("R5", record.seal == item.seal, "an applied checkpoint left %s", record)
+
+    def _check_record(
+        self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts, block: int
+    ) -> None:
+        old, new = before.records[block], after.records[block]
+        if old.seal is not None:
+            is_same = (old.owner, old.epoch, old.seal) == (new.owner, new.epoch, new.seal)
+            check_rule("P2", is_same, "accepted %s became %s", old, new)
+        elif new.seal is not None:
+            self._check_acceptance(proposal.site, old, after)
+        else:
+            self._check_revocation(proposal, before, after, block)
+
+    def _check_acceptance(self, site: str, old: BlockRecord, after: CampaignFacts) -> None:
+        new, manifest = after.records[old.block], after.get_manifest(old.block)
+        header = self._files.get_manifest(manifest).header
+        claims = {(site, manifest.epoch), (header.site, header.epoch), (new.owner, new.epoch)}
+        check_rule("R5", claims == {(old.owner, old.epoch)}, "%s of %s replaced %s", manifest, site, old)
+        inputs = [after.get_manifest(source) for source in after.spec.graph.inputs[old.block]]
+        check_rule(
+            "R5", header.inputs == inputs, "%s read %s; accepted are %s", manifest, header.inputs, inputs
+        )
+        for file in self.list_needed_files(after, old.block):
+            copies = self._files.count_synced_copies(file)
+            check_rule("R6", is_at_two_sites(copies), "accepted %s has only the copies %s", file, copies)
+
+    def _check_revocation(
+        self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts, block: int
+    ) -> None:
+        old, new, command = before.records[block], after.records[block], proposal.command
+        check_rule("R7", isinstance(command, Reassign) and new.epoch > old.epoch, "%s became %s", old, new)
+        for move in command.moves:
+            check_rule("R7", before.records[move.block].epoch == move.expected_epoch, "%s is outdated", move)
+        for reader in after.spec.graph.readers[block]:
+            if before.records[reader].owner == old.owner:
+                is_raised = after.records[reader].epoch > before.records[reader].epoch
+                check_rule("R7", is_raised, "block %d was revoked without its reader %d", block, reader)
+
+    def _check_release(self, before: CampaignFacts, after: CampaignFacts, attempt_start: float) -> None:
+        check_rule("R10", before.release is None, "release %s was replaced", before.release)
+        check_rule(
+            "P4", after.is_complete, "campaign %s is published with unaccepted blocks", after.spec.name
+        )
+        for file in self.list_release_files(after):
+            copies = self._files.count_synced_copies(file, since=attempt_start)
+            check_rule("R10", is_at_two_sites(copies), "published %s had only the copies %s", file, copies)
+
+    def _check_deletion(self, store: str, file: FileRef) -> None:
+        check_rule("R8", self.is_deletable(file), "%s deleted %s without a ledger fact", store, file)

@@ -1,0 +1,106 @@
+"""Routes applied entries and network events to the checkers, none of which calls the product's rules."""
+
+import math
+import time
+from collections import Counter
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
+from skyledger.node.registry import LEDGER_GROUP, REGISTRY_GROUP
+from skyledger.protocol.ledger import Decision, Reassign
+from skyledger.protocol.operator import GET_STATUS, PUBLISH_RELEASE
+from skyledger.protocol.records import MoveReason
+from skyledger.protocol.work import POLL_WORK, REPORT_WORK, Verdict
+from skyledger.registry.entries import ENTRY_CODEC
+from skyledger.registry.machine import RegistryMachine
+from tests.simulation.invariants.consensus import GroupChecker
+from tests.simulation.invariants.files import FileIndex, RegistryDisk, get_site
+from tests.simulation.invariants.ledger import LedgerChecker, LedgerFacts, copy_facts
+from tests.simulation.invariants.registry import RegistryChecker, summarize_registry
+from tests.simulation.invariants.view import ViewChecker
+from tests.simulation.invariants.violations import check_rule
+from tests.simulation.loop import START_TIMESTAMP
+from tests.simulation.network import NetworkEvent
+
+
+class Monitor:
+    def __init__(self, config: ClusterConfig) -> None:
+        members = {site: config.list_nodes(site, Role.REGISTRY) for site in config.sites}
+        self.registry_disks = {node: RegistryDisk() for nodes in members.values() for node in nodes}
+        self.ledger_group = GroupChecker(LEDGER_GROUP, self.registry_disks)
+        self.registry_groups = {
+            site: GroupChecker(REGISTRY_GROUP, {node: self.registry_disks[node] for node in nodes})
+            for site, nodes in members.items()
+        }
+        store_count = min(len(site.stores) for site in config.sites.values())
+        self.files = FileIndex()
+        self.ledger = LedgerChecker(self.files)
+        self.registry = RegistryChecker(self.files, self.ledger, pack_copies=3 if store_count >= 5 else 2)
+        self.view = ViewChecker(self.ledger, self.registry)
+        # LOSS is legitimate only after a fault beyond the budget.
+        self.allowed_moves = {MoveReason.REBALANCE, MoveReason.FENCE, MoveReason.STALL}
+        self.event_counts: Counter[str] = self.registry.entry_counts
+        self.machines: dict[str, RegistryMachine] = {}
+        self._publications: list[tuple[NetworkEvent, list[float]]] = []  # With start and end timestamps.
+
+    def observe_ledger_entry(
+        self, node: str, machine: LedgerMachine, data: bytes, decision: Decision
+    ) -> None:
+        previous, facts = self.ledger.facts, copy_facts(machine.ledger)
+        if self.ledger_group.check_entry(node, decision.sequence, data, (facts, machine.ledger.fenced_sites)):
+            proposal = PROPOSAL_CODEC.decode(data)
+            starts = (
+                start
+                for event, (start, end) in self._publications
+                if get_site(event.target) == proposal.site and end >= proposal.time
+            )
+            self.ledger.check_transition(
+                proposal, decision, facts, min(starts, default=proposal.time) - START_TIMESTAMP
+            )
+            if decision.refusal:
+                self.event_counts[f"refused {type(proposal.command).__name__}"] += 1
+            elif isinstance(proposal.command, Reassign):
+                self._check_move(proposal.command, previous)
+
+    def observe_registry_entry(self, node: str, index: int, data: bytes, verdict: Verdict | None) -> None:
+        machine = self.machines[node]
+        if self.registry_groups[machine.site].check_entry(node, index, data, summarize_registry(machine)):
+            self.registry.check_entry(machine, ENTRY_CODEC.decode(data), verdict)
+
+    def observe_network_event(self, event: NetworkEvent) -> None:
+        if event.method is PUBLISH_RELEASE:
+            self._observe_publication(event)
+        elif event.reply is None:
+            return
+        elif event.method is REPORT_WORK:
+            for completion, verdict in zip(event.request.completions, event.reply.verdicts, strict=True):
+                self.registry.check_acknowledgement(completion, verdict)
+        elif event.method is POLL_WORK:
+            machine = self.machines[event.target]
+            for lease in event.reply.leases:
+                view = self.ledger.history[machine.ledger.sequence][event.request.campaign]
+                self.registry.check_inputs(machine.site, view, lease.block, lease.inputs)
+        elif event.method is GET_STATUS:
+            self.view.check_status(event.reply, self.machines[event.target].ledger.sequence)
+
+    def _check_move(self, command: Reassign, previous: LedgerFacts) -> None:
+        self.event_counts[f"{command.reason} move"] += bool(command.moves)
+        check_rule("P1", command.reason in self.allowed_moves, "the faults do not justify %s", command)
+        if command.reason == MoveReason.REBALANCE:
+            for block, record in previous[command.campaign].records.items():
+                if self.ledger.facts[command.campaign].records[block] != record:
+                    done = self.registry.outcomes[command.campaign, block, record.epoch]
+                    check_rule("P1", not done, "rebalancing voided the jobs %s of %s", list(done), record)
+
+    def _observe_publication(self, event: NetworkEvent) -> None:
+        if event.kind == "request":
+            self._publications.append((event, [time.time(), math.inf]))
+            return
+        for start_event, interval in self._publications:
+            if start_event.request is event.request:
+                interval[1] = time.time()
+        if event.reply and event.request.release and not event.reply.refusal_reasons:
+            release = self.ledger.facts[event.request.campaign].release
+            check_rule(
+                "P4", release == event.request.release, "%s is acknowledged only", event.request.release
+            )

@@ -1,0 +1,65 @@
+"""What must hold at the end: consistent accepted manifests, restored copies and no garbage."""
+
+import hashlib
+import itertools
+from collections.abc import Collection, Iterator
+
+import msgspec
+
+from skyledger.plan.plan import Plan
+from skyledger.protocol.files import FileKind, FileRef
+from tests.simulation.invariants.files import FileIndex, is_at_two_sites
+from tests.simulation.invariants.ledger import CampaignFacts, LedgerChecker
+from tests.simulation.invariants.violations import check_rule
+from tests.simulation.settings import build_shared_expander
+
+ImageDigest = tuple[int, int, bytes]  # Exposure id, detector and SHA-256.
+
+
+def check_accepted_manifests(files: FileIndex, campaign: CampaignFacts, plan: Plan) -> None:
+    """R1: every image is in one block. P2: every patch job read exactly its inputs' accepted bytes."""
+    images = {}
+    for block in range(plan.graph.shard_count, plan.graph.block_count):
+        manifest = files.get_manifest(campaign.get_manifest(block))
+        rows = manifest.read_columns(["exposure_id", "detector", "image_sha256"]).to_pylist()
+        images[block] = [(row["exposure_id"], row["detector"], row["image_sha256"]) for row in rows]
+    jobs = sorted(image[:2] for rows in images.values() for image in rows)
+    expected_jobs = list(itertools.product(plan.exposures.ids.tolist(), range(plan.camera.detector_count)))
+    check_rule("R1", jobs == expected_jobs, "the manifests have the image jobs %s", jobs)
+    expander = build_shared_expander(plan)
+    for block in range(plan.graph.shard_count):
+        shard = expander.expand_shard(block)
+        for job, inputs in _read_coadds(files, campaign.get_manifest(block)):
+            indexes = shard.images[shard.offsets[job] : shard.offsets[job + 1]]
+            planned = (images[shard.block[index]][shard.job[index]] for index in indexes)
+            expected = [image for image in planned if image[2] is not None]
+            check_rule("P2", inputs == expected, "job %d of block %d read unaccepted bytes", job, block)
+
+
+def _read_coadds(files: FileIndex, manifest: FileRef) -> Iterator[tuple[int, list[ImageDigest]]]:
+    locations = files.get_manifest(manifest).read_locations(["coadd"])
+    for job, is_excluded in enumerate(locations.is_excluded):
+        if not is_excluded:
+            pack, offset, size = locations.get_range("coadd", job)
+            coadd = files.get_contents(pack)[offset : offset + size]
+            is_intact = hashlib.sha256(coadd).digest() == locations.outputs["coadd"].sha256[job].tobytes()
+            check_rule("R2", is_intact, "job %d of %s does not match its checksum", job, manifest)
+            yield job, msgspec.msgpack.decode(coadd, type=list[ImageDigest])
+
+
+def iterate_pending_repairs(
+    files: FileIndex, ledger: LedgerChecker, lost_sites: Collection[str]
+) -> Iterator[str]:
+    """Describe the missing copies and the undeleted packs. `lost_sites` have lost all their stores once."""
+    for campaign in ledger.facts.values():
+        for file in ledger.list_release_files(campaign):
+            if not is_at_two_sites(copies := files.count_intact_copies(file)):
+                yield f"{file} has only the copies {dict(copies)}"
+        for record in campaign.records.values():
+            if record.seal and campaign.spec.policy.keep_intermediates and record.owner not in lost_sites:
+                for pack in files.list_packs(record.seal.manifest):
+                    if files.count_intact_copies(pack)[record.owner] < 2:
+                        yield f"kept {pack} of {record.owner} is only on {files.list_intact_stores(pack)}"
+    for file in files.containers:
+        if file.kind != FileKind.MANIFEST and ledger.is_deletable(file) and files.list_intact_stores(file):
+            yield f"obsolete {file} is still on {files.list_intact_stores(file)}"

@@ -1,0 +1,41 @@
+"""R9 and P3, checked on every status that a registry serves."""
+
+from collections import Counter
+
+from skyledger.protocol.operator import Status
+from skyledger.system.clock import get_time
+from tests.simulation.invariants.ledger import LedgerChecker
+from tests.simulation.invariants.registry import RegistryChecker
+from tests.simulation.invariants.violations import check_rule
+
+MAX_UNMARKED_SILENCE_S = 2.5
+
+
+class ViewChecker:
+    def __init__(self, ledger: LedgerChecker, registry: RegistryChecker) -> None:
+        self.silent_since: dict[str, float] = {}  # Sites that are isolated or destroyed.
+        self.states: set[str] = set()
+        self._ledger = ledger
+        self._registry = registry
+        self._accepted_counts: Counter[tuple[str, str]] = Counter()
+
+    def check_status(self, status: Status, sequence: int) -> None:
+        """Check a status that was served from the ledger's prefix up to `sequence`."""
+        self.states.add(status.state)
+        for site, start in self.silent_since.items():
+            if get_time() - start > MAX_UNMARKED_SILENCE_S:
+                is_stale = status.stale if site == status.observer else status.sites[site].stale
+                check_rule("R9", is_stale, "%s does not show silent %s as stale", status.observer, site)
+        if (name := status.campaign) is None:
+            return
+        accepted, previous = status.accepted_job_count, self._accepted_counts[status.observer, name]
+        check_rule("R9", accepted >= previous, "accepted_job_count fell from %d to %d", previous, accepted)
+        self._accepted_counts[status.observer, name] = accepted
+        is_justified = any(
+            accepted == facts[name].count_accepted_jobs()
+            and status.done_job_count <= self._registry.count_done_jobs(facts[name])
+            and (status.release is None) == (facts[name].release is None)
+            for index, facts in reversed(self._ledger.history.items())
+            if name in facts and (index == sequence or (status.stale and index < sequence))
+        )
+        check_rule("R9", is_justified, "no ledger prefix up to %d justifies %s", sequence, status)

@@ -1,0 +1,153 @@
+"""Ways to disable one rule. Each maps the dotted names of product attributes to their replacements."""
+
+import contextlib
+from collections.abc import Iterator
+from unittest import mock
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.ledger import rules
+from skyledger.ledger.machine import LedgerMachine
+from skyledger.protocol.operator import PublishReply
+from skyledger.protocol.storage import Purpose
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.progress import BlockProgress
+from skyledger.registry.scheduling.balancing import Balancer
+from skyledger.store.client import StoreClient
+
+_RULES = "skyledger.ledger.rules"
+_GET_READABLE_MANIFEST = "skyledger.registry.campaign.SiteCampaign.get_readable_manifest"
+
+_accept_checkpoint = LedgerMachine._accept_checkpoint
+_describe_retention = rules.describe_retention
+_get_readable_manifest = SiteCampaign.get_readable_manifest
+_is_held_elsewhere = rules.is_held_elsewhere
+_plan_demand = Balancer.plan_demand
+_record_completion = BlockProgress.record_completion
+
+
+def _create_single_copy_client(network, cluster):
+    sites = {name: replace(site, pack_copies=1) for name, site in cluster.sites.items()}
+    return StoreClient(network, replace(cluster, sites=sites))
+
+
+def _record_duplicates_as_new(progress, completion, location):
+    progress.done -= BitMap.deserialize(completion.jobs)
+    return _record_completion(progress, completion, location)
+
+
+def _read_any_stored_version(campaign, block):
+    receipt = campaign.facts.receipts.get(block)
+    return _get_readable_manifest(campaign, block) or (receipt and receipt.seal.manifest)
+
+
+def _read_any_current_version(campaign, block):
+    manifest = _read_any_stored_version(campaign, block)
+    return manifest if manifest and not campaign.ledger.is_revoked(manifest) else None
+
+
+def _build_partial_r5_check(*skipped_clauses: str):
+    def is_current(campaign, site, item):
+        record = campaign.records[item.seal.manifest.block]
+        clauses = {
+            "owner": record.owner == site,
+            "epoch": record.epoch == item.seal.manifest.epoch,
+            "unaccepted": record.seal in (None, item.seal),
+        }
+        return all(holds for name, holds in clauses.items() if name not in skipped_clauses)
+
+    return is_current
+
+
+def _has_accepted_input_blocks(campaign, checkpoint, block):
+    return all(
+        source in checkpoint or campaign.records[source].seal for source in campaign.graph.inputs[block]
+    )
+
+
+def _accept_checkpoint_prefix(machine, site, command):
+    campaign = machine.ledger.campaigns[command.campaign]
+    last_record = campaign.records[command.blocks[-1].seal.manifest.block]
+    _accept_checkpoint(machine, site, command)
+    campaign.put_record(last_record, machine.ledger.sequence)
+
+
+def _has_manifest_receipt(_campaign, site, checkpoint, block):
+    return checkpoint[block].receipt.seal == checkpoint[block].seal and checkpoint[block].receipt.site != site
+
+
+def _has_receipt_of_any_epoch(campaign, site, checkpoint, block):
+    item = replace(checkpoint[block], receipt=replace(checkpoint[block].receipt, seal=checkpoint[block].seal))
+    return _is_held_elsewhere(campaign, site, {**checkpoint, block: item}, block)
+
+
+def _drop_inputs_of_unaccepted_readers(campaign, record):
+    return replace(_describe_retention(campaign, record), drops_intermediates=record.seal is not None)
+
+
+def _treat_unaccepted_as_revoked(campaign, record):
+    return replace(_describe_retention(campaign, record), epoch=record.epoch + (record.seal is None))
+
+
+def _take_over_only_when_all_is_sealed(balancer, owner):
+    campaign = balancer._campaign
+    is_idle = all(map(campaign.get_local_seal, campaign.ledger.list_unaccepted_blocks(campaign.site)))
+    return _plan_demand(balancer, owner) if is_idle else []
+
+
+MUTATIONS = {
+    "no_r2_copies": {"skyledger.worker.service.StoreClient": _create_single_copy_client},
+    "no_r2_fsync": {"skyledger.store.directory.StoreDirectory._sync_directories": lambda *_: None},
+    "no_r3": {"skyledger.registry.progress.BlockProgress.record_completion": _record_duplicates_as_new},
+    "no_r4": {_GET_READABLE_MANIFEST: _read_any_stored_version},
+    "no_r4_same_site": {_GET_READABLE_MANIFEST: _read_any_current_version},
+    "no_r5_ownership": {f"{_RULES}.is_current": _build_partial_r5_check("owner", "epoch")},
+    "no_r5_owner": {f"{_RULES}.is_current": _build_partial_r5_check("owner")},
+    "no_r5_epoch": {f"{_RULES}.is_current": _build_partial_r5_check("epoch")},
+    "no_r5_unaccepted": {f"{_RULES}.is_current": _build_partial_r5_check("unaccepted")},
+    "no_r5_inputs": {f"{_RULES}.is_closed_upstream": lambda *_: True},
+    "no_r5_input_digest": {f"{_RULES}.is_closed_upstream": _has_accepted_input_blocks},
+    "no_r5_atomic": {"skyledger.ledger.machine.LedgerMachine._accept_checkpoint": _accept_checkpoint_prefix},
+    "no_r6_manifest": {f"{_RULES}.is_held_elsewhere": lambda *_: True},
+    "no_r6_frontier": {f"{_RULES}.is_held_elsewhere": _has_manifest_receipt},
+    "no_r7_closure": {
+        f"{_RULES}.close_downstream": lambda _campaign, _owner, moves: {
+            move.block: move.owner for move in moves
+        }
+    },
+    "no_r7_accepted": {f"{_RULES}.is_movable": lambda *_: True},
+    "no_r8_readers": {f"{_RULES}.describe_retention": _drop_inputs_of_unaccepted_readers},
+    "no_r8_timeout": {f"{_RULES}.describe_retention": _treat_unaccepted_as_revoked},
+    "no_r9_epochs": {
+        "skyledger.ledger.view.iterate_done_blocks": lambda campaign, report: [
+            (block, job_count)
+            for block, _, job_count in report.done_blocks
+            if not campaign.records[block].seal
+        ]
+    },
+    "no_r9_stale": {"skyledger.ledger.view.freeze_status": lambda *_: None},
+    "no_r10_complete": {f"{_RULES}.list_unaccepted_work": lambda _: []},
+    "r10_trusts_receipts": {
+        "skyledger.registry.leader.publishing.judge_findings": lambda *_: PublishReply([], is_permanent=False)
+    },
+    "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
+    "reseal": {
+        "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(
+            progress, "seal", seal
+        )
+    },
+    "digest_receipts": {f"{_RULES}.is_held_elsewhere": _has_receipt_of_any_epoch},
+    "idle_takeover": {
+        "skyledger.registry.scheduling.balancing.Balancer.plan_demand": _take_over_only_when_all_is_sealed
+    },
+}
+
+
+@contextlib.contextmanager
+def apply_mutations(*names: str) -> Iterator[None]:
+    with contextlib.ExitStack() as patches:
+        for name in names:
+            for target, replacement in MUTATIONS[name].items():
+                patches.enter_context(mock.patch(target, replacement))
+        yield

@@ -1,0 +1,72 @@
+"""A cheap pipeline on virtual time. A patch job's "coadd" lists the digests of the bytes that it read."""
+
+import asyncio
+import hashlib
+from collections import Counter
+from dataclasses import dataclass, field
+from random import Random
+
+import msgspec
+import pyarrow as pa
+
+from skyledger.config.campaign import PipelineConfig, StageConfig
+from skyledger.pipeline import ExcludeJob, ImageJob, PatchJob
+
+PIPELINE = PipelineConfig(
+    image=StageConfig(("image", "mask"), function=f"{__name__}:calibrate_image"),
+    patch=StageConfig(
+        ("coadd", "catalog", "weights"),
+        function=f"{__name__}:stack_patch",
+        inputs=("image",),
+        publish=("coadd", "catalog"),
+    ),
+)
+MAX_FAILING_ATTEMPT = 2  # Below `max_attempts`, so random failures never block the release.
+
+JobKey = tuple[int, ...]  # (exposure_id, detector) or (patch,)
+
+
+@dataclass
+class PipelineBehavior:
+    random: Random
+    job_seconds: float = 0.5
+    image_bytes: int = 16
+    failure_rate: float = 0.0
+    exclusion_rate: float = 0.0
+    straggler_rate: float = 0.0
+    is_deterministic: bool = False
+    failing_jobs: dict[JobKey, str] = field(default_factory=dict)  # Every attempt raises the message.
+    start_counts: Counter[JobKey] = field(default_factory=Counter)
+
+    async def run_attempt(self, key: JobKey, attempt: int) -> bytes:
+        """Return 16 bytes that differ between attempts, unless `is_deterministic`."""
+        self.start_counts[key] += 1
+        slowdown = 12 if self.random.random() < self.straggler_rate else self.random.uniform(0.8, 1.2)
+        await asyncio.sleep(self.job_seconds * slowdown)
+        if key in self.failing_jobs:
+            raise RuntimeError(self.failing_jobs[key])
+        if attempt <= MAX_FAILING_ATTEMPT and self.random.random() < self.failure_rate:
+            raise RuntimeError("transient failure")
+        if self.random.random() < self.exclusion_rate:
+            raise ExcludeJob("saturated")
+        return (
+            hashlib.md5(repr(key).encode()).digest() if self.is_deterministic else self.random.randbytes(16)
+        )
+
+
+behavior = PipelineBehavior(Random(0))  # Replaced for each simulation.
+
+
+async def calibrate_image(job: ImageJob) -> dict[str, bytes]:
+    token = await behavior.run_attempt((job.exposure_id, job.detector), job.attempt)
+    return {"image": token * (behavior.image_bytes // len(token)), "mask": token[::-1]}
+
+
+async def stack_patch(job: PatchJob) -> dict[str, bytes | pa.Table]:
+    token = await behavior.run_attempt((job.patch,), job.attempt)
+    inputs = [
+        (image.exposure_id, image.detector, hashlib.sha256(image.read("image")).digest())
+        for image in job.inputs
+    ]
+    catalog = pa.table({"ra": [job.ra], "dec": [job.dec], "token": [token]})
+    return {"coadd": msgspec.msgpack.encode(inputs), "catalog": catalog, "weights": token}

@@ -1,0 +1,123 @@
+"""Derives a cluster, a campaign and a schedule of faults from one seed."""
+
+import asyncio
+import enum
+from random import Random
+
+from skyledger.config.campaign import Policy
+from skyledger.protocol.records import MoveReason
+from tests.simulation.cluster import SimulatedCluster, run_cluster
+from tests.simulation.faults import FaultInjector
+from tests.simulation.invariants.violations import check_rule
+from tests.simulation.settings import SITES, Settings
+
+PLAN_COUNT = 8
+CAMPAIGN_WINDOW_S = 8.0
+PUBLICATION_WINDOW_S = 1.2
+
+
+class Profile(enum.Enum):
+    TRANSIENT = enum.auto()  # Overlapping faults that end, and at most one lost site.
+    PERMANENT = enum.auto()  # A minority of each site, and one site or link, never return.
+    MINORITY = enum.auto()  # Only minority crashes, which must not revoke anything.
+
+
+def get_profile(seed: int) -> Profile:
+    return {8: Profile.PERMANENT, 9: Profile.MINORITY}.get(seed % 16, Profile.TRANSIENT)
+
+
+def draw_settings(seed: int) -> Settings:
+    random = Random(f"settings-{seed}")
+    profile = get_profile(seed)
+    return Settings(
+        seed=seed,
+        registry_count=random.choice((3, 3, 3, 3, 5)),
+        store_count=random.choice((2 if profile is Profile.TRANSIENT else 3, 3, 3, 3, 3, 5)),
+        worker_count=random.choice((1, 2)),
+        slot_count=random.choice((2, 4)),
+        plan_seed=random.randrange(PLAN_COUNT),
+        shares=random.choice(((40, 35, 25), (40, 35, 25), (1, 1, 6), (1, 0, 1))),
+        policy=Policy(
+            fence_after_s=4.0 if profile is Profile.MINORITY else random.choice((1.0, 2.5, 4.0)),
+            reassign=random.choice(("all", "on_demand")),
+            keep_intermediates=random.random() < 0.5,
+            max_unaccepted_jobs=random.choice((1, 8, 1000, 1000)),
+            checkpoint_interval_s=random.choice((0.0, 0.4, 2.0)),
+            push_borders_early=random.random() < 0.7,
+        ),
+        pipeline={
+            "job_seconds": random.choice((0.1, 0.3, 0.5)),
+            "image_bytes": random.choice((16, 16, 16, 24_000)),
+            "failure_rate": random.choice((0.0, 0.05)),
+            "exclusion_rate": random.choice((0.0, 0.05, 0.2)),
+            "straggler_rate": random.choice((0.0, 0.05)),
+            "is_deterministic": random.random() < 0.15,
+        },
+    )
+
+
+def run_seed(seed: int) -> SimulatedCluster:
+    try:
+        return run_cluster(_run_campaign, draw_settings(seed))
+    except Exception as error:
+        error.add_note(f"Replay seed {seed}: python -m tests.simulation.run --seeds {seed} --log-level INFO")
+        raise
+
+
+async def _run_campaign(cluster: SimulatedCluster) -> None:
+    random = Random(f"faults-{cluster.settings.seed}")
+    run_faults = {
+        Profile.TRANSIENT: _run_transient_faults,
+        Profile.PERMANENT: _run_permanent_faults,
+        Profile.MINORITY: _run_minority_crashes,
+    }[get_profile(cluster.settings.seed)]
+    await run_faults(cluster, FaultInjector(cluster, random), random)
+    await cluster.finish_campaign()
+    # No fault of a seed justifies a permanent refusal.
+    check_rule(
+        "P4", "blocked" not in cluster.monitor.view.states, "a status reported the campaign as blocked"
+    )
+
+
+async def _run_minority_crashes(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
+    cluster.monitor.allowed_moves = {MoveReason.REBALANCE}
+    await cluster.wait_for_repairs()
+    await cluster.submit_campaign(site=random.choice(SITES))
+    await asyncio.gather(*(injector.crash_minority(site, CAMPAIGN_WINDOW_S / 2) for site in SITES))
+
+
+async def _run_permanent_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
+    await cluster.wait_for_repairs()
+    await asyncio.gather(
+        cluster.submit_campaign(site=random.choice(SITES)),
+        injector.inject_fault(
+            random.choice((injector.destroy_site, injector.destroy_link)), CAMPAIGN_WINDOW_S / 2
+        ),
+        *(injector.destroy_minority(site, CAMPAIGN_WINDOW_S / 2) for site in SITES),
+    )
+
+
+async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
+    site_loss = random.choice((injector.destroy_site, injector.destroy_site, injector.wipe_site_stores))
+    loss_phase = random.choice((None, None, None, "campaign", "campaign", "publication"))
+    # Publication restores missing copies itself, which would hide a failure of the background repair.
+    is_publication_deferred = loss_phase != "publication" and random.random() < 0.4
+
+    async def inject_faults(phase: str, fault_count: int, window_s: float) -> None:
+        losses = [injector.inject_fault(site_loss, window_s)] if phase == loss_phase else []
+        await asyncio.gather(injector.inject_faults(fault_count, window_s), *losses)
+
+    async def operate_campaign() -> None:
+        await cluster.submit_campaign(site=random.choice(SITES))
+        await cluster.wait_for_acceptance()
+        if not is_publication_deferred:
+            await asyncio.gather(
+                cluster.publish_release(random.choice(SITES)),
+                inject_faults("publication", random.choice((0, 0, 1, 2)), PUBLICATION_WINDOW_S),
+            )
+
+    await asyncio.gather(
+        operate_campaign(), inject_faults("campaign", random.randint(3, 14), CAMPAIGN_WINDOW_S)
+    )
+    if is_publication_deferred:
+        await cluster.wait_for_repairs()

@@ -1,0 +1,99 @@
+"""The parameters of one simulation, and the cluster, campaign and plan that they describe."""
+
+import functools
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from skyledger.config.campaign import (
+    CampaignConfig,
+    ExposuresConfig,
+    Policy,
+    SkyConfig,
+    SyntheticExposures,
+    resolve_pipeline,
+)
+from skyledger.config.cluster import ClusterConfig, SiteConfig
+from skyledger.plan.builder import assemble_plan
+from skyledger.plan.camera import Camera
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.plan import Plan
+from skyledger.plan.synthetic import generate_exposures
+from skyledger.raft.group import Limits
+from tests.simulation import pipeline
+
+SITES = LYRA, WESTHAVEN, NORTHMOOR = ("lyra", "westhaven", "northmoor")
+SKY = SkyConfig(patch_order=6, shard_order=5, shard_jobs=1000)
+
+# Small enough that a tiny campaign compacts, relocates, scrubs and sweeps. Protocol timeouts are unchanged.
+RAFT_LIMITS = Limits(batch_bytes=2048, window_bytes=32 << 10, cache_bytes=8 << 10, segment_bytes=8 << 10)
+SMALL_CONSTANTS = {
+    "skyledger.ledger.server.COMPACTION_CHECK_INTERVAL_S": 2.0,
+    "skyledger.ledger.server.ENTRIES_PER_SNAPSHOT": 6,
+    "skyledger.registry.compaction.MIN_BYTES_PER_SNAPSHOT": 4096,
+    "skyledger.registry.compaction.LOG_TO_SNAPSHOT_RATIO": 1,
+    "skyledger.registry.leader.relocation.INTERVAL_S": 2.0,
+    "skyledger.registry.leader.relocation.MIN_GARBAGE_BYTES": 4096,
+    "skyledger.registry.leader.relocation.MAX_LOG_TO_ROWS_RATIO": 2,
+    "skyledger.registry.leader.publishing.CONFIRM_BATCH_SIZE": 12,
+    "skyledger.registry.leader.reassignment.MIN_STALL_S": 5.0,
+    "skyledger.registry.leader.stores.REPLACE_COPIES_AFTER_S": 4.0,
+    "skyledger.store.cleanup.SWEEP_INTERVAL_S": 3.0,
+    "skyledger.store.scrub.PASS_INTERVAL_S": 6.0,
+    "skyledger.store.staging.PROBE_BYTES": 4096,
+}
+
+
+@dataclass(frozen=True)
+class Settings:
+    seed: int = 0
+    registry_count: int = 3  # The counts are per site.
+    store_count: int = 3
+    worker_count: int = 2
+    slot_count: int = 2
+    plan_seed: int = 0
+    liveness_timeout_s: float = 180.0
+    policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0))
+    shares: tuple[float, ...] = (40, 35, 25)
+    pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
+
+    def build_cluster_config(self) -> ClusterConfig:
+        return ClusterConfig(
+            {
+                site: SiteConfig(
+                    registry=tuple(
+                        f"registry{index}.{site}.invalid:1" for index in range(self.registry_count)
+                    ),
+                    stores=tuple(f"store{index}.{site}.invalid:1" for index in range(self.store_count)),
+                    allowed_pipelines=(pipeline.__name__,),
+                )
+                for site in SITES
+            }
+        )
+
+    def build_campaign_config(self, name: str) -> CampaignConfig:
+        exposures = ExposuresConfig(synthetic=_describe_exposures(self.plan_seed))
+        shares = dict(zip(SITES, self.shares, strict=True))
+        return CampaignConfig(name, exposures, pipeline.PIPELINE, sky=SKY, shares=shares, policy=self.policy)
+
+
+def _describe_exposures(plan_seed: int) -> SyntheticExposures:
+    return SyntheticExposures(count=24, seed=plan_seed, ra=(10, 18), dec=(0.45, 0.9))
+
+
+@functools.cache
+def build_small_plan(plan_seed: int) -> Plan:
+    """Return a strip of about seven shards, observed by a camera with two detectors."""
+    square = np.array([(-0.15, -0.15), (0.15, -0.15), (0.15, 0.15), (-0.15, 0.15)])
+    corners = np.radians([square + np.array([offset, 0]) for offset in (-0.16, 0.16)]).astype(np.float32)
+    exposures = generate_exposures(_describe_exposures(plan_seed))
+    return assemble_plan(
+        exposures, Camera("pair", ("0", "1"), corners), SKY, resolve_pipeline(pipeline.PIPELINE)
+    )
+
+
+@functools.cache
+def build_shared_expander(plan: Plan) -> PlanExpander:
+    """Return one expander for all workers and seeds, since expansion is a pure function of `plan`."""
+    return PlanExpander(plan)

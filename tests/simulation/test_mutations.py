@@ -1,0 +1,31 @@
+"""Disabling a rule must fail a scenario that otherwise passes, with a violation of the expected rule."""
+
+from collections.abc import Callable
+
+import pytest
+
+from tests.simulation import test_outages, test_publication, test_recovery
+from tests.simulation.invariants.violations import ViolationError
+from tests.simulation.mutations import apply_mutations
+
+CASES = [
+    ("no_r2_copies", "R2", test_recovery.test_a_repeated_report_is_a_duplicate),
+    ("no_r2_fsync", "R1", test_recovery.test_a_repeated_report_is_a_duplicate),  # The plan is written first.
+    ("no_r3", "R3", test_recovery.test_a_repeated_report_is_a_duplicate),
+    ("no_r4_same_site", "R4", test_recovery.test_a_repeated_report_is_a_duplicate),
+    ("no_r5_ownership", "R5", test_outages.test_a_fenced_site_that_has_not_read_the_ledger_is_refused),
+    ("no_r6_frontier", "R6", test_recovery.test_a_repeated_report_is_a_duplicate),
+    ("no_r7_closure", "R7", test_recovery.test_a_cut_off_site_that_loses_all_stores_recomputes),
+    ("no_r8_readers", "R8", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
+    ("no_r9_epochs", "R9", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
+    ("no_r9_stale", "R9", test_outages.test_a_cut_off_site_keeps_working_with_a_frozen_view),
+    ("r10_trusts_receipts", "R10", test_publication.test_a_file_at_only_one_site_delays_the_release),
+    ("no_repair", "liveness", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
+    ("idle_takeover", "liveness", test_outages.test_sites_that_wait_for_a_silent_site_take_its_blocks),
+]
+
+
+@pytest.mark.parametrize(("mutation", "rule", "run_scenario"), CASES, ids=[case[0] for case in CASES])
+def test_mutation_is_detected(mutation: str, rule: str, run_scenario: Callable[[], None]) -> None:
+    with apply_mutations(mutation), pytest.raises(ViolationError, match=f"^{rule}:"):
+        run_scenario()

@@ -1,0 +1,165 @@
+"""Sites that are cut off, fenced, destroyed or without workers."""
+
+import asyncio
+import time
+
+import pytest
+
+from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.files import Seal
+from skyledger.protocol.ledger import PROPOSE_COMMAND, Checkpoint, CheckpointBlock, Proposal, Receipt
+from skyledger.protocol.records import MoveReason
+from skyledger.protocol.sites import CONFIRM_FILES, OFFER_BLOCK, PREFETCH_PACKS, Offer
+from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.protocol.store import PUT_PIECES, Piece
+from skyledger.store.client import StoreClient
+from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
+from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+
+
+async def fence_northmoor(cluster: SimulatedCluster) -> Seal:
+    """Return a revoked seal. Northmoor is reachable again, except for its registry, which is still stale."""
+    await start_campaign(cluster, done_job_count=1)
+    cluster.isolate_site(NORTHMOOR)
+    await asyncio.sleep(2)
+    cluster.pipeline.job_seconds = 8.0  # The revoked blocks stay unaccepted, so only their epochs differ.
+    await cluster.wait_until(lambda: MoveReason.FENCE in list_move_reasons(cluster), "northmoor is fenced")
+    await asyncio.sleep(1.5)  # Until the stores' next heartbeats.
+    for host in cluster.list_hosts(NORTHMOOR, Role.REGISTRY):
+        host.process.pause()
+    cluster.heal_site(NORTHMOOR)
+    progress = cluster.find_leader(NORTHMOOR).node.registry.latest_campaign.progress
+    return next(item.seal for item in progress.values() if item.seal and item.seal.input_bytes)
+
+
+@simulate_cluster()
+async def test_a_fenced_site_that_has_not_read_the_ledger_is_refused(cluster: SimulatedCluster) -> None:
+    seal = await fence_northmoor(cluster)
+    pack = cluster.monitor.files.list_packs(seal.manifest)[0]
+
+    async def count_refused_files() -> int:
+        await asyncio.sleep(0.6)
+        return (await cluster.operators[LYRA].get_status()).sites[LYRA].refused_file_count
+
+    stale_registry = cluster.connect_client(NORTHMOOR, Role.REGISTRY)
+    receiver = LeaderClient(stale_registry, cluster.config.list_nodes(LYRA, Role.REGISTRY))
+    initial_count = await count_refused_files()
+    for method, request in ((OFFER_BLOCK, Offer(seal, with_inputs=True)), (PREFETCH_PACKS, [pack])):
+        with pytest.raises(RpcError) as refusal:
+            await receiver.call(method, request, timeout_s=5)
+        assert refusal.value.code == ErrorCode.REVOKED
+    assert await count_refused_files() == initial_count + 2
+
+    # Stores take no uploads from another site, and do not fetch a revoked file even if their registry asks.
+    pieces = [Piece(pack, 0, cluster.monitor.files.get_contents(pack))]
+    with pytest.raises(RpcError) as refusal:
+        await cluster.connect_client(NORTHMOOR, Role.STORE).call(
+            "lyra-store-0", PUT_PIECES, pieces, timeout_s=5
+        )
+    assert refusal.value.code == ErrorCode.FORBIDDEN
+    stores = StoreClient(cluster.connect_client(LYRA, Role.REGISTRY), cluster.config)
+    assert await stores.hold_files([pack], Sourcing((NORTHMOOR,), Purpose.CHECKPOINT)) != [Availability.HELD]
+    assert await count_refused_files() == initial_count + 3
+    assert list(cluster.monitor.files.count_intact_copies(pack)) == [NORTHMOOR]
+
+    ledger = LeaderClient(stale_registry, [host.name for host in cluster.list_hosts(role=Role.REGISTRY)])
+    checkpoint = Checkpoint(CAMPAIGN, [CheckpointBlock(seal, Receipt(seal, LYRA, has_inputs=True))])
+    decision = await ledger.call(PROPOSE_COMMAND, Proposal(NORTHMOOR, time.time(), checkpoint), timeout_s=5)
+    assert decision.offending_blocks == (seal.manifest.block,)
+
+    for host in cluster.list_hosts(NORTHMOOR, Role.REGISTRY):
+        host.process.resume()
+    cluster.pipeline.job_seconds = 0.1
+    copy = cluster.find_leader(LYRA).node.registry.ledger
+    await cluster.wait_until(lambda: not copy.fenced_sites, "northmoor rejoins")
+    await cluster.finish_campaign()
+    status = await cluster.operators[LYRA].get_status()
+    assert status.refused_checkpoint_count == 1
+    assert status.sites[NORTHMOOR].refused_job_count > 0
+    assert not cluster.monitor.files.list_intact_stores(pack)
+
+
+@simulate_cluster(policy=Policy(fence_after_s=60), worker_count=1, pipeline={"job_seconds": 0.8})
+async def test_a_cut_off_site_keeps_working_with_a_frozen_view(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster, done_job_count=1)
+    cluster.isolate_site(LYRA)
+    await asyncio.sleep(3)
+    first = await cluster.operators[LYRA].get_status()
+    await asyncio.sleep(3)
+    second, remote = [await cluster.operators[site].get_status() for site in (LYRA, WESTHAVEN)]
+    assert first.stale and second.stale
+    assert (second.accepted_job_count, second.done_job_count) == (
+        first.accepted_job_count,
+        first.done_job_count,
+    )
+    assert second.local_done_job_count > first.local_done_job_count
+    assert not remote.stale and remote.sites[LYRA].stale
+    assert remote.accepted_job_count > second.accepted_job_count
+    cluster.heal_site(LYRA)
+    await cluster.finish_campaign()
+    assert (await cluster.operators[LYRA].get_status()).sites[LYRA].refused_job_count == 0
+
+
+@simulate_cluster(policy=Policy(fence_after_s=2, reassign="on_demand", keep_intermediates=False))
+async def test_two_sites_take_over_on_demand_and_restore_copies(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_until(lambda: cluster.campaign.count_accepted_jobs() >= 25, "a third is accepted")
+    cluster.destroy_site(LYRA)
+    await cluster.wait_for_acceptance()
+    await cluster.wait_for_repairs()  # Before the publication, which would restore the copies itself.
+    await cluster.finish_campaign()
+    assert (await cluster.operators[WESTHAVEN].get_status()).reassigned_job_count > 0
+
+
+@simulate_cluster()
+async def test_the_publishing_site_is_destroyed_during_publication(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)
+    publication = asyncio.create_task(cluster.publish_release(LYRA))
+    await cluster.wait_for_event(lambda event: event.method is CONFIRM_FILES)
+    cluster.destroy_site(LYRA)
+    assert await publication == await cluster.finish_campaign()
+
+
+@simulate_cluster()
+async def test_a_site_that_missed_the_publication_fetches_its_documents(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    cluster.isolate_site(NORTHMOOR)
+    release = await cluster.publish_release(LYRA)
+    cluster.heal_site(NORTHMOOR)
+    cluster.destroy_site(LYRA)
+    assert await cluster.finish_campaign() == release
+
+
+@simulate_cluster()
+async def test_a_site_without_workers_gives_its_blocks_away(cluster: SimulatedCluster) -> None:
+    for worker in cluster.list_hosts(WESTHAVEN, Role.WORKER):
+        worker.kill()
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    assert {record.owner for record in cluster.campaign.records.values()} == {LYRA, NORTHMOOR}
+    assert MoveReason.FENCE not in list_move_reasons(cluster)
+
+
+@simulate_cluster(
+    policy=Policy(fence_after_s=2, reassign="on_demand"), shares=(1, 0, 1), pipeline={"job_seconds": 0.1}
+)
+async def test_sites_that_wait_for_a_silent_site_take_its_blocks(cluster: SimulatedCluster) -> None:
+    for worker in cluster.list_hosts(WESTHAVEN, Role.WORKER):
+        worker.kill()
+    await cluster.submit_campaign()
+    records, readers = cluster.campaign.records, cluster.plan.graph.readers
+    border = next(
+        record
+        for block, record in records.items()
+        if any(records[reader].owner != record.owner for reader in readers[block])
+    )
+    cluster.destroy_site(border.owner)
+    await cluster.finish_campaign()
+    assert cluster.campaign.records[border.block].epoch > border.epoch

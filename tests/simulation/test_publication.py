@@ -1,0 +1,99 @@
+"""Refused releases, and a campaign that follows a release."""
+
+import asyncio
+
+import pytest
+
+from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.operator import PUBLISH_RELEASE
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import InputError, ReleaseRefusedError
+from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
+from tests.simulation.invariants.outcome import check_accepted_manifests
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, SITES
+
+FAILING_JOBS = {(1, 0): "no astrometric solution", (7, 1): "no flat field", (20, 0): "truncated raw file"}
+
+
+@simulate_cluster(policy=Policy(max_attempts=3), pipeline={"job_seconds": 0.2, "failing_jobs": FAILING_JOBS})
+async def test_jobs_that_always_fail_refuse_the_release(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    for site in SITES:
+        with pytest.raises(ReleaseRefusedError) as refusal:
+            await cluster.publish_release(site)
+        assert refusal.value.is_permanent
+        for (exposure, detector), cause in FAILING_JOBS.items():
+            label = f"exposure {exposure} detector {detector}"
+            assert any(cause in reason and label in reason for reason in refusal.value.reasons)
+    assert cluster.campaign.release is None
+    assert (await cluster.operators[LYRA].get_status()).state == "blocked"
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_published_files_gone_from_every_site_refuse_the_release(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    manifests = [cluster.campaign.get_manifest(block) for block in (1, 2)]
+    for manifest in manifests:
+        pack = cluster.monitor.files.list_packs(manifest, [FileKind.PUBLISHED])[0]
+        for host in cluster.list_hosts(role=Role.STORE):
+            host.disk.lose_file(pack)
+    with pytest.raises(ReleaseRefusedError) as refusal:
+        await cluster.publish_release()
+    assert refusal.value.is_permanent
+    for manifest in manifests:
+        assert any(
+            str(manifest) in reason and "gone from every site" in reason for reason in refusal.value.reasons
+        )
+    assert cluster.campaign.release is None
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_a_file_at_only_one_site_delays_the_release(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)
+    record = cluster.campaign.records[cluster.plan.graph.block_count - 1]
+    stores = [host for host in cluster.list_hosts(role=Role.STORE) if host.site != record.owner]
+    for host in stores:
+        host.disk.lose_file(record.seal.manifest)
+        host.disk.set_full()
+    with pytest.raises(ReleaseRefusedError, match=str(record.seal.manifest)) as refusal:
+        await publish_release(cluster.operators[record.owner])
+    assert not refusal.value.is_permanent
+    for host in stores:
+        host.disk.set_full(False)
+    await cluster.finish_campaign()
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_losing_the_documents_of_an_attempt_is_not_permanent(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    publication = asyncio.create_task(cluster.publish_release())
+    event = await cluster.wait_for_event(
+        lambda event: event.method is PUBLISH_RELEASE and event.request.release
+    )
+    for document in event.request.release.documents.values():
+        for host in cluster.list_hosts(role=Role.STORE):
+            host.disk.lose_file(document)
+    assert await publication == event.request.release
+
+
+@simulate_cluster(policy=Policy(fence_after_s=2, keep_intermediates=False), pipeline={"job_seconds": 0.2})
+async def test_a_second_campaign_leaves_the_first_release_intact(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    with pytest.raises(InputError, match="not yet published"):
+        await cluster.submit_campaign("dr2")
+    first_release = await cluster.finish_campaign()
+    await cluster.submit_campaign("dr2")
+    cluster.isolate_site(LYRA)  # Raises the epochs of block numbers that the first campaign also has.
+    await asyncio.sleep(6)
+    cluster.heal_site(LYRA)
+    assert await cluster.finish_campaign() != first_release
+    assert (await cluster.operators[LYRA].get_status()).reassigned_job_count > 0
+    assert await publish_release(cluster.operators[LYRA], CAMPAIGN) == first_release
+    check_accepted_manifests(cluster.monitor.files, cluster.monitor.ledger.facts[CAMPAIGN], cluster.plan)
