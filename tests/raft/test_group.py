@@ -190,6 +190,21 @@ async def test_corruption_found_by_the_leader_during_catch_up_is_repaired(suffix
     assert leader.start_count == 2
 
 
+@pytest.mark.parametrize("suffix", ["segment", "snapshot"])
+@simulate_test
+async def test_corruption_in_unread_files_is_repaired_node_by_node(suffix):
+    leader, *_ = hosts = await start_cluster()
+    await propose_items(leader)
+    await wait_for_items(hosts, ITEMS)
+    for host in hosts if suffix == "snapshot" else ():
+        await host.compact_log()
+    for host in hosts:
+        corrupt_first_file(host, suffix)
+        await asyncio.sleep(15)
+    assert [host.start_count for host in hosts] == [2, 2, 2]
+    await wait_for_items(hosts, ITEMS)
+
+
 @pytest.mark.parametrize("attribute", ["disk", "runtime_disk"])
 @simulate_test
 async def test_leader_with_a_full_disk_steps_down_and_later_catches_up(attribute, monkeypatch):

@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skyledger.raft import frames
+from skyledger.raft import frames, storage
 from skyledger.raft.errors import SyncFailedError
 from skyledger.raft.log import Entry, Payload, Snapshot
 from skyledger.raft.quorum import Membership, Status
@@ -155,6 +155,16 @@ def test_compaction_removes_covered_segments_and_the_previous_snapshot():
     appends = [[("append", 399)]] * 10
     node, _ = create_node([*appends, [("compact", 5)], [("compact", 5)]])
     assert node.disk.list_directory(GROUP) == [f"{5:016d}.segment", f"{10:016d}.snapshot", "initialized"]
+
+
+def test_scrubber_skips_segments_that_are_compacted_during_its_pass(monkeypatch):
+    monkeypatch.setattr(storage, "SCRUB_BATCH_BYTES", 1)
+    node, _ = create_node([[("append", 399)]] * 10)
+    assert not node.storage.scrub_batch()
+    apply_operation(node, "compact", 10)
+    store_pending_changes(node)
+    # Of the frames that existed when the pass began, only the last one remains.
+    assert [node.storage.scrub_batch() for _ in range(2)] == [False, True]
 
 
 def test_empty_directory_stays_blank_and_cannot_be_initialized_afterwards():

@@ -25,6 +25,8 @@ logger = logging.getLogger(__name__)
 
 BULK_LANE = 1
 DISK_FULL_RETRY_S = 0.25
+SCRUB_BATCH_INTERVAL_S = 1.0
+SCRUB_PASS_INTERVAL_S = 5.0
 
 ValueT = TypeVar("ValueT")
 Service = Callable[[], Coroutine[None, None, None]]
@@ -131,6 +133,7 @@ class Driver:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._run_ticks())
                 tasks.create_task(self._run_writes())
+                tasks.create_task(self._run_scrubber())
                 tasks.create_task(self._run_outputs(tasks))
                 for service in services:
                     tasks.create_task(service())
@@ -160,6 +163,13 @@ class Driver:
             write = self.core.start_write()
             self.core.finish_write(write, await self._call_storage(partial(self._storage.store_write, write)))
             self.notify_change()
+
+    async def _run_scrubber(self) -> None:
+        """Find corruption in unread frames before it accumulates on a majority of the nodes."""
+        while True:
+            await asyncio.sleep(SCRUB_PASS_INTERVAL_S)
+            while not await asyncio.to_thread(self._storage.scrub_batch):
+                await asyncio.sleep(SCRUB_BATCH_INTERVAL_S)
 
     async def _call_storage(self, function: Callable[[], ValueT]) -> ValueT:
         """Run `function` in a thread. While the disk is full, pause the core and retry."""

@@ -13,7 +13,8 @@ class Timing:
 class Limits:
     """Each byte limit may be exceeded by one entry, and `segment_bytes` by one frame."""
 
-    batch_bytes: int = 1 << 20  # One append message or snapshot chunk.
+    # One append message or snapshot chunk. At 1 MiB, catch-up from disk is slower than a saturated leader.
+    batch_bytes: int = 8 << 20
     window_bytes: int = 32 << 20  # Sent to one follower and not yet durable there.
     backlog_bytes: int = 128 << 20  # Proposed, and not yet both applied and durable on the leader.
     cache_bytes: int = 32 << 20  # Durable payloads kept in memory.

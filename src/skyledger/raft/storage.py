@@ -1,9 +1,9 @@
 """Stores a core's writes in append-only segments. Every call blocks, and may come from any thread."""
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import closing
-from typing import cast
+from typing import NamedTuple, cast
 
 from skyledger.raft.directory import (
     SEGMENT,
@@ -23,6 +23,9 @@ from skyledger.raft.state import HardState, RecoveredState, Write
 from skyledger.system.disk import Disk
 from skyledger.system.errors import InputError
 
+SCRUB_BATCH_BYTES = 16 << 20
+SCRUB_MIN_FRAME_BYTES = 64 << 10  # Charged for a smaller frame, which bounds the frames per batch.
+
 
 def initialize_group(disk: Disk, name: str) -> None:
     """R12.6: create the non-blank directory of a node in a new cluster."""
@@ -36,6 +39,11 @@ def initialize_group(disk: Disk, name: str) -> None:
     directory.clear_blank()
 
 
+class Segment(NamedTuple):
+    size: int
+    max_index: int  # The highest entry index in any of its frames.
+
+
 class LogStorage:
     def __init__(self, disk: Disk, runtime_disk: Disk, name: str, segment_bytes: int) -> None:
         self._directory = GroupDirectory(disk, name)
@@ -45,13 +53,14 @@ class LogStorage:
         self._lock = threading.Lock()
         self._is_closed = False
         self._is_blank = True
-        self._max_indexes: dict[int, int] = {}  # The highest entry index of each segment.
+        self._segments: dict[int, Segment] = {}  # By number.
         self._segment_number = 0
         self._segment_offset = 0
         self._snapshot_index = 0
         self._frame_checksum = 0
         self._last_write: Write | None = None
         self._last_stored: StoredPayloads = []
+        self._scrub_pass = self._verify_frames()
 
     def recover_state(self, new_nonce: int) -> RecoveredState:
         """Read the directory. The node takes `new_nonce` unless the restart is warm."""
@@ -90,6 +99,18 @@ class LogStorage:
             self._remove_compacted_files(write.update.snapshot.index)
             return self._last_stored
 
+    def scrub_batch(self) -> bool:
+        """Verify the next stored frames, or raise `CorruptionError`. Return whether a pass has finished."""
+        with self._lock:
+            self._check_open()
+            remaining_bytes = SCRUB_BATCH_BYTES
+            for frame_bytes in self._scrub_pass:
+                remaining_bytes -= max(frame_bytes, SCRUB_MIN_FRAME_BYTES)
+                if remaining_bytes <= 0:
+                    return False
+            self._scrub_pass = self._verify_frames()
+            return True
+
     def set_blank(self) -> None:
         """Durably record that this node has lost data. Call it after `close`."""
         self._runtime_disk.remove_file(self._runtime_path)
@@ -104,6 +125,22 @@ class LogStorage:
     def _check_open(self) -> None:
         if self._is_closed:
             raise ValueError(f"the storage of Raft group {self._directory.name!r} is closed")
+
+    def _verify_frames(self) -> Iterator[int]:
+        """Yield the size of each frame after verifying it. Writes and compactions run between frames."""
+        if self._snapshot_index:
+            yield self._verify_frame(SNAPSHOT, self._snapshot_index, 0, SnapshotRecord)
+        for number, segment in list(self._segments.items()):
+            offset = 0
+            while offset < segment.size and number in self._segments:
+                frame_bytes = self._verify_frame(SEGMENT, number, offset, LogRecord)
+                offset += frame_bytes
+                yield frame_bytes
+
+    def _verify_frame(self, kind: str, number: int, offset: int, record_type: type[RecordT]) -> int:
+        path = self._directory.get_path(kind, number)
+        with closing(open_required_file(self._directory.disk, path)) as file:
+            return read_frame(file, path, offset, record_type).end_offset - offset
 
     def _is_disk_current(self, runtime: RuntimeRecord, last_frame: Frame[LogRecord]) -> bool:
         """R12.7. A process killed during a write leaves one further frame, which no reply relied on."""
@@ -155,8 +192,10 @@ class LogStorage:
         return list(zip(payloads, frame.locations, strict=True))
 
     def _track_frame(self, frame: Frame[LogRecord]) -> None:
-        number = self._segment_number
-        self._max_indexes[number] = max(self._max_indexes.get(number, 0), frame.record.last_index)
+        max_index = self._segments.get(self._segment_number, Segment(0, 0)).max_index
+        self._segments[self._segment_number] = Segment(
+            frame.end_offset, max(max_index, frame.record.last_index)
+        )
         self._segment_offset = frame.end_offset
         self._frame_checksum = frame.checksum
 
@@ -166,10 +205,10 @@ class LogStorage:
             return
         self._directory.remove_file(SNAPSHOT, self._snapshot_index)
         self._snapshot_index = snapshot_index
-        for number, max_index in list(self._max_indexes.items()):
-            if max_index <= snapshot_index and number != self._segment_number:
+        for number, segment in list(self._segments.items()):
+            if segment.max_index <= snapshot_index and number != self._segment_number:
                 self._directory.remove_file(SEGMENT, number)
-                del self._max_indexes[number]
+                del self._segments[number]
 
 
 def _store_frame(
