@@ -1,6 +1,7 @@
 """A finished campaign in memory, behind the interface of `OperatorClient`."""
 
 import asyncio
+import functools
 import hashlib
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -39,6 +40,8 @@ POINTINGS = [(0.0, 0.0), (358.0, 0.8), (10.0, 89.7), (200.0, -89.9)]
 EXCLUDED_DETECTOR = 94
 PATCH_ORDER = 4
 ROWS_PER_PATCH = 100
+
+_get_expander = functools.cache(PlanExpander)
 
 
 def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalog")) -> Plan:
@@ -89,7 +92,7 @@ class FakeCampaign:
         self.stores = FakeStores()
         self.release = None
         self.catalogs: list[pa.Table] = []
-        self._expander = PlanExpander(plan)
+        self._expander = _get_expander(plan)
         contents = encode_plan(plan)
         self.spec = CampaignSpec(
             NAME, describe_document(NAME, contents), plan.graph, plan.pipeline, Policy(), {}

@@ -1,8 +1,9 @@
+import copy
 import shutil
 
 import pytest
 
-from tests.release.campaigns import FakeCampaign, make_plan
+from tests.release.campaigns import FakeCampaign, FakeStores, make_plan
 
 
 @pytest.fixture(scope="session")
@@ -10,9 +11,17 @@ def plan(tmp_path_factory):
     return make_plan(tmp_path_factory.mktemp("plan"))
 
 
-@pytest.fixture
-def campaign(plan):
+@pytest.fixture(scope="session")
+def campaign_template(plan):
     return FakeCampaign(plan)
+
+
+@pytest.fixture
+def campaign(campaign_template):
+    campaign = copy.copy(campaign_template)
+    campaign.stores = FakeStores(dict(campaign.stores.files), dict(campaign.stores.holders))
+    campaign.blocks, campaign.history = dict(campaign.blocks), list(campaign.history)
+    return campaign
 
 
 @pytest.fixture(scope="session")

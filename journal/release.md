@@ -1,0 +1,46 @@
+# Publishing, exporting and verifying
+
+## Comparing schemas without reading the leaves
+
+Leaves with different schemas must refuse the release, but publication counts towards the makespan and the leaves are
+at three sites. Each patch job therefore records a 63-bit hash of its leaf's Arrow schema. Publication reads the patch
+manifests, which it needs for the partition list anyway, and one leaf per distinct hash, at its own site if possible.
+It compares those Parquet schemas and not the hashes, because `string` and `large_string` hash differently and are one
+Parquet type.
+
+## One syncfs, not one fsync per file
+
+An export of Rubin's first year has 540,000 leaves. Seconds to write 5,000 files of 3 kB durably, two runs each:
+
+| Method | Run 1 | Run 2 |
+| --- | --- | --- |
+| `fsync` each, 1 thread | 3.95 | 11.16 |
+| `fsync` each, 16 threads | 4.94 | 6.13 |
+| One `syncfs`, 1 thread | 0.37 | 0.46 |
+| One `syncfs`, 2 threads (chosen) | 0.34 | 0.38 |
+
+I expected concurrent fsyncs to share journal commits; they gave no consistent gain. The cost of `syncfs` is that it
+also waits for other programs' writes to that file system.
+
+## Every byte derives from the root digest
+
+The ownership history is a committed document, and not something that an export writes from the ledger: otherwise it
+could be edited without detection. For the same reason `release.json` has no publication time, and `verify` rebuilds
+the exclusion list, the partition list and the counts and compares their bytes.
+
+`verify` hashes every file before it parses any Parquet. That reads the manifests twice, but the parser only sees
+manifests that match the root digest. Hashing is 9% of the time.
+
+## Measured
+
+1.89M image jobs, 31,880 leaves of 20 rows and 555 blocks, from stores in memory. One run on a machine with a load
+average of 13 to 21 on 32 cores:
+
+| Step | Seconds |
+| --- | --- |
+| Publish, without network | 0.06 |
+| Export | 4.7 |
+| Verify, 1 process | 9.6 |
+| Verify, 4 processes | 4.1 |
+
+Verification spends 30% expanding the plan, 29% on the leaves' footers and 15% on input digests.
