@@ -44,3 +44,6 @@ average of 13 to 21 on 32 cores:
 | Verify, 4 processes | 4.1 |
 
 Verification spends 30% expanding the plan, 29% on the leaves' footers and 15% on input digests.
+
+On real processes with 150 ms round trips (296,163 image jobs, 5,760 leaves, one run on the same busy machine),
+publication took 1.27 s, the export 2.5 s and verification 2.9 s.
