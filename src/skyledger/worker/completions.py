@@ -138,8 +138,8 @@ def _select_outcomes(results: Results) -> IntArray:
 def _concatenate_results(parts: list[Results], indexes: IntArray) -> Results:
     merged = Results(indexes)
     for name in parts[0].outputs:
-        data, sizes = zip(*[part.outputs[name] for part in parts], strict=True)
-        merged.outputs[name] = ByteColumn(b"".join(data), b"".join(sizes))
+        data = b"".join([part.outputs[name].data for part in parts])
+        merged.outputs[name] = ByteColumn(data, b"".join([part.outputs[name].sizes for part in parts]))
     start = 0
     for part in parts:
         if part.failures or part.exclusions or part.leaves:

@@ -114,7 +114,7 @@ class SlotPool:
 
     def _end_call(self, call: Call, _task: asyncio.Task[None]) -> None:
         del self._calls[call]
-        if call.slot_count:
+        if call.slot_count:  # It was cancelled, or it raised and its jobs run again.
             self._outbox.add_cancelled_seconds(self._free_slots(call, call.slot_count))
 
     def _free_slots(self, call: Call, slot_count: int) -> float:

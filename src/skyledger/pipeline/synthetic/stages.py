@@ -18,8 +18,6 @@ from skyledger.system.clock import get_time
 STRAGGLER_FACTOR = 100
 MAX_INLINE_BYTES = 1 << 18  # About 1 ms of computation, for which a switch to a thread is not worthwhile.
 TIMER_RESOLUTION_S = 0.001  # uvloop truncates its clock and rounds its timers to this.
-# Deadlines are rounded up to this share of the median sleep, so that batches share wake-ups of the loop.
-TIMER_SLACK_SHARE = 0.001
 FAILURE_MESSAGE = "synthetic failure, drawn with pipeline.synthetic.failure_rate"
 
 _BatchT = TypeVar("_BatchT", ImageBatch, PatchBatch)
@@ -68,8 +66,6 @@ async def _run_jobs_with_sleep(
     errors = _list_errors(is_failed[order])
     computation_s = (get_time() - started_at) / len(batch)
     deadlines = sleep_s[order] + (started_at + computation_s + TIMER_RESOLUTION_S)
-    if slack_s := TIMER_SLACK_SHARE * median_s:
-        deadlines = np.ceil(deadlines / slack_s) * slack_s
     start = 0
     while start < len(batch):
         while (remaining_s := deadlines.item(start) - get_time()) > 0:
@@ -81,6 +77,7 @@ async def _run_jobs_with_sleep(
 
 
 def _is_small(batch: ImageBatch | PatchBatch) -> bool:
+    # Rendering uses about eight float32 arrays per image.
     job_bytes = 32 * batch.parameters["image_pixels"] ** 2 + batch.parameters["image_bytes"]
     return isinstance(batch, ImageBatch) and len(batch) * job_bytes <= MAX_INLINE_BYTES
 
