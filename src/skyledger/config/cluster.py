@@ -1,9 +1,21 @@
 """The cluster file: sites and the addresses of their nodes. Workers are not listed; they only dial out."""
 
 import enum
+import re
 from functools import cached_property
+from pathlib import Path
 
 import msgspec
+
+from skyledger.config.loading import load_toml
+from skyledger.system.errors import InputError
+
+SITE_COUNT = 3
+REGISTRY_NODE_COUNTS = (3, 5)
+MIN_PACK_COPIES = 2
+
+_SITE_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,31}")  # No "-": it separates the parts of a node name.
+_ADDRESS = re.compile(r"(?:[A-Za-z0-9_.-]+|\[[0-9A-Fa-f:.]+\]):([0-9]{1,5})")
 
 
 class Role(enum.StrEnum):
@@ -13,7 +25,7 @@ class Role(enum.StrEnum):
     OPERATOR = "operator"
 
 
-class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     registry: tuple[str, ...]  # "host:port" of each node
     stores: tuple[str, ...]
     pack_copies: int | None = None
@@ -34,8 +46,12 @@ class Node(msgspec.Struct, frozen=True):
     host: str
     port: int
 
+    @property
+    def address(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
-class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
+
+class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
     sites: dict[str, SiteConfig]
     proxies: tuple[ProxyConfig, ...] = ()
 
@@ -45,9 +61,8 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dic
         for site, config in self.sites.items():
             for role, addresses in ((Role.REGISTRY, config.registry), (Role.STORE, config.stores)):
                 for index, address in enumerate(addresses):
-                    host, _, port = address.rpartition(":")
                     name = f"{site}-{role}-{index}"
-                    nodes[name] = Node(name, site, role, host, int(port))
+                    nodes[name] = Node(name, site, role, *split_address(address))
         return nodes
 
     def list_nodes(self, site: str, role: Role) -> list[str]:
@@ -56,3 +71,78 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dic
     def get_pack_copies(self, site: str) -> int:
         config = self.sites[site]
         return config.pack_copies or (3 if len(config.stores) >= 5 else 2)
+
+    def find_proxy(self, site: str, peer_site: str) -> ProxyConfig | None:
+        return next((proxy for proxy in self.proxies if {*proxy.sites} == {site, peer_site}), None)
+
+    def check_site(self, site: str) -> None:
+        if site not in self.sites:
+            raise InputError(f"unknown site {site!r}; the cluster file has {', '.join(self.sites)}")
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+def load_cluster(path: str | Path) -> ClusterConfig:
+    cluster = load_toml(path, ClusterConfig)
+    try:
+        _validate_sites(cluster)
+        _validate_node_addresses(cluster)
+        _validate_proxies(cluster)
+    except ValueError as error:
+        raise InputError(f"{path}: {error}") from error
+    return cluster
+
+
+def write_cluster(cluster: ClusterConfig, path: str | Path) -> None:
+    Path(path).write_bytes(msgspec.toml.encode(cluster))
+
+
+def _validate_sites(cluster: ClusterConfig) -> None:
+    if len(cluster.sites) != SITE_COUNT:
+        raise ValueError(f"sites: expected {SITE_COUNT} sites, got {len(cluster.sites)}")
+    if len({site.lower() for site in cluster.sites}) != SITE_COUNT:  # Certificates hold them as DNS names.
+        raise ValueError(f"sites: names must differ in more than letter case, got {', '.join(cluster.sites)}")
+    for site, config in cluster.sites.items():
+        key, store_count = f"sites.{site}", len(config.stores)
+        if not _SITE_NAME.fullmatch(site):
+            raise ValueError(f"{key}: a site name is a letter and up to 31 letters, digits or underscores")
+        if len(config.registry) not in REGISTRY_NODE_COUNTS:
+            raise ValueError(f"{key}.registry: expected 3 or 5 addresses, got {len(config.registry)}")
+        if store_count < MIN_PACK_COPIES:
+            raise ValueError(f"{key}.stores: expected {MIN_PACK_COPIES} or more addresses, got {store_count}")
+        if config.pack_copies is not None and not MIN_PACK_COPIES <= config.pack_copies <= store_count:
+            raise ValueError(
+                f"{key}.pack_copies: expected {MIN_PACK_COPIES} to {store_count} (the number of stores), "
+                f"got {config.pack_copies}"
+            )
+
+
+def _validate_node_addresses(cluster: ClusterConfig) -> None:
+    keys_by_address: dict[str, str] = {}
+    for site, config in cluster.sites.items():
+        for field, addresses in (("registry", config.registry), ("stores", config.stores)):
+            for index, address in enumerate(addresses):
+                key = f"sites.{site}.{field}[{index}]"
+                _validate_address(key, address)
+                if keys_by_address.setdefault(address, key) != key:
+                    raise ValueError(f"{key}: {address!r} is already used by {keys_by_address[address]}")
+
+
+def _validate_proxies(cluster: ClusterConfig) -> None:
+    for index, proxy in enumerate(cluster.proxies):
+        key = f"proxies[{index}]"
+        _validate_address(f"{key}.address", proxy.address)
+        for site in proxy.sites:
+            if site not in cluster.sites:
+                raise ValueError(f"{key}.sites: unknown site {site!r}")
+        if cluster.find_proxy(*proxy.sites) is not proxy:
+            raise ValueError(f"{key}.sites: {' and '.join(proxy.sites)} already have a proxy")
+
+
+def _validate_address(key: str, address: str) -> None:
+    match = _ADDRESS.fullmatch(address)
+    if match is None or not 1 <= int(match[1]) <= 65535:
+        raise ValueError(f'{key}: expected "host:port" with a port from 1 to 65535, got {address!r}')

@@ -1,0 +1,27 @@
+"""`skyledger cluster`: commands that prepare a deployment."""
+
+from typing import Annotated
+
+import typer
+
+from skyledger.cli.common import DEFAULT_CLUSTER_PATH, ClusterOption, JsonOption, print_json
+from skyledger.node.setup import initialize_cluster
+
+app = typer.Typer(name="cluster", help="Prepare a deployment.", no_args_is_help=True)
+
+
+@app.command("init")
+def run_init(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: Annotated[str | None, typer.Option(help="Initialize only this site. Default: all sites.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create certificates and registry directories beside the cluster file. Safe to repeat."""
+    report = initialize_cluster(cluster_path, site)
+    if as_json:
+        print_json(report)
+        return
+    for path in (*report.data_directories, *report.certificates):
+        print(f"created {path}")
+    if not report.data_directories and not report.certificates:
+        print("already initialized; nothing changed")

@@ -1,0 +1,56 @@
+"""Options and helpers that several commands share."""
+
+import contextlib
+import os
+from collections.abc import AsyncIterator, Coroutine
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+
+import msgspec
+import typer
+
+from skyledger.config.cluster import Role, load_cluster
+
+if TYPE_CHECKING:
+    from skyledger.client.operator import OperatorClient
+
+ResultT = TypeVar("ResultT")
+
+DEFAULT_CLUSTER_PATH = Path("cluster.toml")
+
+JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
+ClusterOption = Annotated[
+    Path, typer.Option("--cluster", envvar="SKYLEDGER_CLUSTER", help="Path of the cluster file.")
+]
+SiteOption = Annotated[
+    str | None,
+    typer.Option(
+        "--site",
+        envvar="SKYLEDGER_SITE",
+        help="Site to connect to. Default: the first site whose operator key is on this machine.",
+    ),
+]
+
+
+def print_json(value: object) -> None:
+    """Print `value` on one line. It may contain structs, dataclasses and paths."""
+    print(msgspec.json.encode(value, enc_hook=os.fspath).decode(), flush=True)
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    import uvloop  # Deferred, like the imports below, because offline commands do not need it.
+
+    return uvloop.run(coroutine)
+
+
+@contextlib.asynccontextmanager
+async def open_operator(cluster_path: Path, site: str | None) -> AsyncIterator["OperatorClient"]:
+    from skyledger.client.operator import OperatorClient
+    from skyledger.net.rpc import Identity
+    from skyledger.net.tls import find_local_site
+    from skyledger.net.transport import open_network
+
+    cluster, directory = load_cluster(cluster_path), cluster_path.parent
+    site = site or find_local_site(cluster, directory, Role.OPERATOR)
+    async with open_network(cluster, directory, Identity(site, Role.OPERATOR), f"{site}-operator") as network:
+        yield OperatorClient(network, cluster)

@@ -1,0 +1,59 @@
+"""Authorizes and decodes incoming requests, and runs their handlers."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+from skyledger.net.codec import decode_body, encode_body, encode_error
+from skyledger.net.frames import Frame, FrameKind
+from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+MethodTable = dict[bytes, tuple[Method[Any, Any], Callable[[Identity, Any], ResultT]]]  # By method name.
+
+
+class Dispatcher:
+    def __init__(self, site: str) -> None:
+        self._site = site
+        self.handlers: MethodTable[Awaitable[Any]] = {}
+        self.receivers: MethodTable[None] = {}
+
+    async def answer_request(self, caller: Identity, frame: Frame) -> tuple[FrameKind, bytes]:
+        """Return the kind and the body of the response."""
+        try:
+            return FrameKind.REPLY, encode_body(await self._invoke_method(self.handlers, caller, frame))
+        except RpcError as error:
+            return FrameKind.ERROR, encode_error(error)
+        except asyncio.CancelledError:
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            # The handler awaited a future that its owner cancelled. The caller still needs a response.
+            failure = RpcError(ErrorCode.UNAVAILABLE, f"{frame.name.decode()} was cancelled")
+        except Exception as error:
+            logger.exception("handler of %s failed", frame.name.decode())
+            failure = RpcError(ErrorCode.INTERNAL, f"{frame.name.decode()} failed: {error!r}")
+        return FrameKind.ERROR, encode_error(failure)
+
+    def deliver_message(self, caller: Identity, frame: Frame) -> None:
+        try:
+            self._invoke_method(self.receivers, caller, frame)
+        except RpcError as error:
+            logger.warning("dropped a one-way message from %s-%s: %s", caller.site, caller.role, error)
+        except Exception:
+            logger.exception("receiver of %s failed", frame.name.decode())
+
+    def _invoke_method(self, table: MethodTable[ResultT], caller: Identity, frame: Frame) -> ResultT:
+        if (entry := table.get(frame.name)) is None:
+            # Retryable, because a starting node listens before it has registered all its methods.
+            name = frame.name.decode(errors="replace")
+            raise RpcError(ErrorCode.UNAVAILABLE, f"method {name!r} is not registered")
+        method, function = entry
+        if not method.is_allowed(caller, self._site):
+            raise RpcError(
+                ErrorCode.FORBIDDEN,
+                f"role {caller.role} of site {caller.site} may not call {method.name} at site {self._site}",
+            )
+        return function(caller, decode_body(frame.body, method.request_type))

@@ -1,0 +1,81 @@
+"""The wire format inside TLS: a fixed header, a name and a body. This module does no I/O."""
+
+import enum
+import struct
+from typing import NamedTuple
+
+from skyledger.net.rpc import MAX_MESSAGE_BYTES
+
+MAGIC = b"SL"
+VERSION = 1
+HEADER = struct.Struct("!2sBBQBI")  # Magic, version, kind, call id, name size, body size.
+
+
+class FrameKind(enum.IntEnum):
+    REQUEST = 1
+    REPLY = 2
+    ERROR = 3
+    MESSAGE = 4  # One-way.
+    PING = 5
+    PONG = 6
+    TUNNEL = 7  # Asks the server to relay this connection to the named node.
+
+
+_KINDS = {kind.value: kind for kind in FrameKind}
+
+
+class Frame(NamedTuple):
+    kind: FrameKind
+    call_id: int
+    name: bytes
+    body: memoryview
+
+
+class FrameError(Exception):
+    """The peer violated the wire format, so the connection cannot continue."""
+
+
+def encode_prefix(kind: FrameKind, call_id: int, name: bytes, body_size: int) -> bytes:
+    """Return all of a frame but its body, which may be too large to copy."""
+    return HEADER.pack(MAGIC, VERSION, kind, call_id, len(name), body_size) + name
+
+
+class FrameDecoder:
+    """Splits a byte stream into frames. Memory grows with the bytes received, not with declared sizes."""
+
+    def __init__(self) -> None:
+        self._chunks: list[bytes] = []
+        self._missing_bytes = HEADER.size
+
+    def decode_frames(self, chunks: list[bytes]) -> list[Frame]:
+        """Return the frames that `chunks` complete, or raise `FrameError`."""
+        self._chunks += chunks
+        self._missing_bytes -= sum(map(len, chunks))
+        if self._missing_bytes > 0:
+            return []
+        data = b"".join(self._chunks)
+        view, frames, offset = memoryview(data), [], 0
+        while (end := offset + HEADER.size) <= len(data):
+            kind, call_id, name_size, body_size = _decode_header(data, offset)
+            name_offset, body_offset = end, end + name_size
+            end = body_offset + body_size
+            if end > len(data):
+                break
+            frames.append(Frame(kind, call_id, data[name_offset:body_offset], view[body_offset:end]))
+            offset = end
+        self._chunks = [data[offset:]] if offset < len(data) else []
+        self._missing_bytes = end - len(data)
+        return frames
+
+
+def _decode_header(data: bytes, offset: int) -> tuple[FrameKind, int, int, int]:
+    magic, version, kind, call_id, name_size, body_size = HEADER.unpack_from(data, offset)
+    if magic != MAGIC:
+        raise FrameError(f"frame has magic {magic!r}, expected {MAGIC!r}")
+    if version != VERSION:
+        raise FrameError(f"frame has wire format version {version}, expected {VERSION}")
+    if kind not in _KINDS:
+        raise FrameError(f"frame has unknown kind {kind}")
+    if body_size > MAX_MESSAGE_BYTES:
+        raise FrameError(f"frame body of {body_size} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")
+    return _KINDS[kind], call_id, name_size, body_size

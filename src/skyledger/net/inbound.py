@@ -1,0 +1,160 @@
+"""The server end of a connection: runs requests with bounded concurrency, and proves that it is alive."""
+
+import asyncio
+import logging
+import ssl
+from collections import deque
+from dataclasses import dataclass, field
+
+from skyledger.net import liveness
+from skyledger.net.codec import encode_error
+from skyledger.net.dispatch import Dispatcher
+from skyledger.net.frames import Frame, FrameError, FrameKind
+from skyledger.net.relay import Relay
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.net.stream import FrameStream
+from skyledger.net.tasks import TaskSet
+from skyledger.net.tls import Credentials
+
+logger = logging.getLogger(__name__)
+
+HANDSHAKE_TIMEOUT_S = 30.0
+# A connection starts no further request while it is at one of these limits.
+MAX_RUNNING_REQUESTS = 1024
+MAX_RUNNING_REQUEST_BYTES = 128 << 20
+MAX_QUEUED_REPLY_BYTES = 32 << 20
+
+
+@dataclass(frozen=True)
+class ServerState:
+    """What all inbound connections of a node share."""
+
+    credentials: Credentials
+    dispatcher: Dispatcher
+    relay: Relay
+    tasks: TaskSet
+    connections: set["InboundConnection"] = field(default_factory=set)
+
+    def close_connections(self, reason: str, *, inactive_since: float) -> None:
+        for connection in list(self.connections):
+            if connection.active_at <= inactive_since:
+                connection.close(reason)
+        for endpoint in list(self.relay.endpoints):
+            if endpoint.active_at <= inactive_since:
+                endpoint.close()
+
+
+class InboundConnection(FrameStream):
+    _handshake_timer: asyncio.TimerHandle
+
+    def __init__(self, server: ServerState) -> None:
+        super().__init__(server.credentials)
+        self._server = server
+        self._waiting_requests: deque[Frame] = deque()
+        self._running_count = 0
+        self._running_bytes = 0
+        self._pause_timer: asyncio.TimerHandle | None = None  # Set while reading is paused.
+        self._responded_at = self.active_at = self._loop.time()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._server.connections.add(self)
+        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._check_handshake)
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self.active_at = self._loop.time()  # A client sends nothing during a long download.
+
+    def _handle_input(self, frames: list[Frame]) -> None:
+        self.active_at = self._loop.time()
+        if self.peer is None:
+            return
+        for frame in frames:
+            if frame.kind is FrameKind.REQUEST:
+                self._waiting_requests.append(frame)
+            elif frame.kind is FrameKind.MESSAGE:
+                self._server.dispatcher.deliver_message(self.peer, frame)
+            elif frame.kind is FrameKind.PING:
+                self._send_pong()
+            elif frame.kind is FrameKind.TUNNEL and not self.has_received_frame:
+                self._server.tasks.start_task(self._open_tunnel(frame))
+            else:
+                raise FrameError(f"unexpected {frame.kind.name} frame from a client")
+            self.has_received_frame = True
+        self._start_requests()
+        self._send_keepalive()
+
+    def _handle_flush(self) -> None:
+        if self._waiting_requests:
+            self._start_requests()
+
+    def _handle_close(self, reason: str) -> None:
+        self._server.connections.discard(self)
+        self._waiting_requests.clear()
+        self._handshake_timer.cancel()
+        if self._pause_timer is not None:
+            self._pause_timer.cancel()
+
+    def _reject_peer(self, error: ssl.SSLError | FrameError) -> None:
+        logger.warning("closing the connection from %s: %s", self.transport.get_extra_info("peername"), error)
+        if isinstance(error, FrameError):  # The response lets a client of another version report ours.
+            self.write_frame(FrameKind.ERROR, body=encode_error(RpcError(ErrorCode.INVALID, str(error))))
+            self._flush_queue()
+        super()._reject_peer(error)
+
+    def _check_handshake(self) -> None:
+        if self.peer is None:
+            self.close(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
+
+    def _start_requests(self) -> None:
+        """Start requests up to the limits, and read from the socket only while none is waiting."""
+        assert self.peer is not None
+        while (
+            self._waiting_requests
+            and self._running_count < MAX_RUNNING_REQUESTS
+            and self._running_bytes < MAX_RUNNING_REQUEST_BYTES
+            and self.queued_bytes < MAX_QUEUED_REPLY_BYTES
+        ):
+            frame = self._waiting_requests.popleft()
+            self._running_count += 1
+            self._running_bytes += len(frame.body)
+            self._server.tasks.start_task(self._serve_request(self.peer, frame))
+        if self._waiting_requests and self._pause_timer is None:
+            self.transport.pause_reading()
+            self._repeat_keepalive()
+        elif not self._waiting_requests and self._pause_timer is not None:
+            self._pause_timer.cancel()
+            self._pause_timer = None
+            self.transport.resume_reading()
+
+    async def _serve_request(self, caller: Identity, frame: Frame) -> None:
+        kind, body = await self._server.dispatcher.answer_request(caller, frame)
+        self._running_count -= 1
+        self._running_bytes -= len(frame.body)
+        self._responded_at = self._loop.time()
+        self.write_frame(kind, frame.call_id, b"", body)
+
+    async def _open_tunnel(self, frame: Frame) -> None:
+        try:
+            target_transport = await self._server.relay.connect_target(frame.name.decode(errors="replace"))
+        except RpcError as error:
+            self.write_frame(FrameKind.ERROR, frame.call_id, body=encode_error(error))
+        else:
+            self.write_frame(FrameKind.REPLY, frame.call_id)
+            self._server.relay.splice_transports(self.detach_transport(), target_transport)
+
+    def _repeat_keepalive(self) -> None:
+        if not self._is_writing_paused:  # The client is waiting for this node, so it is not idle.
+            self.active_at = self._loop.time()
+        self._send_keepalive()
+        self._pause_timer = self._loop.call_later(liveness.TICK_S, self._repeat_keepalive)
+
+    def _send_keepalive(self) -> None:
+        """Send an unsolicited pong, because the client's ping may be queued behind megabytes of requests."""
+        if self._loop.time() - self._responded_at >= liveness.PING_TICKS * liveness.TICK_S:
+            self._send_pong()
+
+    def _send_pong(self) -> None:
+        self._responded_at = self._loop.time()
+        if not self.queued_bytes:  # Any queued frame serves the same purpose.
+            self.write_frame(FrameKind.PONG)

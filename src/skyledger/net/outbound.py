@@ -1,0 +1,177 @@
+"""The client end of a connection: multiplexes calls and detects a silent server."""
+
+import asyncio
+import contextlib
+import itertools
+import socket
+import struct
+from collections.abc import Callable
+
+from skyledger.config.cluster import Node
+from skyledger.net import liveness
+from skyledger.net.codec import decode_error
+from skyledger.net.frames import Frame, FrameError, FrameKind
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.net.sockets import DialError
+from skyledger.net.stream import FrameStream
+from skyledger.net.tls import Credentials
+
+MAX_QUEUED_BYTES = 64 << 20
+TUNNEL_TIMEOUT_S = 10.0
+
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+
+class OutboundConnection(FrameStream):
+    def __init__(self, credentials: Credentials, target: Node, health: liveness.PathHealth) -> None:
+        super().__init__(credentials, Identity(target.site, target.role))
+        self._target = target
+        self._health = health
+        self._call_ids = itertools.count(1)
+        self._calls: dict[int, asyncio.Future[memoryview]] = {}
+        self._handshake_ended = asyncio.Event()
+        self._queue_drained = asyncio.Event()
+        self._tick_timer: asyncio.TimerHandle | None = None
+        self._silent_ticks = 0
+        self._has_timed_out = False
+        self._has_unconfirmed_message = False  # No byte has arrived since the last one-way message.
+        self._is_opening_tunnel = False
+        self._is_draining = False
+        self.on_close: Callable[[OutboundConnection], None] | None = None
+
+    @property
+    def has_pending_calls(self) -> bool:
+        return bool(self._calls)
+
+    @property
+    def is_queue_full(self) -> bool:
+        return self.queued_bytes >= MAX_QUEUED_BYTES
+
+    async def perform_handshake(self, transport: asyncio.Transport) -> None:
+        """Take ownership of `transport` and authenticate the target, or raise `DialError`."""
+        if transport.is_closing():
+            raise DialError("connection closed before the TLS handshake", is_refusal=True)
+        transport.set_protocol(self)
+        self.connection_made(transport)
+        self._advance_handshake()
+        self._start_ticks()
+        try:
+            await self._handshake_ended.wait()
+        except asyncio.CancelledError:
+            self.close("dial cancelled")
+            raise
+        if self.close_reason is not None:
+            raise DialError(f"TLS handshake failed: {self.close_reason}", is_refusal=not self._has_timed_out)
+
+    async def request_tunnel(self, node: str) -> asyncio.Transport:
+        """Return the socket, spliced by the server to `node`. On failure the connection is closed."""
+        self._is_opening_tunnel = True  # The server would forward a ping to `node`.
+        try:
+            await self.send_request(FrameKind.TUNNEL, node.encode(), b"", TUNNEL_TIMEOUT_S)
+            return self.detach_transport()
+        finally:
+            self.close("tunnel request failed")
+
+    async def send_request(self, kind: FrameKind, name: bytes, body: bytes, timeout_s: float) -> memoryview:
+        """Return the body of the reply, or raise `RpcError`."""
+        call_id = next(self._call_ids)
+        reply: asyncio.Future[memoryview] = self._loop.create_future()
+        self._calls[call_id] = reply
+        self.write_frame(kind, call_id, name, body)
+        self._start_ticks()
+        timer = self._loop.call_later(timeout_s, self._expire_call, reply, name, timeout_s)
+        try:
+            return await reply
+        finally:
+            timer.cancel()
+            del self._calls[call_id]
+
+    def send_message(self, name: bytes, body: bytes) -> None:
+        if not self.is_queue_full:
+            self.write_frame(FrameKind.MESSAGE, 0, name, body)
+            self._has_unconfirmed_message = True
+            self._start_ticks()
+
+    async def wait_for_capacity(self) -> None:
+        while self.is_queue_full:
+            self._queue_drained.clear()
+            await self._queue_drained.wait()
+
+    def close_when_drained(self) -> None:
+        self._is_draining = True
+        self._start_ticks()
+
+    def _handle_input(self, frames: list[Frame]) -> None:
+        self._silent_ticks = 0
+        self._has_unconfirmed_message = False
+        self._health.received_at = self._loop.time()
+        if self.peer is not None and not self._handshake_ended.is_set():
+            self._health.record_handshake(self._loop.time())
+            self._handshake_ended.set()
+        for kind, call_id, _, body in frames:
+            self.has_received_frame = True
+            reply = self._calls.get(call_id)
+            if kind is FrameKind.REPLY:
+                if reply is not None and not reply.done():
+                    reply.set_result(body)
+            elif kind is FrameKind.ERROR:
+                if reply is not None and not reply.done():
+                    reply.set_exception(decode_error(body))
+            elif kind is not FrameKind.PONG:
+                raise FrameError(f"unexpected {kind.name} frame from a server")
+
+    def _handle_flush(self) -> None:
+        if not self.is_queue_full:
+            self._queue_drained.set()
+
+    def _handle_close(self, reason: str) -> None:
+        if self._tick_timer is not None:
+            self._tick_timer.cancel()
+        self._handshake_ended.set()
+        self._queue_drained.set()
+        for reply in self._calls.values():
+            self._fail_call(reply, reason)
+        if self.on_close is not None:
+            self.on_close(self)
+
+    def _expire_call(self, reply: asyncio.Future[memoryview], name: bytes, timeout_s: float) -> None:
+        self._fail_call(reply, f"no reply to {name.decode()} within {timeout_s:.3g} s")
+
+    def _fail_call(self, reply: asyncio.Future[memoryview], reason: str) -> None:
+        if not reply.done():
+            reply.set_exception(build_unreachable_error(self._target, reason))
+
+    def _start_ticks(self) -> None:
+        if self._tick_timer is None:
+            self._silent_ticks = 0
+            self._tick_timer = self._loop.call_later(liveness.TICK_S, self._check_liveness)
+
+    def _check_liveness(self) -> None:
+        """Run once per tick, and only while input is expected, so an idle connection costs nothing."""
+        self._tick_timer = None
+        now, is_handshake = self._loop.time(), self.peer is None
+        if not (is_handshake or self._calls or self._has_unconfirmed_message or self.queued_bytes):
+            if self._is_draining:
+                self.transport.close()
+            return
+        self._silent_ticks += 1
+        if self._health.has_timed_out(now, self._silent_ticks, is_handshake=is_handshake):
+            self._health.record_timeout(now, is_handshake=is_handshake)
+            self._has_timed_out = True
+            self._discard_socket_buffer()
+            self.close(f"no bytes received for {self._silent_ticks * liveness.TICK_S:g} s")
+            return
+        if self._silent_ticks == liveness.PING_TICKS and not is_handshake and not self._is_opening_tunnel:
+            self.write_frame(FrameKind.PING)
+        self._tick_timer = self._loop.call_later(liveness.TICK_S, self._check_liveness)
+
+    def _discard_socket_buffer(self) -> None:
+        """Prevent the kernel from delivering obsolete requests after the partition ends."""
+        if not self.transport.is_closing():
+            with contextlib.suppress(OSError):
+                tcp_socket = self.transport.get_extra_info("socket")
+                tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+
+
+def build_unreachable_error(target: Node, reason: str) -> RpcError:
+    return RpcError(ErrorCode.UNREACHABLE, f"{target.name} ({target.address}) is unreachable: {reason}")

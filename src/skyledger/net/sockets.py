@@ -1,0 +1,106 @@
+"""Opens TCP connections to nodes, through an HTTP CONNECT proxy where the cluster file names one."""
+
+import asyncio
+import re
+
+from skyledger.config.cluster import ClusterConfig, Node, split_address
+
+ATTEMPT_INTERVAL_S = 0.5
+MAX_CONCURRENT_ATTEMPTS = 3
+MAX_PROXY_RESPONSE_BYTES = 8192
+
+_STATUS_LINE = re.compile(rb"HTTP/1\.[01] (\d{3})\b")
+
+
+class DialError(Exception):
+    """`is_refusal` means that the target itself rejected the connection, so no other route can help."""
+
+    def __init__(self, message: str, *, is_refusal: bool = False) -> None:
+        super().__init__(message)
+        self.is_refusal = is_refusal
+
+
+class Connector:
+    def __init__(self, cluster: ClusterConfig, site: str, name: str) -> None:
+        self._cluster = cluster
+        self._site = site
+        self._name = name
+
+    async def open_transport(self, target: Node, timeout_s: float) -> asyncio.Transport:
+        """Return a connected transport, on which the caller sets a protocol, or raise `DialError`.
+
+        The kernel retransmits a lost SYN with exponential back-off, so only a new attempt detects the end
+        of a partition promptly. The first attempt is kept throughout, in case the path is only slow.
+        """
+        attempts: list[asyncio.Task[asyncio.Transport]] = []
+        try:
+            for _ in range(round(timeout_s / ATTEMPT_INTERVAL_S)):
+                if len(attempts) == MAX_CONCURRENT_ATTEMPTS:
+                    _cancel_attempt(attempts.pop(1))
+                attempts.append(asyncio.create_task(self._connect_once(target)))
+                finished, _ = await asyncio.wait(
+                    attempts, timeout=ATTEMPT_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                )
+                if finished:
+                    attempts.remove(attempt := finished.pop())
+                    return attempt.result()
+            raise DialError(f"no TCP connection within {timeout_s:g} s")
+        finally:
+            for attempt in attempts:
+                _cancel_attempt(attempt)
+
+    async def _connect_once(self, target: Node) -> asyncio.Transport:
+        if proxy := self._cluster.find_proxy(self._site, target.site):
+            return await self._connect_through_proxy(target, proxy.address)
+        loop = asyncio.get_running_loop()
+        try:  # Both asyncio and uvloop set TCP_NODELAY.
+            transport, _ = await loop.create_connection(asyncio.Protocol, target.host, target.port)
+        except (OSError, UnicodeError) as error:
+            raise DialError(str(error), is_refusal=isinstance(error, ConnectionError)) from error
+        return transport
+
+    async def _connect_through_proxy(self, target: Node, proxy_address: str) -> asyncio.Transport:
+        loop = asyncio.get_running_loop()
+        try:
+            transport, response = await loop.create_connection(_ProxyResponse, *split_address(proxy_address))
+        except (OSError, UnicodeError) as error:
+            raise DialError(f"proxy {proxy_address}: {error}") from error
+        request = f"CONNECT {target.address} HTTP/1.1\r\nHost: {target.address}\r\nFrom: {self._name}\r\n\r\n"
+        try:
+            if not transport.is_closing():
+                transport.write(request.encode())
+            await response.ended.wait()
+            status = match[1] if (match := _STATUS_LINE.match(response.data)) else None
+            if status != b"200" or not response.data.endswith(b"\r\n\r\n"):
+                message = f"proxy {proxy_address} answered {response.data[:80].strip()!r}"
+                raise DialError(message, is_refusal=status == b"502")
+        except BaseException:
+            transport.abort()
+            raise
+        return transport
+
+
+class _ProxyResponse(asyncio.Protocol):
+    """Reads the response to CONNECT. Nothing follows it, because a TLS server never sends first."""
+
+    def __init__(self) -> None:
+        self.data = b""
+        self.ended = asyncio.Event()
+
+    def data_received(self, data: bytes) -> None:
+        self.data += data
+        if b"\r\n\r\n" in self.data or len(self.data) > MAX_PROXY_RESPONSE_BYTES:
+            self.ended.set()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.ended.set()
+
+
+def _cancel_attempt(attempt: asyncio.Task[asyncio.Transport]) -> None:
+    attempt.cancel()
+    attempt.add_done_callback(_close_unused_transport)
+
+
+def _close_unused_transport(attempt: asyncio.Task[asyncio.Transport]) -> None:
+    if not attempt.cancelled() and attempt.exception() is None:
+        attempt.result().abort()

@@ -1,0 +1,154 @@
+"""Frames over TLS over one TCP connection: the part that clients and servers share.
+
+TLS runs here, on memory BIOs, and not in the event loop. Liveness checks can then count the bytes of an
+incomplete record, and a relayed connection can end its first TLS session and keep the socket.
+"""
+
+import abc
+import asyncio
+import ssl
+from collections import deque
+from typing import cast
+
+from skyledger.net.frames import Frame, FrameDecoder, FrameError, FrameKind, encode_prefix
+from skyledger.net.rpc import Identity
+from skyledger.net.tls import Credentials, format_dns_name
+
+TLS_RECORD_BYTES = 16 << 10
+WRITE_BYTES = 256 << 10  # The unit of encryption: small enough to stay in the CPU cache.
+
+
+class FrameStream(asyncio.Protocol, abc.ABC):
+    transport: asyncio.Transport
+
+    def __init__(self, credentials: Credentials, server_identity: Identity | None = None) -> None:
+        """A client passes the `server_identity` that it requires; a server passes none."""
+        self._loop = asyncio.get_running_loop()
+        self._credentials = credentials
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        if server_identity is None:
+            self._session = credentials.server_context.wrap_bio(
+                self._incoming, self._outgoing, server_side=True
+            )
+        else:
+            self._session = credentials.client_context.wrap_bio(
+                self._incoming, self._outgoing, server_hostname=format_dns_name(server_identity)
+            )
+        self._decoder = FrameDecoder()
+        self._write_queue: deque[bytes | memoryview] = deque()
+        self._is_writing_paused = False
+        self.queued_bytes = 0
+        self.peer: Identity | None = None  # Set by the handshake.
+        self.has_received_frame = False
+        self.close_reason: str | None = None
+
+    @abc.abstractmethod
+    def _handle_input(self, frames: list[Frame]) -> None:
+        """Called after every read from the socket, even one that completes no frame."""
+
+    @abc.abstractmethod
+    def _handle_flush(self) -> None:
+        """Called when `queued_bytes` may have decreased."""
+
+    @abc.abstractmethod
+    def _handle_close(self, reason: str) -> None:
+        """Called once, when the stream ends."""
+
+    def write_frame(self, kind: FrameKind, call_id: int = 0, name: bytes = b"", body: bytes = b"") -> None:
+        """Queue a frame. The frames of one loop iteration share TLS records and a system call."""
+        if self.close_reason is not None:
+            return
+        if not self._write_queue:
+            self._loop.call_soon(self._flush_queue)
+        prefix = encode_prefix(kind, call_id, name, len(body))
+        self.queued_bytes += len(prefix) + len(body)
+        if len(body) <= WRITE_BYTES:
+            self._write_queue += (prefix, body)
+            return
+        view, first_size = memoryview(body), WRITE_BYTES - len(prefix)
+        self._write_queue += (prefix, view[:first_size])
+        for offset in range(first_size, len(body), WRITE_BYTES):
+            self._write_queue.append(view[offset : offset + WRITE_BYTES])
+
+    def close(self, reason: str) -> None:
+        """Close the socket and discard queued frames."""
+        if self.close_reason is None:
+            self.transport.abort()
+            self._end_stream(reason)
+
+    def detach_transport(self) -> asyncio.Transport:
+        """End the stream and return its open socket. The caller must set a new protocol on it."""
+        self._flush_queue()
+        if self.close_reason is None:
+            self._end_stream("converted to a tunnel")
+        return self.transport
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close(f"connection lost: {exc}" if exc else "connection closed by the peer")
+
+    def eof_received(self) -> None:
+        self.connection_lost(None)  # The transport would first wait until its write buffer is sent.
+
+    def data_received(self, data: bytes) -> None:
+        if self.close_reason is not None:
+            return
+        self._incoming.write(data)
+        try:
+            if self.peer is None:
+                self._advance_handshake()
+            self._handle_input(self._decoder.decode_frames(self._decrypt_records()) if self.peer else [])
+        except (ssl.SSLError, FrameError) as error:
+            self._reject_peer(error)
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self._loop.call_soon(self._flush_queue)
+
+    def _end_stream(self, reason: str) -> None:
+        self.close_reason = reason
+        self._write_queue.clear()
+        self.queued_bytes = 0
+        self._handle_close(reason)
+
+    def _reject_peer(self, error: ssl.SSLError | FrameError) -> None:
+        self.transport.write(self._outgoing.read())  # The TLS alert, if there is one.
+        self.close(str(error))
+
+    def _advance_handshake(self) -> None:
+        try:
+            self._session.do_handshake()
+        except ssl.SSLWantReadError:
+            pass
+        else:
+            self.peer = self._credentials.identify_peer(self._session)
+        self.transport.write(self._outgoing.read())
+
+    def _decrypt_records(self) -> list[bytes]:
+        records, incoming, read_record = [], self._incoming, self._session.read
+        try:
+            while incoming.pending:
+                if not (record := read_record(TLS_RECORD_BYTES)):
+                    raise ssl.SSLError(ssl.SSL_ERROR_ZERO_RETURN, "TLS session closed by the peer")
+                records.append(record)
+        except ssl.SSLWantReadError:
+            pass
+        return records
+
+    def _flush_queue(self) -> None:
+        queue = self._write_queue
+        while queue and not self._is_writing_paused and not self.transport.is_closing():
+            parts, size = [], 0
+            while queue and size < WRITE_BYTES:
+                parts.append(part := queue.popleft())
+                size += len(part)
+            self.queued_bytes -= size
+            self._session.write(parts[0] if len(parts) == 1 else b"".join(parts))
+            self.transport.write(self._outgoing.read())
+        if self.close_reason is None:
+            self._handle_flush()

@@ -1,0 +1,96 @@
+"""Loads a process's certificates, and maps a peer's certificate to its identity."""
+
+import ssl
+from pathlib import Path
+from typing import Any
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.rpc import Identity
+from skyledger.system.errors import InputError
+
+AUTHORITY = "ca"  # The file stem of a site's CA. The other stems are roles.
+
+
+def get_site_directory(directory: Path, site: str) -> Path:
+    return directory / "certificates" / site
+
+
+def get_certificate_path(directory: Path, site: str, stem: str) -> Path:
+    return get_site_directory(directory, site) / f"{stem}.crt"
+
+
+def get_key_path(directory: Path, site: str, stem: str) -> Path:
+    return get_site_directory(directory, site) / f"{stem}.key"
+
+
+def format_site_domain(site: str) -> str:
+    return f"{site.lower()}.skyledger.internal"
+
+
+def format_dns_name(identity: Identity) -> str:
+    """Return the subject alternative name that proves `identity`. It is never resolved."""
+    return f"{identity.role}.{format_site_domain(identity.site)}"
+
+
+def find_local_site(cluster: ClusterConfig, directory: Path, role: Role) -> str:
+    """Return the first site for which `directory` has the private key of `role`."""
+    for site in cluster.sites:
+        if get_key_path(directory, site, role).exists():
+            return site
+    raise InputError(f"no file matches {get_key_path(directory, '*', role)}; run `skyledger cluster init`")
+
+
+class Credentials:
+    """The TLS contexts of one process. Both require TLS 1.3 and a peer certificate from a site's CA."""
+
+    def __init__(self, cluster: ClusterConfig, directory: Path, identity: Identity) -> None:
+        self.identity = identity
+        authority_paths = {site: get_certificate_path(directory, site, AUTHORITY) for site in cluster.sites}
+        self._issuers = {site: _read_authority_subject(path) for site, path in authority_paths.items()}
+        identities = [Identity(site, role) for site in cluster.sites for role in Role]
+        self._identities = {format_dns_name(each): each for each in identities}
+        self.client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, directory, identity)
+        self.server_context = _create_context(ssl.PROTOCOL_TLS_SERVER, directory, identity)
+        self.server_context.num_tickets = 0  # Sessions are never resumed.
+        for path in authority_paths.values():
+            self.client_context.load_verify_locations(path)
+            self.server_context.load_verify_locations(path)
+
+    def identify_peer(self, session: ssl.SSLObject) -> Identity:
+        """Return the identity in the verified certificate of `session`, or raise `ssl.SSLError`."""
+        certificate: dict[str, Any] = session.getpeercert() or {}
+        names = [value for kind, value in certificate.get("subjectAltName", ()) if kind == "DNS"]
+        identity = self._identities.get(names[0]) if len(names) == 1 else None
+        if identity is None:
+            raise ssl.SSLError(ssl.SSL_ERROR_SSL, f"certificate names {names}, not one site and role")
+        # A CA that a site supplies itself may lack the name constraint of a generated one.
+        if certificate["issuer"] != self._issuers[identity.site]:
+            raise ssl.SSLError(ssl.SSL_ERROR_SSL, f"{names[0]} was not issued by the CA of {identity.site}")
+        return identity
+
+
+def _read_authority_subject(path: Path) -> object:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(path)
+    except OSError as error:
+        raise InputError(
+            f"{path}: {error.strerror}; run `skyledger cluster init`, or copy the file from its site"
+        ) from error
+    authorities = context.get_ca_certs()
+    if len(authorities) != 1:
+        raise InputError(f"{path}: expected 1 CA certificate, got {len(authorities)}")
+    return authorities[0]["subject"]
+
+
+def _create_context(protocol: int, directory: Path, identity: Identity) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    certificate_path = get_certificate_path(directory, identity.site, identity.role)
+    key_path = get_key_path(directory, identity.site, identity.role)
+    try:
+        context.load_cert_chain(certificate_path, key_path)
+    except OSError as error:
+        raise InputError(f"cannot load {certificate_path} with {key_path}: {error.strerror}") from error
+    return context

@@ -1,0 +1,141 @@
+"""The `Network` of a real process: multiplexed RPC over mutual TLS."""
+
+import asyncio
+import contextlib
+import math
+import re
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+
+from skyledger.config.cluster import ClusterConfig, Node
+from skyledger.net.channel import Channel
+from skyledger.net.codec import decode_body, encode_body
+from skyledger.net.dialer import Dialer
+from skyledger.net.dispatch import Dispatcher
+from skyledger.net.frames import FrameKind
+from skyledger.net.inbound import InboundConnection, ServerState
+from skyledger.net.relay import Relay
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
+from skyledger.net.sockets import Connector
+from skyledger.net.tasks import TaskSet
+from skyledger.net.tls import Credentials
+from skyledger.system.errors import InputError, SkyledgerError
+
+LISTEN_BACKLOG = 4096
+IDLE_TIMEOUT_S = 60.0
+
+_PROCESS_NAME = re.compile(r"[!-~]{1,255}")  # It is sent to proxies in an HTTP header.
+
+
+@contextlib.asynccontextmanager
+async def open_network(
+    cluster: ClusterConfig, directory: Path, identity: Identity, name: str
+) -> AsyncIterator[Network]:
+    """`directory` contains the cluster file. The network listens if `name` is a node of `cluster`."""
+    cluster.check_site(identity.site)
+    if not _PROCESS_NAME.fullmatch(name):
+        raise InputError(f"name {name!r} must be 1 to 255 printable ASCII characters without spaces")
+    network = TlsNetwork(cluster, Credentials(cluster, directory, identity), name)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(network.close)
+        if name in cluster.nodes:
+            listener = await network.start_listener(cluster.nodes[name])
+            stack.callback(listener.close)
+        yield network
+
+
+class TlsNetwork:
+    def __init__(self, cluster: ClusterConfig, credentials: Credentials, name: str) -> None:
+        self.identity = credentials.identity
+        self._loop = asyncio.get_running_loop()
+        self._cluster = cluster
+        self._tasks = TaskSet()
+        connector = Connector(cluster, self.identity.site, name)
+        self._dialer = Dialer(cluster, credentials, connector)
+        self._dispatcher = Dispatcher(self.identity.site)
+        relay = Relay(cluster, self.identity, connector)
+        self._server = ServerState(credentials, self._dispatcher, relay, self._tasks)
+        self._channels: dict[tuple[str, int, str | None], Channel] = {}
+        self._is_closed = False
+        self._tasks.start_task(self._close_idle_connections())
+
+    async def call(
+        self,
+        target: str,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_s: float,
+        lane: int = CONTROL_LANE,
+        via_site: str | None = None,
+    ) -> ReplyT:
+        if self._is_closed:
+            raise RpcError(ErrorCode.UNREACHABLE, f"cannot call {target}: the network is closed")
+        channel = self._use_channel(target, lane, via_site)
+        connection = channel.connection
+        if connection is None or connection.is_queue_full:
+            deadline = self._loop.time() + timeout_s
+            connection = await channel.acquire_connection(timeout_s)
+            timeout_s = deadline - self._loop.time()
+        name = method.name.encode()
+        reply = await connection.send_request(FrameKind.REQUEST, name, encode_body(request), timeout_s)
+        return decode_body(reply, method.reply_type)
+
+    def send(
+        self, target: str, method: Method[RequestT, None], message: RequestT, *, lane: int = CONTROL_LANE
+    ) -> None:
+        if not self._is_closed:
+            self._use_channel(target, lane, None).send_message(method.name.encode(), encode_body(message))
+
+    def register_handler(
+        self, method: Method[RequestT, ReplyT], handler: Callable[[Identity, RequestT], Awaitable[ReplyT]]
+    ) -> None:
+        self._dispatcher.handlers[method.name.encode()] = (method, handler)
+
+    def register_receiver(
+        self, method: Method[RequestT, None], receiver: Callable[[Identity, RequestT], None]
+    ) -> None:
+        self._dispatcher.receivers[method.name.encode()] = (method, receiver)
+
+    async def start_listener(self, node: Node) -> asyncio.Server:
+        try:
+            return await self._loop.create_server(
+                lambda: InboundConnection(self._server), node.host, node.port, backlog=LISTEN_BACKLOG
+            )
+        except OSError as error:
+            raise SkyledgerError(f"{node.name} cannot listen on {node.address}: {error}") from error
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for channel in self._channels.values():
+            channel.close("the network is closed")
+        self._server.close_connections("the network is closed", inactive_since=math.inf)
+        await self._tasks.cancel_tasks()
+        # The loop reports a connection a few iterations after accepting it.
+        self._server.close_connections("the network is closed", inactive_since=math.inf)
+
+    def _use_channel(self, target: str, lane: int, via_site: str | None) -> Channel:
+        channel = self._channels.get((target, lane, via_site))
+        if channel is None:
+            channel = self._channels[target, lane, via_site] = self._create_channel(target, via_site)
+        channel.used_at = self._loop.time()
+        return channel
+
+    def _create_channel(self, target: str, via_site: str | None) -> Channel:
+        node = self._cluster.nodes.get(target)
+        if node is None:
+            raise RpcError(ErrorCode.INVALID, f"target {target!r} is not a node of the cluster")
+        if via_site is not None and via_site not in self._cluster.sites:
+            raise RpcError(ErrorCode.INVALID, f"via_site {via_site!r} is not a site of the cluster")
+        is_endpoint = via_site in (self.identity.site, node.site)  # Every route passes through these.
+        return Channel(self._dialer, self._tasks, node, None if is_endpoint else via_site)
+
+    async def _close_idle_connections(self) -> None:
+        while True:
+            await asyncio.sleep(IDLE_TIMEOUT_S / 4)
+            now = self._loop.time()
+            for key, channel in list(self._channels.items()):
+                if now - channel.used_at > IDLE_TIMEOUT_S and not channel.has_pending_calls:
+                    self._channels.pop(key).close("idle timeout")
+            # Live clients close first, so the server's close never races with a new request.
+            self._server.close_connections("idle timeout", inactive_since=now - 2 * IDLE_TIMEOUT_S)
