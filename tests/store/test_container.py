@@ -52,4 +52,4 @@ def test_other_version_is_an_error_but_not_corruption():
 def test_paths_encode_the_file_and_other_paths_are_ignored():
     assert parse_path(format_path(FILE)) == parse_path(format_partial_path(FILE)) == FILE
     assert parse_path(format_path(FILE) + ".backup") is None
-    assert parse_path(format_path(FILE).replace("/1/", "/01/")) is None
+    assert parse_path(format_path(FILE).replace("+1+", "+01+")) is None

@@ -6,7 +6,7 @@ import pytest
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.storage import Availability
 from skyledger.store.container import open_container
-from skyledger.store.layout import FILES_DIRECTORY, format_path, list_parents, parse_path
+from skyledger.store.layout import FILES_DIRECTORY, format_path, parse_path
 from tests.store.harness import LOCAL, MEGABYTE, make_file, simulate_test, start_cluster, wait_for_heartbeats
 
 
@@ -46,7 +46,6 @@ async def test_unsynced_file_found_at_start_is_durable_once_held(seed):
     file, contents = make_file(5000)
     holders = cluster.rank_stores(file)[:2]
     for store in holders:
-        cluster.disks[store].make_directory(list_parents(file)[0])
         with open_container(cluster.disks[store], format_path(file), file, create=True) as container:
             container.write_chunks(0, contents)
     await cluster.restart_stores(holders, loses_power=False)

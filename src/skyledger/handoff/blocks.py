@@ -1,11 +1,16 @@
 """Expands a block into its manifest and packs, so that the registry keeps no state for single files."""
 
+from itertools import islice
+
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.storage import Availability, BlockFiles
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.storage import Availability, BlockFiles, Sourcing
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import gather_results
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.server import validate_files
+
+MAX_READ_ATTEMPTS = 2
 
 
 class BlockCoordinator:
@@ -15,20 +20,41 @@ class BlockCoordinator:
 
     async def hold_blocks(self, _caller: Identity, blocks: list[BlockFiles]) -> list[Availability]:
         validate_files([block.manifest for block in blocks])
-        return await gather_results(map(self._hold_block, blocks))
+        groups: dict[Sourcing, list[BlockFiles]] = {}
+        for block in blocks:
+            groups.setdefault(block.sourcing, []).append(block)
+        results: dict[BlockFiles, Availability] = {}
+        for group_results in await gather_results(map(self._hold_group, groups.values())):
+            results |= group_results
+        return [results[block] for block in blocks]
 
-    async def _hold_block(self, block: BlockFiles) -> Availability:
-        # Reading the manifest can reveal that its copies are corrupt. The second attempt replaces them.
-        for _ in range(2):
-            [availability] = await self._client.hold_files([block.manifest], block.sourcing)
+    async def _hold_group(self, blocks: list[BlockFiles]) -> dict[BlockFiles, Availability]:
+        """Hold the manifests of blocks with equal sourcing in one call, then their packs in another."""
+        sourcing = blocks[0].sourcing
+        manifest_results = await self._client.hold_files([block.manifest for block in blocks], sourcing)
+        expansions = await gather_results(map(self._expand_block, blocks, manifest_results))
+        pack_results = iter(
+            await self._client.hold_files([pack for _, packs in expansions for pack in packs], sourcing)
+        )
+        return {
+            block: max([availability, *islice(pack_results, len(packs))])
+            for block, (availability, packs) in zip(blocks, expansions, strict=True)
+        }
+
+    async def _expand_block(
+        self, block: BlockFiles, availability: Availability
+    ) -> tuple[Availability, list[FileRef]]:
+        """Given the availability of the block's manifest, return its updated value and the packs to hold."""
+        for _ in range(MAX_READ_ATTEMPTS):
             if availability > Availability.DEGRADED or not block.kinds:
-                return availability
+                return availability, []
             try:
                 packs = await self._pack_lists.list_packs(block.manifest)
             except RpcError as error:
                 if error.code == ErrorCode.INVALID:
                     raise
-                continue
-            packs = [pack for pack in packs if pack.kind in block.kinds]
-            return max([availability, *await self._client.hold_files(packs, block.sourcing)])
-        return Availability.UNREACHABLE
+                # The read may have revealed that the manifest's copies are corrupt.
+                [availability] = await self._client.hold_files([block.manifest], block.sourcing)
+            else:
+                return availability, [pack for pack in packs if pack.kind in block.kinds]
+        return Availability.UNREACHABLE, []

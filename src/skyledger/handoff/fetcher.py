@@ -53,8 +53,8 @@ class Fetcher:
     def start_links(self, name: str) -> None:
         for site, link in self.links.items():
             self._tasks.create_task(link.run())
-            for store in Placement(self._cluster, site).rank_stores(name.encode())[:EAGER_CONNECTION_COUNT]:
-                self._tasks.create_task(link.open_connection(store))
+            ranking = Placement(self._cluster, site).rank_stores(name.encode())
+            link.open_connections(ranking[:EAGER_CONNECTION_COUNT])
 
     async def fetch_file(self, file: FileRef, sourcing: Sourcing, sources: Mapping[str, list[str]]) -> bool:
         """Try the stores in `sources`, site by site. Return whether this store now holds `file`."""

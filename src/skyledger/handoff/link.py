@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from itertools import zip_longest
 
@@ -61,18 +62,29 @@ class InboundLink:
             download.unrequested_chunks.clear()
             result.set_result(is_held)
 
-    async def open_connection(self, store: str) -> None:
-        """Connect ahead of the first transfer, and measure the round trip before any queue forms."""
+    def open_connections(self, stores: Sequence[str]) -> None:
+        """Connect ahead of the first transfer, and measure each route's round trip before any queue forms."""
+        for store in stores:
+            self._tasks.create_task(self._open_connection(store, None))
+        if self._scheduler.detour_site:
+            self._tasks.create_task(self._open_connection(stores[0], self._scheduler.detour_site))
+
+    async def _open_connection(self, store: str, via_site: str | None) -> None:
         for delay_s in CONNECT_RETRY_DELAYS_S:
             await asyncio.sleep(delay_s)
             with suppress(RpcError):
                 for _ in range(2):  # The first call includes the handshake.
                     sent_at = get_time()
                     await self._network.call(
-                        store, READ_RANGES, [], timeout_s=CONNECT_TIMEOUT_S, lane=FIRST_BULK_LANE
+                        store,
+                        READ_RANGES,
+                        [],
+                        timeout_s=CONNECT_TIMEOUT_S,
+                        lane=FIRST_BULK_LANE,
+                        via_site=via_site,
                     )
-                self._scheduler.windows[None].record_round_trip(get_time() - sent_at)
-                self._scheduler.sources[store].record_reply(get_time(), None, FIRST_BULK_LANE)
+                self._scheduler.record_round_trip(via_site, get_time() - sent_at)
+                self._scheduler.sources[store].record_reply(get_time(), via_site, FIRST_BULK_LANE)
                 return
 
     async def run(self) -> None:

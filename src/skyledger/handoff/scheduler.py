@@ -12,6 +12,8 @@ from skyledger.store.placement import SMALL_FILE_BYTES
 # Counts the cost of a file on disk and on the wire, and keeps a request under MAX_REQUEST_FILES.
 MIN_EXTENT_BYTES = 2048
 SILENCE_TIMEOUT_S = 3.0
+REROUTE_LATENCY_FACTOR = 0.85  # The queue delay of the window supplies the rest.
+MAX_REROUTE_LATENCY_S = 0.8
 
 
 @dataclass(slots=True, eq=False)
@@ -34,8 +36,16 @@ class LinkScheduler:
         self.windows = {via_site: Window() for via_site in (None, detour_site)}
         self.requests: dict[Request, None] = {}  # In flight, oldest first.
         self._detour = DetourPolicy()
-        self._detour_site = detour_site
+        self.detour_site = detour_site
         self._failing_since = math.inf  # The first failure after the last reply.
+
+    def record_round_trip(self, via_site: str | None, latency_s: float) -> None:
+        self.windows[via_site].record_round_trip(latency_s)
+        if via_site is not None:
+            # While the direct link is down, the network takes the detour unasked. That delay is no queue.
+            self.windows[None].min_target_latency_s = min(
+                REROUTE_LATENCY_FACTOR * latency_s, MAX_REROUTE_LATENCY_S
+            )
 
     def is_silent(self, now: float) -> bool:
         """Return whether calls fail and no store of the site has answered for a while."""
@@ -46,7 +56,7 @@ class LinkScheduler:
 
     def plan_requests(self, now: float, backlog_bytes: int) -> list[Request]:
         """Fill the windows with the most urgent chunks."""
-        routes = [self._detour_site, None] if self._detour_site and self._detour.is_enabled else [None]
+        routes = [self.detour_site, None] if self.detour_site and self._detour.is_enabled else [None]
         requests = [request for via_site in routes for request in self._fill_window(now, via_site)]
         direct = self.windows[None]
         is_saturated = direct.get_free_bytes() < direct.get_request_bytes()

@@ -10,16 +10,20 @@ INITIAL_WINDOW_BYTES = 512 << 10
 MAX_WINDOW_BYTES = 256 << 20
 MAX_REQUEST_BYTES = 1 << 20
 REQUESTS_PER_WINDOW = 16  # A reset loses partly received replies, so each is a small part of the window.
-QUEUE_DELAY_S = 0.2
+ZERO_DELAY_WINDOW_BYTES = 1 << 30
+# At 150 ms, the target latency is 0.48 s for a window of 256 KiB and 0.36 s for 16 MiB.
+BASE_LATENCY_FACTOR = 1.6
+DELAY_PER_HALVING_S = 0.02
 MAX_GROWTH = 2.5
-FAIRNESS_BYTES = 16 << 10  # An additive term makes the windows of stores that share a link converge.
 FILTER_SAMPLE_COUNT = 4
-REBASE_AFTER_S = 5.0
+COLLAPSE_FACTOR = 16
+REBASE_AFTER_S = 3.0
+MAX_REBASED_LATENCY_S = 0.4  # Bounds the error if the delay is a queue after all.
 MIN_HEDGE_DELAY_S = 2.0
 
 
 class Window:
-    """Delay-based congestion control, after FAST TCP: keep QUEUE_DELAY_S of data queued at the link.
+    """Delay-based congestion control, after FAST TCP: keep only a short queue at the link.
 
     All stores see the same queue, so they share the link without coordination. Everything else waits in the
     receiver's priority queue, where it can still be reordered.
@@ -29,8 +33,10 @@ class Window:
         self.size = float(INITIAL_WINDOW_BYTES)
         self.in_flight_bytes = 0
         self.hedged_bytes = 0
+        self.min_target_latency_s = 0.0
         self._base_latency_s = math.inf
         self._latencies: deque[float] = deque(maxlen=FILTER_SAMPLE_COUNT)
+        self._peak_size = self.size
         self._collapsed_at = math.inf
 
     def get_request_bytes(self) -> int:
@@ -53,17 +59,25 @@ class Window:
         self._latencies.append(latency_s)
         # A queue delays every reply, whereas a slow disk or a new connection delays only some.
         latency_s = max(min(self._latencies), 1e-6)
-        ratio = min((self._base_latency_s + QUEUE_DELAY_S) / latency_s, MAX_GROWTH)
-        target = concurrent_bytes * ratio + FAIRNESS_BYTES
+        # A small window tolerates more delay than a large one, so windows that share a link converge.
+        queue_delay_s = DELAY_PER_HALVING_S * math.log2(ZERO_DELAY_WINDOW_BYTES / self.size)
+        target_s = max(BASE_LATENCY_FACTOR * self._base_latency_s, self.min_target_latency_s) + queue_delay_s
+        ratio = min(target_s / latency_s, MAX_GROWTH)
+        target_size = concurrent_bytes * ratio
         if ratio >= 1:
-            target = max(target, self.size)  # A partly used window says nothing about the link's capacity.
+            target_size = max(target_size, self.size)  # A partly used window says nothing about capacity.
         weight = min(1.0, (4 if ratio >= 2 else 1) * reply_bytes / self.size)
-        self.size = min(max(self.size + weight * (target - self.size), MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
-        self._update_base(now, latency_s, is_collapsed=ratio < 1 and self.size < 2 * MIN_WINDOW_BYTES)
+        self.size = min(
+            max(self.size + weight * (target_size - self.size), MIN_WINDOW_BYTES), MAX_WINDOW_BYTES
+        )
+        self._update_base(now, latency_s)
 
-    def _update_base(self, now: float, latency_s: float, *, is_collapsed: bool) -> None:
-        """A delay that persists at the minimum window comes from a longer route or from other traffic."""
+    def _update_base(self, now: float, latency_s: float) -> None:
+        """A delay that persists after the window has collapsed comes from a longer route or other traffic."""
+        self._peak_size = max(self._peak_size, self.size)
+        is_collapsed = self.size <= max(self._peak_size / COLLAPSE_FACTOR, 1.5 * MIN_WINDOW_BYTES)
         self._collapsed_at = min(self._collapsed_at, now) if is_collapsed else math.inf
         if now - self._collapsed_at > REBASE_AFTER_S:
-            self._base_latency_s = latency_s
+            self._base_latency_s = max(self._base_latency_s, min(latency_s, MAX_REBASED_LATENCY_S))
+            self._peak_size = self.size
             self._collapsed_at = math.inf

@@ -32,7 +32,6 @@ class Inventory:
         self._blocks: dict[BlockKey, dict[FileRef, int]] = {}
         self._commit_count = 0
         self._unsynced_files: set[FileRef] = set()  # Found at the start, and possibly only in the page cache.
-        self._synced_epochs: set[tuple[str, int, int]] = set()  # Their directories are durable.
         self._copies_in_flight: Counter[FileRef] = Counter()
         self._committer: Batcher[tuple[FileRef, str], FileState] = Batcher(tasks, self._commit_batch)
         self._commit_lock = asyncio.Lock()
@@ -93,10 +92,7 @@ class Inventory:
     async def _commit_batch(self, staged: list[tuple[FileRef, str]]) -> list[FileState]:
         files = [file for file, _ in staged]
         async with self._commit_lock:
-            epochs = {(file.campaign, file.block, file.epoch): file for file in files}
-            first_files = [file for epoch, file in epochs.items() if epoch not in self._synced_epochs]
-            await asyncio.to_thread(self._directory.install_files, staged, first_files)
-            self._synced_epochs.update(epochs)
+            await asyncio.to_thread(self._directory.install_files, staged)
             self._commit_count += 1
             self._add_files(files)
         # A retention update may have arrived during the write.
@@ -136,7 +132,6 @@ class Inventory:
             if file in files and files[file] <= commit_count:
                 logger.warning("dropping %s: it is corrupt or missing", file)
                 del files[file]
-                self._synced_epochs.clear()  # Directories may be missing too.
                 self.contents_token = self._random.getrandbits(63)
                 await asyncio.to_thread(self._directory.remove_files, [file])
 

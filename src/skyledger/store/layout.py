@@ -1,9 +1,13 @@
-"""Paths in a store's directory. A path encodes the whole `FileRef`, so listing rebuilds the index."""
+"""Paths in a store's directory. A name encodes the whole `FileRef`, so listing rebuilds the index.
+
+Complete files share one directory, so that one fsync commits any number of them.
+"""
 
 import re
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
+from skyledger.system.disk import Disk
 
 FILES_DIRECTORY = "files"
 PARTIAL_DIRECTORY = "partial"  # Files that arrive in pieces. They survive a restart.
@@ -32,29 +36,33 @@ def validate_file(file: FileRef) -> None:
     raise RpcError(ErrorCode.INVALID, f"{file}: {problem}")
 
 
-def format_path(file: FileRef) -> str:
-    name = f"{_KIND_NAMES[file.kind]}-{file.digest.hex()}-{file.size}"
-    return f"{FILES_DIRECTORY}/{file.campaign}/{file.block}/{file.epoch}/{name}"
+def format_path(file: FileRef, directory: str = FILES_DIRECTORY) -> str:
+    prefix = f"{file.campaign}+{file.block}+{file.epoch}"
+    return f"{directory}/{prefix}+{_KIND_NAMES[file.kind]}+{file.digest.hex()}+{file.size}"
 
 
 def format_partial_path(file: FileRef) -> str:
-    return f"{PARTIAL_DIRECTORY}/{'+'.join(format_path(file).split('/')[1:])}"
+    return format_path(file, PARTIAL_DIRECTORY)
 
 
 def parse_path(path: str) -> FileRef | None:
-    """Invert `format_path` and `format_partial_path`. Return None for any other path."""
+    """Invert `format_path`. Return None for any other path."""
+    directory, _, name = path.partition("/")
     try:
-        _, campaign, block, epoch, name = re.split(r"[/+]", path)
-        kind, digest, size = name.split("-")
+        campaign, block, epoch, kind, digest, size = name.split("+")
         file = FileRef(
             campaign, int(block), int(epoch), FileKind[kind.upper()], bytes.fromhex(digest), int(size)
         )
     except (KeyError, ValueError):
         return None
-    return file if path == format_path(file) or path == format_partial_path(file) else None
+    return file if path == format_path(file, directory) else None
 
 
-def list_parents(file: FileRef) -> list[str]:
-    """Return the directories that contain `file`, innermost first."""
-    parts = format_path(file).split("/")
-    return ["/".join(parts[:depth]) for depth in range(len(parts) - 1, 0, -1)]
+def list_files(disk: Disk, directory: str) -> list[FileRef]:
+    return [file for name in disk.list_directory(directory) if (file := parse_path(f"{directory}/{name}"))]
+
+
+def create_directories(disk: Disk) -> None:
+    for directory in (FILES_DIRECTORY, PARTIAL_DIRECTORY, TEMPORARY_DIRECTORY):
+        disk.make_directory(directory)
+    disk.sync_directory("")

@@ -21,7 +21,7 @@ from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
-SYNC_THREAD_COUNT = 4  # For one request. Concurrent fsyncs share a commit of the file system's journal.
+SYNC_THREAD_COUNT = 8  # For one request. Concurrent fsyncs share a commit of the file system's journal.
 MAX_PARTIAL_FILES = 16384
 PARTIAL_FILE_TIMEOUT_S = 48 * 3600.0
 SHORT_PARTIAL_FILE_TIMEOUT_S = 60.0

@@ -10,7 +10,13 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import Piece
 from skyledger.store.container import count_chunks, open_container
-from skyledger.store.layout import PARTIAL_DIRECTORY, TEMPORARY_DIRECTORY, format_partial_path, parse_path
+from skyledger.store.layout import (
+    PARTIAL_DIRECTORY,
+    TEMPORARY_DIRECTORY,
+    create_directories,
+    format_partial_path,
+    list_files,
+)
 from skyledger.system.disk import Disk
 
 PROBE_BYTES = 1 << 20
@@ -29,8 +35,7 @@ class StagingArea:
                 container.handle.sync()
 
     def list_partial_files(self) -> list[FileRef]:
-        names = self._disk.list_directory(PARTIAL_DIRECTORY)
-        return [file for name in names if (file := parse_path(f"{PARTIAL_DIRECTORY}/{name}"))]
+        return list_files(self._disk, PARTIAL_DIRECTORY)
 
     def find_missing_chunks(self, file: FileRef) -> BitMap:
         """Checksums identify the chunks that survived a crash, so partial files need no fsync."""
@@ -59,8 +64,7 @@ class StagingArea:
         """Return whether writes succeed."""
         path = f"{TEMPORARY_DIRECTORY}/probe"
         try:
-            self._disk.make_directory(PARTIAL_DIRECTORY)
-            self._disk.make_directory(TEMPORARY_DIRECTORY)
+            create_directories(self._disk)
             with closing(self._disk.open_file(path, create=True)) as handle:
                 handle.write(0, bytes(PROBE_BYTES))
                 handle.sync()

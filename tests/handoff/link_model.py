@@ -1,0 +1,55 @@
+"""Real schedulers on a modelled link. No bytes move, so gigabytes take a moment."""
+
+import heapq
+import itertools
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from skyledger.handoff.queue import Download
+from skyledger.handoff.scheduler import LinkScheduler
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.storage import Purpose
+from skyledger.store.container import count_chunks
+
+ROUND_TRIP_S = 0.15
+FILE_BYTES = 20_000_000
+
+
+@dataclass(frozen=True)
+class Reply:
+    time: float
+    store_index: int
+    size: int
+    latency_s: float
+
+
+def make_scheduler(backlog_bytes: float, detour_round_trip_s: float) -> LinkScheduler:
+    scheduler = LinkScheduler("northmoor")
+    scheduler.record_round_trip(None, ROUND_TRIP_S)
+    scheduler.record_round_trip("northmoor", detour_round_trip_s)
+    file = FileRef("dr1", 1, 1, FileKind.INPUT, bytes(32), FILE_BYTES)
+    for _ in range(int(backlog_bytes // FILE_BYTES) + 1):
+        chunks = BitMap(range(count_chunks(FILE_BYTES)))
+        scheduler.queue.add_download(Download(file, ["first", "second"], {Purpose.INPUT: 0.0}, chunks))
+    return scheduler
+
+
+def simulate_link(mbit_s, start_times, duration_s, round_trip_s=ROUND_TRIP_S) -> list[Reply]:
+    """Run one store for each of `start_times` through one FIFO queue."""
+    bytes_per_s = mbit_s * 1e6 / 8
+    schedulers = [
+        make_scheduler(2 * bytes_per_s * duration_s, max(2 * ROUND_TRIP_S, round_trip_s)) for _ in start_times
+    ]
+    sequences = itertools.count()
+    events = sorted((time, next(sequences), index, None) for index, time in enumerate(start_times))
+    replies, idle_at = [], 0.0
+    while events[0][0] < duration_s:
+        now, _, index, answered = heapq.heappop(events)
+        if answered:
+            schedulers[index].record_reply(now, answered, answered.size)
+            replies.append(Reply(now, index, answered.size, now - answered.sent_at))
+        for request in schedulers[index].plan_requests(now, 0):
+            idle_at = max(idle_at, now + round_trip_s / 2) + request.size / bytes_per_s
+            heapq.heappush(events, (idle_at + round_trip_s / 2, next(sequences), index, request))
+    return replies

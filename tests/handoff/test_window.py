@@ -1,0 +1,28 @@
+import pytest
+
+from tests.handoff.link_model import simulate_link
+
+
+def compute_mbit_s(replies, duration_s) -> float:
+    return 8e-6 * sum(reply.size for reply in replies) / duration_s
+
+
+@pytest.mark.parametrize(("mbit_s", "store_count"), [(16, 3), (1000, 1), (1000, 40), (10_000, 3)])
+def test_stores_fill_the_link_with_a_short_queue(mbit_s, store_count):
+    replies = [reply for reply in simulate_link(mbit_s, [0] * store_count, 5) if reply.time > 3]
+    assert compute_mbit_s(replies, 2) > 0.97 * mbit_s
+    assert max(reply.latency_s for reply in replies) < 0.6
+
+
+@pytest.mark.parametrize("mbit_s", [16, 1000])
+def test_late_store_gets_a_share_of_a_saturated_link(mbit_s):
+    replies = [
+        reply for reply in simulate_link(mbit_s, [0, 5], 25) if reply.time > 20 and reply.store_index == 1
+    ]
+    assert compute_mbit_s(replies, 5) > 0.2 * mbit_s
+
+
+@pytest.mark.parametrize("round_trip_s", [0.3, 0.5])
+def test_rerouting_is_not_taken_for_a_queue(round_trip_s):
+    replies = [reply for reply in simulate_link(1000, [0] * 3, 50, round_trip_s) if reply.time > 45]
+    assert compute_mbit_s(replies, 5) > 900
