@@ -20,10 +20,15 @@ lint: .venv/installed-lint
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
-.venv/installed: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install --quiet --editable .
+# pip does not compile an editable install. Under PYTHONDONTWRITEBYTECODE every node would, at each start.
+define install_package
+	$(BIN)/pip install --quiet --editable '$(1)'
+	$(BIN)/python -m compileall -q src
 	touch $@
+endef
+
+.venv/installed: pyproject.toml | $(BIN)/pip
+	$(call install_package,.)
 
 .venv/installed-%: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install --quiet --editable '.[$*]'
-	touch $@
+	$(call install_package,.[$*])

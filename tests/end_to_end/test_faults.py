@@ -7,7 +7,7 @@ pytestmark = runs_cluster
 CAMPAIGN = """
 name = "faults"
 exposures.synthetic = { count = 40, ra = [20, 30], dec = [-4, 4] }
-sky = { patch_order = 6 }
+sky = { patch_order = 6, shard_jobs = 1000 }
 policy = { fence_after_s = 4 }
 pipeline.synthetic = { image_seconds = 0.2, rows_per_patch = 10 }
 testbed.slots_per_worker = 40

@@ -17,7 +17,7 @@ pytestmark = runs_cluster
 SCENARIO = """
 name = "user"
 exposures.synthetic = { count = 4, ra = [10, 14], dec = [-2, 2] }
-sky = { patch_order = 6 }
+sky = { patch_order = 6, shard_jobs = 200 }
 policy = { max_attempts = 2 }
 testbed = { slots_per_worker = 4, store_nodes = 2, round_trip_ms = 20, timeout_s = 120 }
 
@@ -106,7 +106,7 @@ def test_signal_leaves_no_process_and_no_node_data(tmp_path, signal_number):
     command = [*SKYLEDGER_COMMAND, *write_inputs(tmp_path, "time.sleep(100)", scenario)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, start_new_session=True) as runner:
         try:
-            assert any("fault started" in line for line in runner.stderr)
+            assert any("fault started" in line for line in runner.stderr), read_report(tmp_path / "output")
             assert len(list_session_processes(runner.pid)) > 20
             runner.send_signal(signal_number)
             assert "Traceback" not in runner.communicate(timeout=60)[1]
