@@ -1,0 +1,126 @@
+"""Groups events into calls, completions and faults."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from tests.history.checker.events import Event
+
+
+class Assignment(NamedTuple):
+    site: str
+    block: int
+    epoch: int
+
+    def __str__(self) -> str:
+        return f"block {self.block}, epoch {self.epoch} at {self.site}"
+
+
+@dataclass
+class Call:
+    request: Event
+    reply: Event | None = None  # None: the result is unknown.
+    error: Event | None = None
+
+    def __str__(self) -> str:
+        return f"{self.request.data['method']} of {self.request.process} at tick {self.request.tick}"
+
+
+@dataclass
+class Completion:
+    """One transmission of a completion. A retry is another."""
+
+    call: Call
+    assignment: Assignment
+    inputs_digest: str
+    fingerprints: dict[int, str]  # By job.
+    verdict: dict[str, Any] | None
+
+    @property
+    def is_acknowledged(self) -> bool:
+        return self.verdict is not None and not self.verdict["is_revoked"]
+
+    def select_possible_winners(self) -> dict[int, str]:
+        """Return the results that were acknowledged as their job's first, or whose verdict is unknown."""
+        if self.verdict is None:
+            return self.fingerprints
+        refused_jobs = (
+            self.fingerprints if self.verdict["is_revoked"] else set(self.verdict["duplicate_jobs"])
+        )
+        return {job: value for job, value in self.fingerprints.items() if job not in refused_jobs}
+
+
+@dataclass
+class Fault:
+    """`marks` is keyed by machine and phase: "begin" precedes the injection, "active" follows it, and
+    "end" precedes the undoing. A missing mark only widens the interval in which the fault may have acted."""
+
+    action: str
+    site: str
+    peer: str | None = None
+    role: str | None = None
+    count: int = 1
+    marks: dict[tuple[str, str], Event] = field(default_factory=dict)
+
+    def get_interval(self, machine: str) -> tuple[float, float]:
+        begin, end = self.marks.get((machine, "begin")), self.marks.get((machine, "end"))
+        return begin.time_s if begin else -math.inf, end.time_s if end else math.inf
+
+    def may_affect(self, event: Event, recovery_s: float) -> bool:
+        begin = self.marks.get((event.machine, "begin"))
+        is_earlier = begin is not None and event.precedes(begin)
+        return not is_earlier and event.time_s <= self.get_interval(event.machine)[1] + recovery_s
+
+    def covers_call(self, call: Call, delay_s: float) -> bool:
+        """Return whether the fault was in effect from `delay_s` before the request until the answer."""
+        machine, answer = call.request.machine, call.reply or call.error
+        active, end = self.marks.get((machine, "active")), self.marks.get((machine, "end"))
+        if active is None or answer is None or (end is not None and end.precedes(answer)):
+            return False
+        return active.precedes(call.request) and call.request.time_s >= active.time_s + delay_s
+
+
+class History:
+    def __init__(self, events: list[Event]) -> None:
+        """`events` are ordered by tick within each machine, and so are all lists here."""
+        self.calls: defaultdict[str, list[Call]] = defaultdict(list)  # By method.
+        self.exports = [event for event in events if event.kind == "export"]
+        self.site_sizes = {event.site: event.data for event in events if event.kind == "header"}
+        self.faults = _collect_faults(events)
+        pending: dict[tuple[str, int], Call] = {}
+        for event in events:
+            if event.kind == "request":
+                pending[event.machine, event.tick] = call = Call(event)
+                self.calls[event.data["method"]].append(call)
+            elif event.kind in ("reply", "error"):
+                setattr(pending.pop((event.machine, event.data["request"])), event.kind, event)
+        self.completions = [item for call in self.calls["work.report"] for item in _list_completions(call)]
+
+    def list_replies(self, method: str) -> list[tuple[Call, dict[str, Any]]]:
+        return [(call, call.reply.data) for call in self.calls[method] if call.reply]
+
+
+def _list_completions(call: Call) -> list[Completion]:
+    items = call.request.data["completions"]
+    verdicts = call.reply.data["verdicts"] if call.reply else [None] * len(items)
+    return [
+        Completion(
+            call,
+            Assignment(call.request.site, item["block"], item["epoch"]),
+            item["inputs_digest"],
+            dict(zip(item["jobs"], item["fingerprints"], strict=True)),
+            verdict,
+        )
+        for item, verdict in zip(items, verdicts, strict=True)
+    ]
+
+
+def _collect_faults(events: list[Event]) -> list[Fault]:
+    marks = [event for event in events if event.kind == "fault"]
+    faults = {mark.data["id"]: Fault(**mark.data["fault"]) for mark in marks if mark.data["phase"] == "begin"}
+    for mark in marks:
+        if mark.data["id"] not in faults:
+            raise ValueError(f"fault {mark.data['id']!r} has no mark of phase 'begin'")
+        faults[mark.data["id"]].marks[mark.machine, mark.data["phase"]] = mark
+    return list(faults.values())

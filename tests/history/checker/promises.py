@@ -1,0 +1,85 @@
+"""Checks a history against P1 to P4. Nothing in this package imports skyledger."""
+
+import itertools
+from collections.abc import Iterator
+
+from tests.history.checker import counts, durability, isolation, publication, versions
+from tests.history.checker.history import History
+from tests.history.checker.release import Release
+
+MAX_VIOLATIONS_PER_CHECK = 5
+REQUIRED_METHODS = ("work.poll", "work.report", "campaign.status", "campaign.records", "release.publish")
+
+
+def check_recording(history: History, _release: Release) -> Iterator[str]:
+    """Reject a history with too few events for the other checks, or with an exception in a server."""
+    for method in REQUIRED_METHODS:
+        if not history.list_replies(method):
+            yield f"the history has no reply to {method}"
+    for call in itertools.chain.from_iterable(history.calls.values()):
+        if call.error and call.error.data["code"] == "internal":
+            yield f"{call} failed with an internal error: {call.error.data['message']}"
+
+
+CHECKS = {
+    "history": (check_recording,),
+    "P1": (
+        durability.check_acknowledged_results,
+        durability.check_revocation_causes,
+        counts.check_local_done_counts,
+    ),
+    "P2": (
+        versions.check_first_acknowledgements,
+        versions.check_epoch_owners,
+        versions.check_accepted_manifests,
+        versions.check_released_results,
+        versions.check_consumed_inputs,
+    ),
+    "P3": (
+        counts.check_overcounts,
+        counts.check_monotonic_acceptance,
+        isolation.check_stale_marks,
+        isolation.check_frozen_views,
+        isolation.check_isolated_progress,
+    ),
+    "P4": (
+        publication.check_release_contents,
+        publication.check_root_digests,
+        publication.check_publication_order,
+        publication.check_exports,
+        publication.check_refusals,
+    ),
+}
+
+
+def find_violations(history: History, release: Release) -> list[str]:
+    return [
+        f"{promise} {check.__name__}: {message}"
+        for promise, checks in CHECKS.items()
+        for check in checks
+        for message in itertools.islice(check(history, release), MAX_VIOLATIONS_PER_CHECK)
+    ]
+
+
+def measure_coverage(history: History, release: Release) -> dict[str, int]:
+    """Count the events that the checks had to judge."""
+    revoked = {item for event in release.reassignments for item in durability.list_revoked_assignments(event)}
+    acknowledged = [item for item in history.completions if item.is_acknowledged]
+    return {
+        "acknowledged_jobs": sum(len(item.select_possible_winners()) for item in acknowledged),
+        "duplicate_jobs": sum(len(item.verdict["duplicate_jobs"]) for item in acknowledged),
+        "voided_jobs": sum(
+            len(item.select_possible_winners()) for item in acknowledged if item.assignment in revoked
+        ),
+        "isolated_jobs": isolation.count_isolated_jobs(history),
+        "unanswered_reports": sum(item.verdict is None for item in history.completions),
+        "consumed_images": sum(map(len, release.consumed_images.values())),
+        "statuses": len(history.list_replies("campaign.status")),
+        "stale_statuses": sum(reply["stale"] for _, reply in history.list_replies("campaign.status")),
+        "submissions": len(history.list_replies("campaign.submit")),
+        "refused_publications": sum(
+            bool(reply["reasons"]) for _, reply in history.list_replies("release.publish")
+        ),
+        "exports": sum(bool(event.data["release"]) for event in history.exports),
+        "faults": len(history.faults),
+    }

@@ -1,0 +1,114 @@
+"""Reads an exported release, as docs/releases.md and docs/formats.md describe it."""
+
+import base64
+import hashlib
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import pyarrow.parquet as pq
+
+from tests.history.checker.rows import fingerprint_manifest_row
+
+# Columns in which `tests.history.pipeline` lists the inputs that a patch job read.
+INPUT_COLUMNS = ["input_exposure_id", "input_detector", "input_sha256"]
+
+ImageKey = tuple[str, int]  # Exposure id and detector.
+
+
+@dataclass
+class Block:
+    site: str
+    epoch: int
+    digest: str
+    fingerprints: list[str]  # By job.
+    inputs: dict[int, str] = field(default_factory=dict)  # Manifest digests by block.
+
+
+@dataclass
+class Release:
+    root_digest: str
+    tree_digest: str
+    job_count: int
+    reassignments: list[dict[str, Any]]
+    blocks: dict[int, Block] = field(default_factory=dict)
+    images: dict[ImageKey, bytes | None] = field(default_factory=dict)  # Digests of the "image" outputs.
+    consumed_images: dict[int, list[tuple[ImageKey, bytes]]] = field(default_factory=dict)  # By patch.
+    file_errors: list[str] = field(default_factory=list)
+
+
+def hash_tree(directory: Path) -> str:
+    """Return one digest over the paths and contents of all files."""
+    return _hash_listing("", _hash_files(directory))
+
+
+def load_release(directory: Path) -> Release:
+    digests = _hash_files(directory)
+    summary = json.loads((directory / "release.json").read_text())
+    release = Release(
+        root_digest=summary["root_digest"],
+        tree_digest=_hash_listing("", digests),
+        job_count=summary["image_job_count"] + summary["patch_job_count"],
+        reassignments=json.loads((directory / "ownership.json").read_text())["history"],
+    )
+    root_files = {
+        path: digest
+        for path, digest in digests.items()
+        if path.startswith(("plan.bin", "ownership.json", "provenance/", "catalog/")) and "Npix=" not in path
+    }
+    if (root_digest := _hash_listing("skyledger.release.v1\n", root_files)) != release.root_digest:
+        release.file_errors.append(f"the files have root digest {root_digest}, not {release.root_digest}")
+    leaves = {int(path.stem.removeprefix("Npix=")): path for path in directory.glob("catalog/**/Npix=*")}
+    for path in sorted(directory.glob("provenance/*/*.parquet")):
+        for row in _load_manifest(release, path):
+            if "patch" in row:
+                _load_leaf(release, row, leaves.pop(row["patch"], None))
+            elif (key := (str(row["exposure_id"]), row["detector"])) in release.images:
+                release.file_errors.append(f"exposure and detector {key} have two rows")
+            else:
+                release.images[key] = row.get("image_sha256")
+    release.file_errors += [f"no manifest names {path}" for path in leaves.values()]
+    return release
+
+
+def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
+    file = pq.ParquetFile(path)
+    header = json.loads(file.metadata.metadata[b"skyledger.manifest.v1"])
+    rows = file.read().to_pylist()
+    if header["block"] in release.blocks:
+        release.file_errors.append(f"block {header['block']} has two manifests")
+    release.blocks[header["block"]] = Block(
+        site=header["site"],
+        epoch=header["epoch"],
+        digest=_hash_file(path),
+        fingerprints=[fingerprint_manifest_row(row, list(header["outputs"])) for row in rows],
+        inputs={block: base64.b64decode(digest).hex() for _, block, _, _, digest, _ in header["inputs"]},
+    )
+    return rows
+
+
+def _load_leaf(release: Release, row: dict[str, Any], path: Path | None) -> None:
+    expected_digest = row["catalog_sha256"].hex() if row["catalog_size"] else None
+    if (digest := path and _hash_file(path)) != expected_digest:
+        release.file_errors.append(f"patch {row['patch']} has leaf {digest}; expected {expected_digest}")
+    elif path and INPUT_COLUMNS[0] in (file := pq.ParquetFile(path)).schema_arrow.names:
+        inputs = zip(*file.read(INPUT_COLUMNS).to_pydict().values(), strict=True)
+        release.consumed_images[row["patch"]] = [
+            ((exposure_id, detector), image_digest) for exposure_id, detector, image_digest in inputs
+        ]
+
+
+def _hash_file(path: Path) -> str:
+    return hashlib.sha256(path.read_bytes()).hexdigest()
+
+
+def _hash_files(directory: Path) -> dict[str, str]:
+    return {
+        str(path.relative_to(directory)): _hash_file(path) for path in directory.rglob("*") if path.is_file()
+    }
+
+
+def _hash_listing(prefix: str, digests: dict[str, str]) -> str:
+    lines = "".join(f"{digests[path]}  {path}\n" for path in sorted(digests))
+    return hashlib.sha256((prefix + lines).encode()).hexdigest()

@@ -1,0 +1,112 @@
+"""A small valid history. Lyra is cut off and fenced, and westhaven redoes its image block 1."""
+
+import hashlib
+from typing import Any
+
+from tests.history.checker.events import Event
+from tests.history.checker.history import History
+from tests.history.checker.promises import find_violations
+from tests.history.checker.release import Block, Release
+
+IMAGE_MANIFEST, PATCH_MANIFEST = "11" * 32, "22" * 32
+INPUTS_DIGESTS = [hashlib.sha256(bytes.fromhex(IMAGE_MANIFEST)).hexdigest(), hashlib.sha256().hexdigest()]
+
+
+class Example:
+    """Tests plant violations by editing `release` or the data in `requests`, `replies` and `events`."""
+
+    def __init__(self) -> None:
+        self.events: list[Event] = []
+        self.requests: dict[str, dict[str, Any]] = {}
+        self.replies: dict[str, dict[str, Any]] = {}
+        self.fault: dict[str, Any] = {"action": "isolate_site", "site": "lyra"}
+        self.time_s = 0.0
+        self.release = Release(
+            root_digest="root",
+            tree_digest="tree",
+            job_count=3,
+            reassignments=[
+                {"reason": "fence", "previous_owner": "lyra", "blocks": [{"block": 1, "epoch": 2}]}
+            ],
+            blocks={
+                0: Block("westhaven", 1, PATCH_MANIFEST, ["patch"], {1: IMAGE_MANIFEST}),
+                1: Block("westhaven", 2, IMAGE_MANIFEST, ["new-0", "new-1"]),
+            },
+            images={("7", 0): b"new"},
+            consumed_images={99: [(("7", 0), b"new")]},
+        )
+        self._record_outage()
+        self._record_publication()
+
+    def list_failed_checks(self) -> set[str]:
+        violations = find_violations(History(self.events), self.release)
+        return {violation.split()[1].rstrip(":") for violation in violations}
+
+    def add_event(self, site: str | None, kind: str, **data: Any) -> Event:
+        self.events.append(Event("machine", f"{site}", site, len(self.events), self.time_s, kind, data))
+        return self.events[-1]
+
+    def add_call(self, name: str, site: str, method: str, request: dict[str, Any], **reply: Any) -> None:
+        event = self.add_event(site, "request", method=method, target=f"{site}-registry-0", **request)
+        self.requests[name] = event.data
+        self.replies[name] = self.add_event(site, "reply", request=event.tick, **reply).data
+
+    def add_report(self, name: str, site: str, block: int, epoch: int, results: dict[int, str]) -> None:
+        completion = {"block": block, "epoch": epoch, "inputs_digest": INPUTS_DIGESTS[block]}
+        completion |= {"jobs": list(results), "fingerprints": list(results.values())}
+        verdict = {"is_revoked": False, "duplicate_jobs": []}
+        self.add_call(name, site, "work.report", {"completions": [completion]}, verdicts=[verdict])
+
+    def add_status(self, name: str, site: str, *, is_cut: bool = False, **counts: tuple[int, int]) -> None:
+        """`counts` has each site's accepted and done job counts."""
+        sites = {
+            key: {"stale": is_cut and key != site, "accepted_job_count": accepted, "done_job_count": done}
+            for key, (accepted, done) in counts.items()
+        }
+        accepted, done = map(sum, zip(*counts.values(), strict=True))
+        status = {"stale": is_cut and site == "lyra", "accepted_job_count": accepted, "done_job_count": done}
+        status |= {"total_job_count": 3, "local_done_job_count": counts[site][1]}
+        self.add_call(name, site, "campaign.status", {}, sites=sites, release=None, **status)
+
+    def add_records(self, name: str, changes: list[list[Any]], release: str | None = None) -> None:
+        reply = {"history_length": 1, "unaccepted_block_count": 0 if release else 2}
+        self.add_call(name, "westhaven", "campaign.records", {}, changes=changes, release=release, **reply)
+
+    def _record_outage(self) -> None:
+        for site in ("lyra", "westhaven"):
+            self.add_event(site, "header", registry_count=3, store_count=3, pack_copies=2)
+        self.add_call("submission", "lyra", "campaign.submit", {"job_count": 3})
+        self.add_call("poll", "lyra", "work.poll", {}, leases=[{"block": 1, "epoch": 1}])
+        self.add_report("first report", "lyra", 1, 1, {0: "old-0"})
+        self.add_status("first status", "lyra", lyra=(0, 1), westhaven=(0, 0))
+        self.add_call(
+            "early check",
+            "lyra",
+            "release.publish",
+            {"release": None},
+            reasons=["unaccepted jobs"],
+            is_permanent=False,
+        )
+        self.failed_export = self.add_event("lyra", "export", release=None, tree_digest=None).data
+        self.add_event(None, "fault", id="0", phase="begin", fault=self.fault)
+        self.add_event(None, "fault", id="0", phase="active")
+        self.time_s = 4
+        self.add_status("first frozen status", "lyra", is_cut=True, lyra=(0, 1), westhaven=(0, 0))
+        self.time_s = 9
+        self.add_status("second frozen status", "lyra", is_cut=True, lyra=(0, 1), westhaven=(0, 0))
+        self.add_report("isolated report", "lyra", 1, 1, {1: "old-1"})
+        self.add_records("fence records", [[0, "westhaven", 1, None], [1, "westhaven", 2, None]])
+        self.add_status("fence status", "westhaven", is_cut=True, lyra=(0, 0), westhaven=(0, 0))
+        self.add_event(None, "fault", id="0", phase="end")
+
+    def _record_publication(self) -> None:
+        self.add_report("image report", "westhaven", 1, 2, {0: "new-0", 1: "new-1"})
+        self.add_report("patch report", "westhaven", 0, 1, {0: "patch"})
+        self.add_status("complete status", "westhaven", lyra=(0, 0), westhaven=(3, 3))
+        self.add_call(
+            "publication", "westhaven", "release.publish", {"release": "root"}, reasons=[], is_permanent=False
+        )
+        accepted = [[0, "westhaven", 1, PATCH_MANIFEST], [1, "westhaven", 2, IMAGE_MANIFEST]]
+        self.add_records("last records", accepted, "root")
+        self.add_status("last status", "westhaven", lyra=(0, 0), westhaven=(3, 3))
+        self.export = self.add_event("westhaven", "export", release="root", tree_digest="tree").data

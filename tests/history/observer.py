@@ -1,0 +1,124 @@
+"""`python -m tests.history.observer`: one site's recorded operator and release reader."""
+
+import asyncio
+import contextlib
+import tempfile
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyledger.cli.common import ClusterOption, run_coroutine
+from skyledger.client.operator import OperatorClient
+from skyledger.config.campaign import CampaignConfig, load_campaign
+from skyledger.config.cluster import Role, load_cluster
+from skyledger.net.rpc import Identity
+from skyledger.net.transport import open_network
+from skyledger.plan.builder import build_plan
+from skyledger.plan.plan import Plan
+from skyledger.release.export import export_release
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import SkyledgerError
+from skyledger.testbed.tasks import open_background_tasks
+from tests.history.checker.release import hash_tree
+from tests.history.recorder import Recorder, RecordingNetwork, create_site_recorder
+
+STATUS_INTERVAL_S = 0.25
+STATUS_TIMEOUT_S = 3.0
+RECORDS_INTERVAL_S = 1.0
+PUBLISH_INTERVAL_S = 1.5
+EXPORT_INTERVAL_S = 1.0
+SUBMIT_INTERVAL_S = 5.0
+EXPORT_IDLE_RATIO = 3.0
+
+
+class Observer:
+    def __init__(
+        self, client: OperatorClient, recorder: Recorder, campaign: CampaignConfig, plan: Plan
+    ) -> None:
+        self.has_exported = asyncio.Event()
+        self._has_campaign = asyncio.Event()
+        self._client = client
+        self._recorder = recorder
+        self._campaign = campaign
+        self._plan = plan
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_repeat_operation(self._poll_status, STATUS_INTERVAL_S))
+            await self._has_campaign.wait()
+            for operation, interval_s in (
+                (self._client.get_records, RECORDS_INTERVAL_S),
+                (lambda: self._client.submit_campaign(self._campaign, self._plan), SUBMIT_INTERVAL_S),
+                (lambda: publish_release(self._client), PUBLISH_INTERVAL_S),
+                (self._read_release, EXPORT_INTERVAL_S),
+            ):
+                tasks.create_task(_repeat_operation(operation, interval_s))
+
+    async def _poll_status(self) -> None:
+        if (await self._client.get_status(timeout_s=STATUS_TIMEOUT_S)).campaign:
+            self._has_campaign.set()
+
+    async def _read_release(self) -> None:
+        started_at, root_digest, message = time.monotonic(), None, None
+        with tempfile.TemporaryDirectory(prefix="skyledger-reader-") as parent:
+            directory = Path(parent, "release")
+            try:
+                root_digest = (await export_release(self._client, directory)).root_digest
+            except SkyledgerError as error:
+                message = str(error)
+            tree_digest = await asyncio.to_thread(hash_tree, directory) if directory.exists() else None
+        self._recorder.append_event("export", release=root_digest, tree_digest=tree_digest, error=message)
+        if root_digest:
+            self.has_exported.set()
+            await asyncio.sleep(EXPORT_IDLE_RATIO * (time.monotonic() - started_at))
+
+
+async def _repeat_operation(operation: Callable[[], Awaitable[object]], interval_s: float) -> None:
+    while True:
+        with contextlib.suppress(SkyledgerError):  # The checker judges the recorded failure.
+            await operation()
+        await asyncio.sleep(interval_s)
+
+
+@contextlib.asynccontextmanager
+async def open_observer(
+    history_directory: Path, cluster_path: Path, site: str, campaign: CampaignConfig, plan: Plan
+) -> AsyncIterator[Observer]:
+    """Yield a running observer."""
+    cluster, identity = load_cluster(cluster_path), Identity(site, Role.OPERATOR)
+    with contextlib.closing(
+        create_site_recorder(history_directory, cluster, site, Role.OPERATOR)
+    ) as recorder:
+        async with (
+            open_network(cluster, cluster_path.parent, identity, f"{site}-operator-observer") as network,
+            open_background_tasks() as start_task,
+        ):
+            client = OperatorClient(RecordingNetwork(network, recorder), cluster)
+            observer = Observer(client, recorder, campaign, plan)
+            start_task(observer.run())
+            yield observer
+
+
+def observe_campaign(
+    history_directory: Path,
+    campaign_path: Path,
+    cluster_path: ClusterOption,
+    site: Annotated[str, typer.Option()],
+) -> None:
+    """Wait for the campaign, then poll, resubmit, publish and export it. Exit after the first export."""
+    campaign = load_campaign(campaign_path)
+    plan = build_plan(campaign)
+
+    async def wait_for_export() -> None:
+        async with open_observer(history_directory, cluster_path, site, campaign, plan) as observer:
+            await observer.has_exported.wait()
+
+    run_coroutine(wait_for_export())
+    print(f"{site} exported the release")
+
+
+if __name__ == "__main__":
+    typer.run(observe_campaign)

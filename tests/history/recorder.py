@@ -1,0 +1,159 @@
+"""Appends a process's calls to a history file. `tests.history.checker.events` describes the format."""
+
+import os
+import secrets
+import time
+import zlib
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from pyroaring import BitMap
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.net.rpc import Method, Network, RpcError
+from skyledger.protocol import operator, work
+from skyledger.protocol.records import BlockRecord, Release
+from tests.history.checker.events import FILE_SUFFIX, FORMAT, GZIP_WINDOW_BITS
+from tests.history.checker.rows import fingerprint_reported_rows
+
+RECORDED_METHOD_PREFIXES = ("work.", "campaign.", "release.")
+MAX_REASONS = 3
+VIEW_FIELDS = ("stale", "accepted_job_count", "done_job_count")
+
+
+class Recorder:
+    """Each event reaches the kernel before `append_event` returns, so it survives SIGKILL."""
+
+    def __init__(self, directory: Path, name: str, site: str | None = None, **header: int) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._counter = (directory / "ticks").open("ab", buffering=0)
+        self._file = (directory / f"{name}-{secrets.token_hex(4)}{FILE_SUFFIX}").open("xb")
+        self._compressor = zlib.compressobj(wbits=GZIP_WINDOW_BITS)
+        self.append_event("header", format=FORMAT, site=site, **header)
+
+    def append_event(self, kind: str, **data: object) -> int:
+        """Return the event's tick."""
+        time_s = round(time.monotonic(), 3)
+        # An append is atomic, so the resulting offset is unique among the directory's processes.
+        self._counter.write(b".")
+        tick = os.lseek(self._counter.fileno(), 0, os.SEEK_CUR)
+        line = msgspec.json.encode([tick, time_s, kind, data]) + b"\n"
+        self._file.write(self._compressor.compress(line) + self._compressor.flush(zlib.Z_SYNC_FLUSH))
+        self._file.flush()
+        return tick
+
+    def close(self) -> None:
+        with self._counter, self._file:
+            self._file.write(self._compressor.flush())
+
+
+def create_site_recorder(directory: Path, cluster: ClusterConfig, site: str, role: str) -> Recorder:
+    return Recorder(
+        directory,
+        f"{site}-{role}",
+        site,
+        registry_count=len(cluster.sites[site].registry),
+        store_count=len(cluster.sites[site].stores),
+        pack_copies=cluster.get_pack_copies(site),
+    )
+
+
+class RecordingNetwork:
+    """Records each request to a registry before it is sent, and each reply before the caller sees it."""
+
+    def __init__(self, network: Network, recorder: Recorder) -> None:
+        self._network = network
+        self._recorder = recorder
+        self._block_records: list[BlockRecord] = []
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._network, name)
+
+    async def call(self, target: str, method: Method[Any, Any], request: Any, **options: Any) -> Any:
+        if not method.name.startswith(RECORDED_METHOD_PREFIXES):
+            return await self._network.call(target, method, request, **options)
+        append_event = self._recorder.append_event
+        tick = append_event("request", method=method.name, target=target, **_describe_request(request))
+        try:
+            reply = await self._network.call(target, method, request, **options)
+        except RpcError as error:
+            append_event("error", request=tick, code=error.code, message=str(error))
+            raise
+        append_event("reply", request=tick, **self._describe_reply(reply))
+        return reply
+
+    def _describe_reply(self, reply: object) -> dict[str, Any]:
+        match reply:
+            case work.PollReply():
+                leases = [
+                    _select_fields(lease, "lease_id", "block", "epoch", "jobs") for lease in reply.leases
+                ]
+                return {"leases": leases, "cancelled_lease_ids": reply.cancelled_lease_ids}
+            case work.ReportReply():
+                verdicts = [
+                    {
+                        "is_revoked": item.is_revoked,
+                        "duplicate_jobs": list(BitMap.deserialize(item.duplicate_jobs)),
+                    }
+                    for item in reply.verdicts
+                ]
+                return {"verdicts": verdicts}
+            case operator.Status():
+                sites = {
+                    name: _select_fields(site, *VIEW_FIELDS, "fenced") for name, site in reply.sites.items()
+                }
+                fields = ("state", "total_job_count", "local_done_job_count", "release")
+                return _select_fields(reply, *VIEW_FIELDS, *fields) | {"sites": sites}
+            case operator.CampaignRecords():
+                return self._describe_records(reply)
+            case operator.PublishReply():
+                return {"reasons": reply.refusal_reasons[:MAX_REASONS], "is_permanent": reply.is_permanent}
+        return {}
+
+    def _describe_records(self, records: operator.CampaignRecords) -> dict[str, Any]:
+        """List only the blocks that differ from the previous reply."""
+        previous, self._block_records = set(self._block_records), records.blocks
+        return {
+            "changes": [
+                (item.block, item.owner, item.epoch, item.seal and item.seal.manifest.digest.hex())
+                for item in records.blocks
+                if item not in previous
+            ],
+            "unaccepted_block_count": sum(item.seal is None for item in records.blocks),
+            "history_length": len(records.history),
+            "release": _get_root_digest(records.release),
+        }
+
+
+def _describe_request(request: object) -> dict[str, Any]:
+    match request:
+        case work.PollRequest():
+            return {"lease_count": len(request.leases), "unreadable_blocks": request.unreadable_blocks}
+        case work.ReportRequest():
+            return {
+                "completions": list(map(_describe_completion, request.completions)),
+                "failures": [_select_fields(item, "block", "epoch", "jobs") for item in request.failures],
+            }
+        case operator.SubmitRequest():
+            return {"job_count": sum(request.spec.graph.job_counts)}
+        case operator.PublishRequest():
+            return {"release": _get_root_digest(request.release)}
+    return {}
+
+
+def _describe_completion(completion: work.Completion) -> dict[str, Any]:
+    jobs = list(BitMap.deserialize(completion.jobs))
+    return _select_fields(completion, "block", "epoch") | {
+        "inputs_digest": completion.inputs_digest.hex(),
+        "jobs": jobs,
+        "fingerprints": fingerprint_reported_rows(bytes(completion.rows), jobs),
+    }
+
+
+def _select_fields(value: object, *names: str) -> dict[str, Any]:
+    return {name: getattr(value, name) for name in names}
+
+
+def _get_root_digest(release: Release | None) -> str | None:
+    return release.root_digest.hex() if release else None

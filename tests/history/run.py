@@ -1,0 +1,96 @@
+"""Runs one scenario on real processes, records its history and checks it."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from typing import NamedTuple
+from unittest import mock
+
+from skyledger.cli.common import run_coroutine
+from skyledger.config.scenario import Scenario
+from skyledger.plan.builder import build_plan
+from skyledger.release.verify import verify_release
+from skyledger.system.errors import SkyledgerError
+from skyledger.testbed.actions import FaultAction
+from skyledger.testbed.cluster import TestbedOptions, open_testbed
+from skyledger.testbed.nodes import LocalNode
+from skyledger.testbed.processes import PYTHON_MODULE_COMMAND
+from skyledger.testbed.runner import ScenarioRun
+from tests.history.checker.events import load_events
+from tests.history.checker.history import History
+from tests.history.checker.promises import find_violations, measure_coverage
+from tests.history.checker.release import load_release
+from tests.history.mark import Phase, mark_fault
+from tests.history.observer import Observer, open_observer
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+READER_TIMEOUT_S = 90.0
+
+
+class RunResult(NamedTuple):
+    errors: list[str]
+    coverage: dict[str, int]
+
+
+def run_checked_scenario(scenario: Scenario, output_directory: Path) -> RunResult:
+    """`output_directory` must be new. It receives the testbed's output, the disks and `history/`."""
+    history_directory, release_directory = (
+        output_directory.absolute() / "history",
+        output_directory / "release",
+    )
+    try:
+        with mock.patch("skyledger.testbed.faults.FaultAction", _create_action_class(history_directory)):
+            run_coroutine(_record_scenario(scenario, output_directory, history_directory))
+    except SkyledgerError as error:
+        return RunResult([f"run: {error}"], {})
+    history, release = History(load_events(history_directory)), load_release(release_directory)
+    errors = [f"verify: {problem}" for problem in verify_release(release_directory, process_count=1).problems]
+    return RunResult(errors + find_violations(history, release), measure_coverage(history, release))
+
+
+def _create_action_class(history_directory: Path) -> type[FaultAction]:
+    class RecordedAction(FaultAction):
+        async def apply_fault(self, nodes: list[LocalNode]) -> None:
+            fault, fault_id = self._fault, str(self._index)
+            details = (fault.action, fault.site, fault.peer, fault.role and fault.role.node_role, fault.count)
+            mark_fault(history_directory, fault_id, Phase.BEGIN, *details)
+            await super().apply_fault(nodes)
+            mark_fault(history_directory, fault_id, Phase.ACTIVE)
+
+        async def undo_fault(self) -> None:
+            mark_fault(history_directory, str(self._index), Phase.END)
+            await super().undo_fault()
+
+    return RecordedAction
+
+
+async def _record_scenario(scenario: Scenario, output_directory: Path, history_directory: Path) -> None:
+    launcher = (*PYTHON_MODULE_COMMAND, "tests.history.worker", str(history_directory))
+    options = TestbedOptions(
+        keep_data=True, worker_command=("env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *launcher)
+    )
+    campaign, plan = scenario.campaign, build_plan(scenario.campaign)
+    with contextlib.ExitStack() as after_shutdown:
+        async with (
+            open_testbed(scenario, output_directory, options) as testbed,
+            contextlib.AsyncExitStack() as stack,
+        ):
+            run = ScenarioRun(testbed)
+            after_shutdown.callback(run.write_report)
+            observers = [
+                await stack.enter_async_context(
+                    open_observer(history_directory, testbed.paths.cluster_file, site, campaign, plan)
+                )
+                for site in scenario.sites
+            ]
+            await run.execute_phases()
+            await _wait_for_reader(observers)
+
+
+async def _wait_for_reader(observers: list[Observer]) -> None:
+    tasks = [asyncio.create_task(observer.has_exported.wait()) for observer in observers]
+    done, pending = await asyncio.wait(tasks, timeout=READER_TIMEOUT_S, return_when=asyncio.FIRST_COMPLETED)
+    for task in pending:
+        task.cancel()
+    if not done:
+        raise SkyledgerError(f"no reader exported the release within {READER_TIMEOUT_S:g} s")

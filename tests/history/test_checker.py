@@ -1,0 +1,159 @@
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from tests.history.checker.promises import CHECKS
+from tests.history.example import Example
+
+
+def remove_polls(example: Example) -> None:
+    example.requests["poll"]["method"] = "other"
+
+
+def remove_isolated_report(example: Example) -> None:
+    example.requests["isolated report"]["completions"] = example.replies["isolated report"]["verdicts"] = []
+
+
+def move_fault_to_past(example: Example) -> None:
+    for event in example.events:
+        if event.kind == "fault":
+            event.time_s -= 60
+
+
+def move_fault_to_future(example: Example) -> None:
+    for event in example.events:
+        if event.kind == "fault":
+            event.tick += len(example.events)
+
+
+def edit_reply(name: str, **fields: object) -> Callable[[Example], object]:
+    return lambda example: example.replies[name].update(fields)
+
+
+def edit_fault(**fields: object) -> Callable[[Example], object]:
+    return lambda example: example.fault.update(fields)
+
+
+def edit_reassignment(**fields: object) -> Callable[[Example], object]:
+    return lambda example: example.release.reassignments[0].update(fields)
+
+
+VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
+    "check_recording": {"no polls": remove_polls},
+    "check_acknowledged_results": {
+        "replaced result": lambda example: example.release.blocks[1].fingerprints.reverse(),
+        "lost without revocation": lambda example: example.release.reassignments.clear(),
+    },
+    "check_revocation_causes": {
+        "fence after minority crash": edit_fault(action="kill", role="registry"),
+        "fence after one cut link": edit_fault(action="cut_link", peer="westhaven"),
+        "fence of healthy site": edit_fault(site="westhaven"),
+        "fence long after fault": move_fault_to_past,
+        "fence before fault": move_fault_to_future,
+        "rebalance of done job": edit_reassignment(reason="rebalance"),
+        "loss without disk fault": edit_reassignment(reason="loss"),
+        "stall without worker fault": edit_reassignment(reason="stall"),
+    },
+    "check_local_done_counts": {"forgotten job": edit_reply("first status", local_done_job_count=0)},
+    "check_first_acknowledgements": {
+        "two firsts": lambda example: example.add_report("second", "lyra", 1, 1, {0: "other"})
+    },
+    "check_epoch_owners": {"two owners": edit_reply("poll", leases=[{"block": 1, "epoch": 2}])},
+    "check_accepted_manifests": {
+        "two accepted versions": edit_reply("fence records", changes=[[1, "westhaven", 2, "other"]])
+    },
+    "check_released_results": {
+        "revoked epoch": edit_reassignment(previous_owner="westhaven", blocks=[{"block": 1, "epoch": 3}]),
+        "revoked row": lambda example: setattr(example.release.blocks[1], "fingerprints", ["old-0", "new-1"]),
+        "refused report": edit_reply("image report", verdicts=[{"is_revoked": True, "duplicate_jobs": []}]),
+        "duplicate won": edit_reply("image report", verdicts=[{"is_revoked": False, "duplicate_jobs": [1]}]),
+    },
+    "check_consumed_inputs": {
+        "other manifest": lambda example: example.release.blocks[0].inputs.update({1: "33" * 32}),
+        "other lease": lambda example: example.requests["patch report"]["completions"][0].update(
+            inputs_digest=""
+        ),
+        "other bytes": lambda example: example.release.consumed_images.update({99: [(("7", 0), b"old")]}),
+    },
+    "check_overcounts": {
+        "done before report": edit_reply("first status", done_job_count=2),
+        "partial block accepted": edit_reply("first status", accepted_job_count=1),
+        "revoked job counted": edit_reply("fence status", done_job_count=1),
+        "both epochs counted": edit_reply("last status", done_job_count=5, stale=True),
+    },
+    "check_monotonic_acceptance": {
+        "accepted falls": edit_reply("last status", accepted_job_count=2),
+        "release disappears": edit_reply("complete status", release="root"),
+    },
+    "check_stale_marks": {
+        "own view is fresh": edit_reply("first frozen status", stale=False),
+        "site is live": lambda example: example.replies["fence status"]["sites"]["lyra"].update(stale=False),
+    },
+    "check_frozen_views": {"stale view changes": edit_reply("second frozen status", done_job_count=0)},
+    "check_isolated_progress": {"cut-off site stops": remove_isolated_report},
+    "check_release_contents": {
+        "missing block": lambda example: example.release.blocks.pop(0),
+        "fewer jobs than submitted": lambda example: example.requests["submission"].update(job_count=4),
+    },
+    "check_root_digests": {
+        "second publication": lambda example: example.requests["publication"].update(release="other"),
+        "second root in status": edit_reply("last status", release="other"),
+    },
+    "check_publication_order": {
+        "early check passes": edit_reply("early check", reasons=[]),
+        "early release": edit_reply("fence status", release="root"),
+        "unaccepted block": edit_reply("last records", unaccepted_block_count=1),
+    },
+    "check_exports": {
+        "different export": lambda example: example.export.update(tree_digest="other"),
+        "partial export": lambda example: example.failed_export.update(tree_digest="partial"),
+    },
+    "check_refusals": {"false permanent refusal": edit_reply("early check", is_permanent=True)},
+}
+
+
+def test_valid_history_is_accepted() -> None:
+    assert Example().list_failed_checks() == set()
+
+
+@pytest.mark.parametrize(
+    ("check", "name"), [(check, name) for check in VIOLATIONS for name in VIOLATIONS[check]]
+)
+def test_planted_violation_is_rejected(check: str, name: str) -> None:
+    example = Example()
+    VIOLATIONS[check][name](example)
+    assert check in example.list_failed_checks()
+
+
+def test_every_check_has_a_planted_violation() -> None:
+    assert {check.__name__ for checks in CHECKS.values() for check in checks} == VIOLATIONS.keys()
+
+
+def test_majority_crash_is_a_cause_for_fencing() -> None:
+    example = Example()
+    example.fault.update(action="kill", role="registry", count=2)
+    assert example.list_failed_checks() == set()
+
+
+def test_unanswered_report_may_be_released() -> None:
+    example = Example()
+    example.events = [event for event in example.events if event.data is not example.replies["image report"]]
+    assert example.list_failed_checks() == set()
+
+
+@pytest.mark.parametrize("offset", [-100_000, 100_000])
+def test_clocks_of_different_machines_are_not_compared(offset: int) -> None:
+    example = Example()
+    for event in example.events:
+        if event.data is example.requests["image report"] or event.data is example.replies["image report"]:
+            event.machine, event.tick, event.time_s = "other", event.tick + offset, event.time_s + offset
+    example.replies["image report"]["request"] += offset
+    assert example.list_failed_checks() == set()
+
+
+def test_checker_does_not_import_skyledger() -> None:
+    script = "import sys, tests.history.check; assert 'skyledger' not in sys.modules"
+    subprocess.run([sys.executable, "-c", script], cwd=Path(__file__).parents[2], check=True)

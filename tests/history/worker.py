@@ -1,0 +1,31 @@
+"""`python -m tests.history.worker HISTORY_DIRECTORY node worker ...`: the real command, with a recorder."""
+
+import contextlib
+import sys
+from collections.abc import AsyncIterator
+from pathlib import Path
+from unittest import mock
+
+from skyledger.cli.main import main
+from skyledger.config.cluster import ClusterConfig
+from skyledger.net.rpc import Identity
+from skyledger.net.transport import open_network
+from tests.history.recorder import RecordingNetwork, create_site_recorder
+
+
+def run_recorded_command(history_directory: Path, arguments: list[str]) -> None:
+    @contextlib.asynccontextmanager
+    async def open_recording_network(
+        cluster: ClusterConfig, directory: Path, identity: Identity, name: str
+    ) -> AsyncIterator[RecordingNetwork]:
+        recorder = create_site_recorder(history_directory, cluster, identity.site, identity.role)
+        with contextlib.closing(recorder):
+            async with open_network(cluster, directory, identity, name) as network:
+                yield RecordingNetwork(network, recorder)
+
+    with mock.patch("skyledger.cli.node.open_network", open_recording_network):
+        main(arguments)
+
+
+if __name__ == "__main__":
+    run_recorded_command(Path(sys.argv[1]), sys.argv[2:])
