@@ -11,6 +11,9 @@ from skyledger.protocol.store import CHECK_FILES, FileState
 from skyledger.store.concurrency import Batcher, gather_results
 from skyledger.store.peers import CHECK_TIMEOUT_S, SearchResult, StorePeers
 
+MAX_LOSS_SEARCHES = 6
+IN_FLIGHT_DELAY_S = 0.5
+
 
 class Locator:
     def __init__(self, tasks: asyncio.TaskGroup, peers: StorePeers) -> None:
@@ -54,12 +57,19 @@ class Locator:
         results = await gather_results(self._searches[site].submit_items([file]) for site in sites)
         return {site: result for site, [result] in zip(sites, results, strict=True)}
 
-    async def confirm_loss(self, file: FileRef, first_search: dict[str, SearchResult]) -> bool:
+    async def confirm_loss(self, file: FileRef, search: dict[str, SearchResult]) -> bool:
         """Return whether there was an instant at which no store of the searched sites had `file`.
 
         Stores answer at different times, so one search can miss a copy that moves. A store that gains and
         loses the file between two searches changes its contents token.
         """
-        if any(result.absence_tokens is None for result in first_search.values()):
-            return False
-        return await self.search_sites(file, list(first_search)) == first_search
+        for _ in range(MAX_LOSS_SEARCHES):
+            is_absent = all(result.absence_tokens is not None for result in search.values())
+            if any(result.is_in_flight for result in search.values()):
+                await asyncio.sleep(IN_FLIGHT_DELAY_S)  # Another site may be failing to fetch the same file.
+            elif not is_absent:
+                return False
+            previous_search, search = search, await self.search_sites(file, list(search))
+            if is_absent and search == previous_search:
+                return True
+        return False

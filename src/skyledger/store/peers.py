@@ -35,6 +35,7 @@ class SearchResult:
     holders: list[str]
     is_complete: bool  # Every store answered, and none has a copy in flight.
     absence_tokens: list[int | None] | None  # Their contents tokens, if each is sure that it is ABSENT.
+    is_in_flight: bool
 
 
 class StorePeers:
@@ -124,7 +125,8 @@ class StorePeers:
         for index in range(len(files)):
             states = [reply.states[index] for reply in replies.values()]
             holders = [store for store, state in zip(replies, states, strict=True) if state == FileState.HELD]
-            is_complete = len(states) == len(stores) and FileState.IN_FLIGHT not in states
+            is_in_flight = FileState.IN_FLIGHT in states
+            is_complete = len(states) == len(stores) and not is_in_flight
             is_absent = states.count(FileState.ABSENT) == len(stores) and None not in tokens
-            results.append(SearchResult(holders, is_complete, tokens if is_absent else None))
+            results.append(SearchResult(holders, is_complete, tokens if is_absent else None, is_in_flight))
         return results
