@@ -1,4 +1,4 @@
-"""Ways to disable one rule. Each maps the dotted names of product attributes to their replacements."""
+"""Ways to disable one rule. Each maps the dotted names of attributes to their replacements."""
 
 import contextlib
 from collections.abc import Iterator
@@ -98,7 +98,7 @@ def _take_over_only_when_all_is_sealed(balancer, owner):
 
 MUTATIONS = {
     "no_r2_copies": {"skyledger.worker.service.StoreClient": _create_single_copy_client},
-    "no_r2_fsync": {"skyledger.store.directory.StoreDirectory._sync_directories": lambda *_: None},
+    "no_r2_fsync": {"tests.simulation.invariants.files.StoreDisk.sync_directory": lambda *_: None},
     "no_r3": {"skyledger.registry.progress.BlockProgress.record_completion": _record_duplicates_as_new},
     "no_r4": {_GET_READABLE_MANIFEST: _read_any_stored_version},
     "no_r4_same_site": {_GET_READABLE_MANIFEST: _read_any_current_version},

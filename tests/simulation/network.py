@@ -42,6 +42,16 @@ def _encode_message(method: Method, message: object) -> bytes:
     return payload
 
 
+async def _call_handler(handler: Callable, caller: Identity, request: object) -> object:
+    """As the TLS transport does, answer UNAVAILABLE if `handler` awaited a future that was cancelled."""
+    try:
+        return await handler(caller, request)
+    except asyncio.CancelledError:
+        if asyncio.current_task().cancelling():
+            raise
+        raise RpcError(ErrorCode.UNAVAILABLE, "the call was cancelled") from None
+
+
 class SimulatedNetwork:
     def __init__(self, fabric: "SimulatedFabric", name: str, identity: Identity) -> None:
         self.name = name
@@ -149,7 +159,7 @@ class SimulatedNetwork:
         self, connection: Connection, handler: Callable, event: NetworkEvent, future: asyncio.Future
     ) -> None:
         try:
-            reply = await handler(connection.client.identity, event.request)
+            reply = await _call_handler(handler, connection.client.identity, event.request)
             outcome, event = _encode_message(event.method, reply), replace(event, kind="reply", reply=reply)
         except RpcError as error:
             outcome, event = error, replace(event, kind="reply", error=error)

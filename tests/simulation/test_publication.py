@@ -36,13 +36,14 @@ async def test_jobs_that_always_fail_refuse_the_release(cluster: SimulatedCluste
 async def test_published_files_gone_from_every_site_refuse_the_release(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
     await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)  # Until every site has copied the last checkpoint.
     manifests = [cluster.campaign.get_manifest(block) for block in (1, 2)]
     for manifest in manifests:
         pack = cluster.monitor.files.list_packs(manifest, [FileKind.PUBLISHED])[0]
         for host in cluster.list_hosts(role=Role.STORE):
             host.disk.lose_file(pack)
     with pytest.raises(ReleaseRefusedError) as refusal:
-        await cluster.publish_release()
+        await publish_release(cluster.operators[LYRA])
     assert refusal.value.is_permanent
     for manifest in manifests:
         assert any(

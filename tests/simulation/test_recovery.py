@@ -7,12 +7,14 @@ import pytest
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.ledger import PROPOSE_COMMAND, Checkpoint
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.store import PUT_PIECES
 from skyledger.protocol.work import REPORT_WORK
 from skyledger.system.clock import get_time
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.network import NetworkEvent
 from tests.simulation.scripting import count_done_jobs, list_move_reasons, simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, SITES, WESTHAVEN
 
@@ -183,15 +185,18 @@ async def test_a_repeated_report_is_a_duplicate(cluster: SimulatedCluster) -> No
 
 @simulate_cluster(policy=NO_FENCING, pipeline={"job_seconds": 0.2})
 async def test_a_block_lost_while_its_checkpoint_is_in_flight_is_fetched(cluster: SimulatedCluster) -> None:
+    def find_patch_manifest(event: NetworkEvent) -> FileRef | None:
+        """No job reads a patch block, so only the audit can notice its loss."""
+        if event.method is not PROPOSE_COMMAND or not isinstance(event.request.command, Checkpoint):
+            return None
+        manifests = (item.seal.manifest for item in event.request.command.blocks)
+        return next((file for file in manifests if cluster.plan.graph.is_patch_block(file.block)), None)
+
     await cluster.submit_campaign()
     event = await cluster.wait_for_event(
-        lambda event: (
-            event.method is PROPOSE_COMMAND
-            and isinstance(event.request.command, Checkpoint)
-            and not event.target.startswith(event.request.site)
-        )
+        lambda event: find_patch_manifest(event) and not event.target.startswith(event.request.site)
     )
-    site, manifest = event.request.site, event.request.command.blocks[0].seal.manifest
+    site, manifest = event.request.site, find_patch_manifest(event)
     cluster.isolate_site(site)
     cluster.wipe_stores(site)
     await asyncio.sleep(8)  # Until the audit has found the loss.
