@@ -79,6 +79,10 @@ class Example:
         self.add_call("poll", "lyra", "work.poll", {}, leases=[{"block": 1, "epoch": 1}])
         self.add_report("first report", "lyra", 1, 1, {0: "old-0"})
         self.add_status("first status", "lyra", lyra=(0, 1), westhaven=(0, 0))
+        records = {"history_length": 0, "unaccepted_block_count": 2, "release": None}
+        self.add_call(
+            "first records", "lyra", "campaign.records", {}, changes=[[1, "lyra", 1, None]], **records
+        )
         self.add_call(
             "early check",
             "lyra",
