@@ -71,6 +71,17 @@ async def test_corrupt_source_copies_are_skipped_until_none_remains():
     ]
 
 
+@pytest.mark.parametrize("delay_s", [step / 10 for step in range(12)])
+@simulate_test
+async def test_two_sites_that_fetch_a_lost_file_from_each_other_confirm_the_loss(delay_s):
+    cluster = await start_cluster()
+    file, _ = make_file(1000)
+    first_hold = asyncio.create_task(cluster.hold_files("westhaven", [file]))
+    await asyncio.sleep(delay_s)
+    sourcing = Sourcing(("westhaven", "northmoor"), Purpose.CHECKPOINT)
+    assert [*await cluster.hold_files("lyra", [file], sourcing), *await first_hold] == [LOST, LOST]
+
+
 @pytest.mark.parametrize("store", ["lyra-store-1", "westhaven-store-1"])
 @simulate_test
 async def test_lost_requires_an_answer_from_every_store(store):
