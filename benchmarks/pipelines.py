@@ -1,0 +1,51 @@
+"""Pipeline functions that the benchmarks' workers import."""
+
+import os
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import numpy as np
+
+from skyledger.pipeline import BatchResult, ImageBatch, ImageJob, PatchBatch, synthetic
+
+IMAGE_OUTPUTS = ("image", "variance", "mask", "psf", "sources")
+START_DTYPE = np.dtype([("job", "i8"), ("attempt", "i2")])
+
+
+def echo_job(job: ImageJob) -> dict[str, bytes]:
+    return dict.fromkeys(IMAGE_OUTPUTS, (job.exposure_id << 16 | job.detector).to_bytes(8, "little"))
+
+
+def echo_batch(batch: ImageBatch) -> BatchResult:
+    return BatchResult(dict.fromkeys(IMAGE_OUTPUTS, compute_job_ids(batch)))
+
+
+def skip_patches(batch: PatchBatch) -> BatchResult:
+    return BatchResult({"empty": [b""] * len(batch)})
+
+
+def run_logged_batch(batch: ImageBatch | PatchBatch) -> BatchResult:
+    """Run either synthetic stage, after logging the start of each job."""
+    _log_starts(batch)
+    run_batch = synthetic.calibrate_images if isinstance(batch, ImageBatch) else synthetic.stack_patches
+    return run_batch(batch)
+
+
+async def run_logged_batch_with_sleep(batch: ImageBatch | PatchBatch) -> AsyncIterator[BatchResult]:
+    _log_starts(batch)
+    is_image = isinstance(batch, ImageBatch)
+    run_batch = synthetic.calibrate_images_with_sleep if is_image else synthetic.stack_patches_with_sleep
+    async for result in run_batch(batch):
+        yield result
+
+
+def compute_job_ids(batch: ImageBatch | PatchBatch) -> np.ndarray:
+    """Return an int64 for each job that is unique across both stages."""
+    return batch.exposure_id << 16 | batch.detector if isinstance(batch, ImageBatch) else ~batch.patch
+
+
+def _log_starts(batch: ImageBatch | PatchBatch) -> None:
+    starts = np.empty(len(batch), START_DTYPE)
+    starts["job"], starts["attempt"] = compute_job_ids(batch), batch.attempt
+    with Path(batch.parameters["start_log_directory"], str(os.getpid())).open("ab", buffering=0) as log:
+        log.write(starts.tobytes())
