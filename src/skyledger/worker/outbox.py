@@ -25,7 +25,9 @@ FLUSH_BYTES = 16 << 20
 MAX_UNREPORTED_BYTES = 256 << 20  # No job starts above this.
 MAX_CONCURRENT_DELIVERIES = 16
 MAX_REPORT_FAILURES = 64
-REPORT_TIMEOUT_S = 10.0
+LEADER_TIMEOUT_S = 10.0
+# Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
+REPORT_TIMEOUT_S = 300.0
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 1.0
 
@@ -132,7 +134,13 @@ class Outbox:
         leader = self._context.leader
         await _retry_call(
             f"reporting {subject}",
-            lambda: leader.call(REPORT_WORK, request, timeout_s=REPORT_TIMEOUT_S, lane=FIRST_BULK_LANE),
+            lambda: leader.call(
+                REPORT_WORK,
+                request,
+                timeout_s=LEADER_TIMEOUT_S,
+                call_timeout_s=REPORT_TIMEOUT_S,
+                lane=FIRST_BULK_LANE,
+            ),
         )
 
 
