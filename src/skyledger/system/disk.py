@@ -12,6 +12,8 @@ from typing import Protocol
 
 Buffer = bytes | bytearray | memoryview
 
+CACHED_TAIL_BYTES = 64 << 10  # An append, or a read of a footer, then needs no read from the device.
+
 
 def is_disk_full(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -78,6 +80,10 @@ class LocalFile:
 
     def sync(self) -> None:
         os.fsync(self._descriptor)
+        # Most durable bytes are replicas that nobody reads soon, and reusing their pages costs a fraction
+        # of growing the page cache.
+        if (released_bytes := self.get_size() - CACHED_TAIL_BYTES) > 0:
+            os.posix_fadvise(self._descriptor, 0, released_bytes, os.POSIX_FADV_DONTNEED)
 
     def close(self) -> None:
         os.close(self._descriptor)
