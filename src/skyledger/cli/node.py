@@ -18,6 +18,7 @@ from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
+from skyledger.system.process import tune_process
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
@@ -25,6 +26,12 @@ app = typer.Typer(name="node", help="Run one node of a cluster.", no_args_is_hel
 
 NameOption = Annotated[str, typer.Option(help="The node's name in the cluster file: SITE-ROLE-INDEX.")]
 DataOption = Annotated[Path | None, typer.Option(help="Default: data/NAME beside the cluster file.")]
+
+
+@app.callback()
+def prepare_process() -> None:
+    tune_process()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
 
 
 @app.command("registry")
@@ -148,6 +155,5 @@ def _serve_node(
             logging.getLogger(__name__).info("%s started", name)
             await run_node(network)
 
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
     with contextlib.suppress(KeyboardInterrupt):
         run_coroutine(serve_forever())

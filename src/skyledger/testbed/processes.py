@@ -23,14 +23,6 @@ SHARED_MEMORY_DIRECTORY = "/dev/shm"
 # -P keeps modules in the working directory from shadowing installed ones.
 PYTHON_MODULE_COMMAND = (sys.executable, "-P", "-m")
 
-_THREAD_POOL_VARIABLES = (
-    "OMP_NUM_THREADS",
-    "OPENBLAS_NUM_THREADS",
-    "MKL_NUM_THREADS",
-    "NUMEXPR_NUM_THREADS",
-    "VECLIB_MAXIMUM_THREADS",
-    "ARROW_IO_THREADS",
-)
 # The watchdog leads the process group. Its standard input closes when the parent exits, even by SIGKILL.
 # It ignores SIGHUP, which the kernel sends to an orphaned group that has a stopped member.
 _WATCHDOG_SCRIPT = 'trap "" HUP INT TERM; read _; rm -rf "$1"; kill -s KILL 0'
@@ -64,7 +56,7 @@ class Process:
             stdin=stdin,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            env=os.environ | dict.fromkeys((*_THREAD_POOL_VARIABLES, "PYTHONUNBUFFERED"), "1"),
+            env=os.environ | {"PYTHONUNBUFFERED": "1"},
             process_group=self._group_id,
         )
         self._is_killed = self._is_stopped = False

@@ -1,0 +1,25 @@
+"""Settings for a long-running process that moves megabyte buffers. Apply them before importing numpy."""
+
+import ctypes
+import os
+import platform
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+# By default glibc returns each large buffer to the kernel, and the next one pays a page fault per 4 KiB.
+_MALLOC_OPTIONS = {_M_MMAP_THRESHOLD: 32 << 20, _M_TRIM_THRESHOLD: 256 << 20, _M_ARENA_MAX: 1}
+_ENVIRONMENT_DEFAULTS = {
+    # Parallelism comes from processes and slots; a library's own threads would only compete with them.
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "ARROW_IO_THREADS": "1",
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+}
+
+
+def tune_process() -> None:
+    for name, value in _ENVIRONMENT_DEFAULTS.items():
+        os.environ.setdefault(name, value)
+    if platform.libc_ver()[0] == "glibc":
+        for option, limit in _MALLOC_OPTIONS.items():
+            ctypes.CDLL(None).mallopt(option, limit)
