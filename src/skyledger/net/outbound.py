@@ -115,6 +115,8 @@ class OutboundConnection(FrameStream):
                 if reply is not None and not reply.done():
                     reply.set_result(body)
             elif kind is FrameKind.ERROR:
+                if call_id == 0:
+                    raise FrameError(f"the server rejected the connection: {decode_error(body)}")
                 if reply is not None and not reply.done():
                     reply.set_exception(decode_error(body))
             elif kind is not FrameKind.PONG:

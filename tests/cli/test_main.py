@@ -1,0 +1,50 @@
+import json
+import subprocess
+import sys
+
+import pytest
+
+from skyledger.cli import cluster
+from skyledger.cli.main import COMMAND_MODULES
+from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
+
+
+@pytest.mark.parametrize("command", COMMAND_MODULES)
+def test_each_command_of_the_table_exists(run_command, command):
+    assert run_command(command, "--help").exit_code == 0
+
+
+def test_help_lists_all_commands(run_command):
+    usage = run_command("--help").stdout
+    assert [command for command in COMMAND_MODULES if command not in usage] == []
+
+
+def test_unknown_command_is_bad_input(run_command):
+    assert run_command("unknown").exit_code == 2
+
+
+@pytest.mark.parametrize(
+    ("error", "expected"),
+    [
+        (SkyledgerError("failure"), {"exit_code": 1}),
+        (InputError("bad key"), {"exit_code": 2}),
+        (
+            ReleaseRefusedError(["a"], is_permanent=True),
+            {"exit_code": 3, "reasons": ["a"], "is_permanent": True},
+        ),
+    ],
+)
+def test_error_becomes_a_message_and_an_exit_code(run_command, monkeypatch, error, expected):
+    def raise_error(*_):
+        raise error
+
+    monkeypatch.setattr(cluster, "initialize_cluster", raise_error)
+    assert run_command("cluster", "init") == (expected["exit_code"], "", f"error: {error}\n")
+    assert json.loads(run_command("cluster", "init", "--json").stdout) == {"error": str(error), **expected}
+
+
+def test_only_the_module_of_the_command_is_imported():
+    code = "import sys, skyledger.cli.main as main; main.build_app('node'); print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert "skyledger.cli.node" in modules
+    assert not {"skyledger.cli.run", "pyarrow", "astropy", "cryptography"}.intersection(modules)

@@ -1,0 +1,61 @@
+import random
+
+import pytest
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode, Identity
+from tests.net.harness import NOTIFY, WAIT, expect_error, run_on_loop, wait_until
+
+DIRECT_HOP = ("a-store-0", "b-store-0")
+RELAY_HOPS = [("a-store-0", "c-store-1"), ("c-store-1", "b-store-0")]
+NODES = ("a-store-0", "b-store-0", "c-store-1")  # c-store-0, the other relay, is down.
+
+
+@run_on_loop
+async def test_via_site_forces_the_relay_and_preserves_the_identity(harness):
+    client, server, relay = await harness.start_processes(*NODES)
+    request = random.randbytes(8 << 20)
+    await client.check_echo("b-store-0", request, via_site="c")
+    assert harness.proxy.connections == RELAY_HOPS
+    assert (server.callers, relay.callers) == ([Identity("a", Role.STORE)], [])
+    assert harness.proxy.traffic.find(request[:32]) == -1
+
+
+@pytest.mark.parametrize("direction", [("a", "b"), ("b", "a")])
+@run_on_loop
+async def test_traffic_is_relayed_while_the_direct_link_is_cut(harness, short_timeouts, direction):
+    client, server, _ = await harness.start_processes(*NODES)
+    harness.proxy.cut_directions.add(direction)
+    client.network.send("b-store-0", NOTIFY, 1)
+    call = client.start_call("b-store-0", WAIT)
+    await wait_until(lambda: server.started_count)
+    assert (harness.proxy.connections, server.messages) == (RELAY_HOPS, [1])
+
+    harness.proxy.cut_directions.clear()
+    await wait_until(lambda: DIRECT_HOP in harness.proxy.connections)
+    await client.check_echo("b-store-0")
+    server.may_finish.set()
+    await call
+    await wait_until(lambda: harness.proxy.connections == [DIRECT_HOP])
+    await client.check_echo("b-store-0")
+
+
+@run_on_loop
+async def test_relay_reports_a_stopped_target_without_trying_other_relays(harness):
+    client, *_ = await harness.start_processes("a-store-0", "c-store-0", "c-store-1")
+    with expect_error(ErrorCode.UNREACHABLE, "502"):
+        await client.start_call("b-store-0", via_site="c")
+    assert harness.proxy.dial_count == 2
+
+
+@run_on_loop
+async def test_stopped_relay_is_replaced(harness, short_timeouts):
+    client, _, relay = await harness.start_processes(*NODES)
+    harness.proxy.cut_link("a", "b")
+    call = client.start_call("b-store-0", WAIT)
+    await client.check_echo("b-store-0")
+    await harness.start_process("c-store-0")
+    await relay.stop()
+    with expect_error(ErrorCode.UNREACHABLE):
+        await call
+    await client.check_echo("b-store-0")
