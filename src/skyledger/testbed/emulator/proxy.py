@@ -188,6 +188,10 @@ class TargetConnection(Connection):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
+        if self._dialer_connection.transport.is_closing():
+            # uvloop closes the socket of a cancelled `create_connection` without calling `connection_lost`.
+            self.transport.abort()
+            return
         target, dialer = self._route
         self.forward_to(self._dialer_connection, target, dialer)
         self._dialer_connection.forward_to(self, dialer, target)
