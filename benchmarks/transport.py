@@ -18,6 +18,7 @@ from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.net.certificates import create_certificates
 from skyledger.net.rpc import Identity, Method, Network
 from skyledger.net.transport import open_network
+from skyledger.system.process import tune_process
 from skyledger.testbed.ports import reserve_address
 
 SITE, SERVER = "lyra", "lyra-store-0"
@@ -98,6 +99,7 @@ async def run_cases(cluster: ClusterConfig, directory: Path) -> None:
 
 
 def main() -> None:
+    tune_process()
     with tempfile.TemporaryDirectory() as path, reserve_address() as address:
         cluster, directory = ClusterConfig({SITE: SiteConfig(registry=(), stores=(address,))}), Path(path)
         create_certificates(cluster, directory)
