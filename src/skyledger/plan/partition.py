@@ -3,9 +3,11 @@
 The submitter computes it once and the ledger records it, so it need not be reproducible across CPUs.
 """
 
+import heapq
 import itertools
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +15,7 @@ from numpy.typing import NDArray
 from skyledger.plan.graph import BlockGraph
 
 DIRECTION_COUNT = 48
+CUTS_PER_SITE = 6
 # A job of imbalance delays the end of the campaign, while a job on a border only uses a link.
 IMBALANCE_PENALTY = 2.0
 
@@ -22,7 +25,11 @@ Indexes = NDArray[np.intp]
 def assign_blocks(graph: BlockGraph, shares: Mapping[str, float]) -> list[str]:
     """Return the first owner of each block."""
     positive_shares = {site: share for site, share in shares.items() if share > 0}
-    _, regions = _Bisector(graph).split_region(np.arange(graph.shard_count), positive_shares)
+    bisector = _Bisector(graph)
+    regions = min(
+        bisector.split_region(np.arange(graph.shard_count), positive_shares),
+        key=lambda split: bisector.rate_split([shares[site] for site in split], list(split.values())),
+    )
     owners = [""] * graph.shard_count
     for site, shards in regions.items():
         for shard in shards:
@@ -51,7 +58,7 @@ def _spread_directions(count: int) -> NDArray[np.float64]:
 
 
 class _Bisector:
-    """Cuts one site's region off at a time, with the plane that the fewest images cross."""
+    """Cuts one site's region off at a time, with a plane that few images cross."""
 
     def __init__(self, graph: BlockGraph) -> None:
         self._costs = np.array(graph.job_counts[: graph.shard_count], dtype=np.float64)
@@ -65,30 +72,42 @@ class _Bisector:
         self._border_jobs = np.array(list(borders.values()), dtype=np.float64)
         self._heights = _spread_directions(DIRECTION_COUNT) @ np.array(graph.shard_centers).T
 
-    def split_region(self, shards: Indexes, shares: Mapping[str, float]) -> tuple[float, dict[str, Indexes]]:
-        """Return the lowest penalty, and each site's shards."""
+    def split_region(self, shards: Indexes, shares: Mapping[str, float]) -> Iterator[dict[str, Indexes]]:
+        """Yield divisions of `shards` between the sites, made of the shortest cuts."""
         if len(shares) == 1:
-            return 0.0, dict.fromkeys(shares, shards)
-        candidates = []
-        for site, share in shares.items():
-            cuts = (
-                self._cut_region(shards, heights, share / sum(shares.values())) for heights in self._heights
-            )
-            penalty, taken, remaining = min(cuts, key=lambda cut: cut[0])
-            other_shares = {name: value for name, value in shares.items() if name != site}
-            other_penalty, regions = self.split_region(remaining, other_shares)
-            candidates.append((penalty + other_penalty, {site: taken, **regions}))
-        return min(candidates, key=lambda candidate: candidate[0])
+            yield dict.fromkeys(shares, shards)
+            return
+        # With two sites, cutting off the second gives the same divisions as cutting off the first.
+        for site in list(shares)[: 1 if len(shares) == 2 else None]:
+            other_shares = {name: share for name, share in shares.items() if name != site}
+            weights = (shares[site], sum(other_shares.values()))
+            cuts = (self._cut_region(shards, heights, weights[0] / sum(weights)) for heights in self._heights)
+            for taken, remaining in heapq.nsmallest(
+                CUTS_PER_SITE, cuts, key=partial(self.rate_split, weights)
+            ):
+                for regions in self.split_region(remaining, other_shares):
+                    yield {site: taken, **regions}
+
+    def rate_split(self, shares: Sequence[float], regions: Sequence[Indexes]) -> float:
+        """Return a penalty, in jobs, for the longest border between two regions and the worst overload."""
+        # The sum of two labels identifies their pair of regions, and their product is 0 outside all regions.
+        labels = np.zeros(len(self._costs), dtype=np.intp)
+        for index, region in enumerate(regions):
+            labels[region] = 1 << index
+        first, second = labels[self._border_shards]
+        border_jobs = np.bincount(
+            first + second, self._border_jobs * (first * second * (first - second) != 0), 1
+        )
+        costs = [self._costs[region].sum() for region in regions]
+        overload = max(
+            cost - sum(costs) * share / sum(shares) for cost, share in zip(costs, shares, strict=True)
+        )
+        return float(border_jobs.max() + IMBALANCE_PENALTY * overload)
 
     def _cut_region(
         self, shards: Indexes, heights: NDArray[np.float64], fraction: float
-    ) -> tuple[float, Indexes, Indexes]:
+    ) -> tuple[Indexes, Indexes]:
         ordered = shards[np.argsort(heights[shards])]
         prefix_costs = np.concatenate([[0.0], np.cumsum(self._costs[ordered])])
-        imbalances = np.abs(prefix_costs - fraction * prefix_costs[-1])
-        count = int(np.argmin(imbalances))
-        sides = np.zeros(len(self._costs), dtype=np.int8)
-        sides[ordered[:count]], sides[ordered[count:]] = -1, 1
-        is_cut = sides[self._border_shards[0]] * sides[self._border_shards[1]] < 0
-        penalty = self._border_jobs[is_cut].sum() + IMBALANCE_PENALTY * imbalances[count]
-        return float(penalty), ordered[:count], ordered[count:]
+        count = int(np.argmin(np.abs(prefix_costs - fraction * prefix_costs[-1])))
+        return ordered[:count], ordered[count:]
