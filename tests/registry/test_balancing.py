@@ -1,6 +1,7 @@
 import pytest
 
 from skyledger.plan.partition import assign_blocks
+from skyledger.protocol.operator import Transfer
 from skyledger.protocol.sites import Capacity, SiteReport
 from skyledger.registry.scheduling.balancing import Balancer
 from tests.ledger.fixtures import CAMPAIGN, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness
@@ -11,12 +12,13 @@ SHARD_OWNERS = [LYRA] * 40 + [NORTHMOOR] * 25 + [WESTHAVEN] * 35
 OWNERS = SHARD_OWNERS + [SHARD_OWNERS[readers[-1]] for readers in GRAPH.readers[100:]]
 
 
-def build_balancer(has_runnable_jobs=True, **slot_counts):
+def build_balancer(has_runnable_jobs=True, slow_transfers=(), **slot_counts):
     site = SiteHarness(LedgerHarness(OWNERS, GRAPH), LYRA)
     reports = {
         name: SiteReport(
             name,
             campaign=CAMPAIGN,
+            slow_transfers=slow_transfers,
             capacity=Capacity(slot_count=count, can_work=count > 0, has_runnable_jobs=has_runnable_jobs),
         )
         for name, count in slot_counts.items()
@@ -67,3 +69,9 @@ def test_slow_site_donates_its_untouched_shards_next_to_the_recipient():
         schedule, lambda block: block != started_interior and OWNERS[block] == LYRA
     )
     assert list_shards(moves, NORTHMOOR) == list(range(29, 39))
+
+
+def test_nothing_is_donated_over_a_link_whose_backlog_exceeds_the_gain():
+    transfer = Transfer(100, age_s=3600.0, block=0, source=LYRA, target=NORTHMOOR, size=1)
+    balancer, schedule = build_balancer(slow_transfers=(transfer,), lyra=30, westhaven=35, northmoor=35)
+    assert balancer.plan_donation(schedule, lambda block: OWNERS[block] == LYRA) == []

@@ -89,6 +89,8 @@ class Balancer:
         backlogs = self._backlogs.values()
         common_s = sum(item.work for item in backlogs) / sum(item.work_per_s for item in backlogs)
         quota = min(own.work - common_s * own.work_per_s, common_s * other.work_per_s - other.work)
+        # The new border's images must cross the link, behind whatever is already waiting there.
+        min_gain_s = MIN_GAIN_S + self._estimate_link_delay(recipient)
         moved: dict[int, None] = {}
         moved_work = 0.0
         for shard in self._list_donatable_shards(schedule, recipient, is_untouched):
@@ -96,11 +98,15 @@ class Balancer:
             work = self._measure_work(blocks)
             own_s = Backlog(own.work - moved_work, own.work_per_s).duration_s
             other_s = Backlog(other.work + moved_work + work, other.work_per_s).duration_s
-            if moved_work + work / 2 > quota or other_s + MIN_GAIN_S > own_s:
+            if moved_work + work / 2 > quota or other_s + min_gain_s > own_s:
                 break
             moved |= dict.fromkeys(blocks)
             moved_work += work
         return [self._campaign.describe_move(block, recipient) for block in moved]
+
+    def _estimate_link_delay(self, recipient: str) -> float:
+        transfers = self._reports[recipient].slow_transfers
+        return max((item.age_s for item in transfers if item.source == self._campaign.site), default=0.0)
 
     def _list_donatable_shards(
         self, schedule: Sequence[int], recipient: str, is_untouched: Callable[[int], bool]
