@@ -3,10 +3,13 @@
 import ctypes
 import os
 import platform
+import sys
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 # By default glibc returns each large buffer to the kernel, and the next one pays a page fault per 4 KiB.
 _MALLOC_OPTIONS = {_M_MMAP_THRESHOLD: 32 << 20, _M_TRIM_THRESHOLD: 256 << 20, _M_ARENA_MAX: 1}
+# The event loop must regain the interpreter lock from a job's thread for every TLS record.
+_SWITCH_INTERVAL_S = 0.0002
 _ENVIRONMENT_DEFAULTS = {
     # Parallelism comes from processes and slots; a library's own threads would only compete with them.
     "OMP_NUM_THREADS": "1",
@@ -20,6 +23,7 @@ _ENVIRONMENT_DEFAULTS = {
 def tune_process() -> None:
     for name, value in _ENVIRONMENT_DEFAULTS.items():
         os.environ.setdefault(name, value)
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     if platform.libc_ver()[0] == "glibc":
         for option, limit in _MALLOC_OPTIONS.items():
             ctypes.CDLL(None).mallopt(option, limit)
