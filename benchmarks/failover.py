@@ -1,8 +1,8 @@
 """Kills the first site's registry leader with SIGKILL while a scenario runs at full load.
 
 The gap lasts from the kill until the done count exceeds the first one that the new leader reports, so
-entries of the old leader cannot end it. The pipeline logs every start of a job. A job that starts twice as
-attempt 1 was restarted; synthetic failures are off, so any later attempt is a speculative copy.
+entries of the old leader cannot end it. The pipeline logs every start of a job. A job that starts twice at
+that site as attempt 1 was restarted. Synthetic failures are off, so any later attempt is a speculative copy.
 """
 
 import argparse
@@ -67,7 +67,8 @@ def measure_failover(options: argparse.Namespace, directory: Path) -> Metrics:
     log_directory.mkdir()
     scenario = enable_start_log(load_scaled_scenario(options.scenario, options.scale), log_directory)
     metrics = uvloop.run(kill_leader_under_load(scenario, options, directory / "testbed"))
-    starts = np.concatenate([np.fromfile(path, START_DTYPE) for path in log_directory.iterdir()])
+    log_paths = log_directory.glob(f"{scenario.sites[0]}-*")
+    starts = np.concatenate([np.fromfile(path, START_DTYPE) for path in log_paths])
     first_attempts = np.sort(starts["job"][starts["attempt"] == 1])
     return metrics | {
         "started jobs": len(starts),

@@ -47,5 +47,6 @@ def compute_job_ids(batch: ImageBatch | PatchBatch) -> np.ndarray:
 def _log_starts(batch: ImageBatch | PatchBatch) -> None:
     starts = np.empty(len(batch), START_DTYPE)
     starts["job"], starts["attempt"] = compute_job_ids(batch), batch.attempt
-    with Path(batch.parameters["start_log_directory"], str(os.getpid())).open("ab", buffering=0) as log:
+    path = Path(batch.parameters["start_log_directory"], f"{batch.site}-{os.getpid()}")
+    with path.open("ab", buffering=0) as log:
         log.write(starts.tobytes())

@@ -84,7 +84,6 @@ def open_postgres(directory: Path) -> Iterator[psycopg.Connection]:
     for name in list(PORTS)[1:]:
         subprocess.run(["cp", "-a", "primary", name], check=True, **process_options)
         (root / name / "standby.signal").touch()
-    os.sync()
     with contextlib.ExitStack() as stack:
         log = stack.enter_context((root / "log").open("ab"))
         for name, port in PORTS.items():
