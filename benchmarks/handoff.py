@@ -1,7 +1,9 @@
 """Times a handoff between two sites, until every file is fsynced on two stores of the receiving site.
 
 By default it starts the stores and a link emulator on this machine. With --cluster it uses running stores
-and their real link; --mbit-s then only states that link's cap, and the files stay on the stores.
+and their real link: run `--step upload` at the sending site, then `--step transfer` at the receiving site
+with the same file options. --mbit-s then only states the link's cap. The files stay on the stores, so
+a repetition needs another --seed, or receiving stores restarted on empty directories.
 """
 
 import argparse
@@ -16,6 +18,7 @@ from store_cluster import SOURCE, TARGET, make_pack, open_client, start_stores
 from skyledger.config.cluster import Role
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import process_items, split_batches
 from skyledger.testbed.links import Link
 
@@ -27,35 +30,46 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--file-count", type=int, default=300)
     parser.add_argument("--file-bytes", type=int, default=20_000_000)
+    parser.add_argument("--seed", type=int, default=0, help="determines the contents of the files")
     parser.add_argument("--mbit-s", type=float, default=1000)
     parser.add_argument("--round-trip-ms", type=float, default=150)
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--reset-every-s", type=float)
     mode.add_argument("--cluster", type=Path, help=f"a cluster file with sites {SOURCE} and {TARGET}")
-    return parser.parse_args()
+    parser.add_argument("--step", choices=["upload", "transfer"])
+    arguments = parser.parse_args()
+    if bool(arguments.cluster) != bool(arguments.step):
+        parser.error("--cluster and --step require each other")
+    return arguments
 
 
-async def upload_files(cluster_path: Path, file_count: int, file_bytes: int) -> list[FileRef]:
+async def generate_files(arguments: argparse.Namespace, uploader: StoreClient | None = None) -> list[FileRef]:
+    """Return the same files on every machine, and store them through `uploader` if it is given."""
     files: list[FileRef] = []
-    async with open_client(cluster_path, SOURCE, Role.WORKER) as worker:
+    file_bytes = arguments.file_bytes
 
-        async def upload_batch(indexes: list[int]) -> None:
-            packs = await asyncio.to_thread(
-                list, (make_pack(index // FILES_PER_BLOCK, file_bytes) for index in indexes)
-            )
-            await worker.put_files(packs)
-            files.extend(file for file, _ in packs)
-
-        await process_items(
-            upload_batch, split_batches(range(file_count), BATCH_BYTES, lambda _: file_bytes), 2
+    async def generate_batch(indexes: list[int]) -> None:
+        packs = await asyncio.to_thread(
+            list,
+            (make_pack(index // FILES_PER_BLOCK, file_bytes, [arguments.seed, index]) for index in indexes),
         )
+        if uploader:
+            await uploader.put_files(packs)
+        files.extend(file for file, _ in packs)
+
+    batches = split_batches(range(arguments.file_count), BATCH_BYTES, lambda _: file_bytes)
+    await process_items(generate_batch, batches, 2)
     return files
 
 
+async def upload_files(arguments: argparse.Namespace, cluster_path: Path) -> list[FileRef]:
+    async with open_client(cluster_path, SOURCE, Role.WORKER) as uploader:
+        return await generate_files(arguments, uploader)
+
+
 async def measure_handoff(
-    arguments: argparse.Namespace, cluster_path: Path, link: Link | None
+    arguments: argparse.Namespace, cluster_path: Path, files: list[FileRef], link: Link | None = None
 ) -> dict[str, float]:
-    files = await upload_files(cluster_path, arguments.file_count, arguments.file_bytes)
     total_bytes = arguments.file_count * arguments.file_bytes
     async with open_client(cluster_path, TARGET, Role.REGISTRY) as client:
         started_at = time.monotonic()
@@ -76,10 +90,13 @@ async def measure_handoff(
 
 
 async def run_benchmark(arguments: argparse.Namespace) -> dict[str, float]:
-    if arguments.cluster:
-        return await measure_handoff(arguments, arguments.cluster, None)
+    if arguments.step == "upload":
+        return {"uploaded_file_count": len(await upload_files(arguments, arguments.cluster))}
+    if arguments.step == "transfer":
+        return await measure_handoff(arguments, arguments.cluster, await generate_files(arguments))
     async with start_stores([SOURCE, TARGET], arguments.round_trip_ms, arguments.mbit_s) as stores:
-        report = await measure_handoff(arguments, stores.cluster_path, stores.link)
+        files = await upload_files(arguments, stores.cluster_path)
+        report = await measure_handoff(arguments, stores.cluster_path, files, stores.link)
     report["receiver_cpu_s"] = sum(process.cpu_s for process in stores.processes if TARGET in process.name)
     report["peak_store_rss_mb"] = max(process.peak_rss_bytes for process in stores.processes) / 1e6
     return report

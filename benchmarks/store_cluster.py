@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import hashlib
-import os
 import tempfile
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+
+import numpy as np
 
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, load_cluster, write_cluster
 from skyledger.net.certificates import create_certificates
@@ -81,6 +82,6 @@ async def open_client(cluster_path: Path, site: str, role: Role) -> AsyncIterato
         yield StoreClient(network, cluster)
 
 
-def make_pack(block: int, size: int) -> tuple[FileRef, bytes]:
-    contents = os.urandom(size)
+def make_pack(block: int, size: int, seed: Sequence[int] | None = None) -> tuple[FileRef, bytes]:
+    contents = np.random.default_rng(seed).bytes(size)
     return FileRef("benchmark", block, 1, FileKind.INPUT, hashlib.sha256(contents).digest(), size), contents
