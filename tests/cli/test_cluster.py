@@ -95,7 +95,7 @@ def test_ipv6_address_is_parsed(cluster_path):
         (":7001", ":70001", "sites.lyra.registry[1]: expected"),
         (":7005", ":7000", "already used by sites.lyra.registry[0]"),
         ("[sites.lyra]", "[sites.lyra]\npack_copies = 3", "sites.lyra.pack_copies"),
-        ("[sites.lyra]", "[sites.lyra]\ncopies = 2", "unknown key sites[...].copies"),
+        ("[sites.lyra]", "[sites.lyra]\ncopies = 2", "unknown key sites.lyra.copies"),
         ('"westhaven"', '"vega"', "proxies[0].sites: unknown site 'vega'"),
     ],
 )

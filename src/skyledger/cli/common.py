@@ -34,7 +34,7 @@ SiteOption = Annotated[
 
 def print_json(value: object) -> None:
     """Print `value` on one line. It may contain structs, dataclasses and paths."""
-    print(msgspec.json.encode(value, enc_hook=os.fspath).decode(), flush=True)
+    typer.echo(msgspec.json.encode(value, enc_hook=os.fspath))  # JSON is UTF-8 in every locale.
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:

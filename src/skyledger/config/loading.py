@@ -34,7 +34,22 @@ def convert_document(document: dict[str, Any], config_type: type[ConfigT], path:
     try:
         return msgspec.convert(document, config_type)
     except msgspec.ValidationError as error:
-        raise InputError(f"{path}: {_format_validation_error(error)}") from error
+        message = _format_validation_error(error)
+        if "[...]" in message:
+            message = message.replace("[...]", f".{_find_invalid_name(document, config_type, error)}", 1)
+        raise InputError(f"{path}: {message}") from error
+
+
+def _find_invalid_name(document: dict[str, Any], config_type: type, error: msgspec.ValidationError) -> str:
+    """msgspec omits the name of an entry in a table such as `[sites]`, so validate each entry alone."""
+    table = str(error).rpartition("`$.")[2].partition("[...]")[0]
+    for name, value in document.get(table, {}).items():
+        try:
+            msgspec.convert(document | {table: {name: value}}, config_type)
+        except msgspec.ValidationError as entry_error:
+            if str(entry_error) == str(error):
+                return str(name)
+    return "*"
 
 
 def _format_validation_error(error: msgspec.ValidationError) -> str:
