@@ -24,3 +24,10 @@ class ReleaseRefusedError(SkyledgerError):
         super().__init__("release refused:\n" + "\n".join(f"  {reason}" for reason in reasons))
         self.reasons = list(reasons)
         self.is_permanent = is_permanent
+
+
+def find_first_error(error: BaseException) -> BaseException:
+    """Return the failure that ended a task group, however deeply the groups are nested."""
+    while isinstance(error, BaseExceptionGroup):
+        error = error.exceptions[0]
+    return error

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, TypeVarTuple
 
+from skyledger.system.errors import find_first_error
+
 ArgumentsT = TypeVarTuple("ArgumentsT")
 TaskStarter = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
 
@@ -24,9 +26,7 @@ async def open_background_tasks() -> AsyncIterator[TaskStarter]:
             for task in tasks:
                 task.cancel()
     except ExceptionGroup as errors:
-        error: Exception = errors
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
+        error = find_first_error(errors)
         raise error from error.__cause__
 
 

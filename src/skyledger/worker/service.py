@@ -13,7 +13,7 @@ from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.work import POLL_INTERVAL_S, POLL_WORK, PollReply, PollRequest
 from skyledger.store.client import StoreClient
-from skyledger.system.errors import InputError
+from skyledger.system.errors import InputError, find_first_error
 from skyledger.worker.campaign import CampaignRunner
 from skyledger.worker.context import PollTimer, WorkerContext
 
@@ -44,9 +44,7 @@ async def run_worker(
         async with asyncio.TaskGroup() as tasks:
             await _Worker(context, tasks).run()
     except* InputError as group:
-        error: BaseException = group
-        while isinstance(error, BaseExceptionGroup):
-            error = error.exceptions[0]
+        error = find_first_error(group)
         raise error from error.__cause__
     finally:
         context.executor.shutdown(wait=False, cancel_futures=True)
