@@ -82,3 +82,11 @@ def test_image_block_whose_readers_are_all_donated_is_still_leased():
     moves = [site.campaign.describe_move(block, LYRA) for block in range(BORDER)]
     site.apply_entry(Donation(site.campaign.name, moves))
     assert [lease.block for lease in site.poll_work("a", 1000)] == [BORDER]
+
+
+def test_block_is_not_leased_while_its_donation_is_being_committed():
+    site = SiteHarness()
+    site.scheduler.queue.withheld_blocks = {I0}
+    assert {lease.block for lease in site.poll_work("a", 1000)} == {I1, BORDER}
+    site.scheduler.queue.withheld_blocks.clear()
+    assert {lease.block for lease in site.poll_work("b", 1000)} == {I0}

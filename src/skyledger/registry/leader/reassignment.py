@@ -87,9 +87,13 @@ class Reassigner:
             item.capacity.is_known and item.ledger_sequence >= sequence for item in reports.values()
         )
         if dispatcher.scheduler and is_informed and not campaign.list_donations():
-            schedule = list(dispatcher.scheduler.queue.ranks)
-            if moves := Balancer(campaign, reports).plan_donation(schedule, is_untouched):
-                await self._context.commit_entry(Donation(campaign.name, moves))
+            queue = dispatcher.scheduler.queue
+            if moves := Balancer(campaign, reports).plan_donation(list(queue.ranks), is_untouched):
+                queue.withheld_blocks = {move.block for move in moves}
+                try:
+                    await self._context.commit_entry(Donation(campaign.name, moves))
+                finally:
+                    queue.withheld_blocks.clear()
         if moves := campaign.list_donations():
             await self._propose_moves(Reassign(campaign.name, MoveReason.REBALANCE, campaign.site, moves))
 

@@ -42,6 +42,7 @@ class RunQueue:
         self.unopened_job_count = 0
         self._suspect_blocks = suspect_blocks
         self.is_throttled = False
+        self.withheld_blocks: set[int] = set()  # Their donation is being committed.
         self._unopened: deque[int] = deque()
         self.rebuild()
 
@@ -104,7 +105,8 @@ class RunQueue:
 
     def _list_open_blocks(self) -> list[int]:
         inputs = self._campaign.graph.inputs
-        return [block for block in self.unleased if self._suspect_blocks.isdisjoint(inputs[block])]
+        blocks = self.unleased.keys() - self.withheld_blocks
+        return [block for block in blocks if self._suspect_blocks.isdisjoint(inputs[block])]
 
     def _should_open_block(self, first_open_block: int | None) -> bool:
         if not self._unopened:
