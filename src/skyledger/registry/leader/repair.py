@@ -41,8 +41,9 @@ class Repairer:
         context.start_task(repeat_step, self._audit_stores, None, AUDIT_INTERVAL_S)
         context.start_task(repeat_step, self._repair_suspect_blocks)
         context.machine.observers.append(self._observe_entry)
+        # The previous leader's list of unaudited blocks is lost.
         if campaign := context.machine.latest_campaign:
-            self._schedule_audit(campaign, campaign.progress)
+            self._schedule_audit(campaign, campaign.ledger.records)
 
     def _observe_entry(self, entry: Entry) -> None:
         """An audit misses the files that were stored before it and are registered after it."""
