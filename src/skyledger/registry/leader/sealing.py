@@ -9,7 +9,7 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, attempt_step
 
-SEALS_PER_STORE = 4
+SEALS_PER_STORE = 16
 
 
 class Sealer:
@@ -41,9 +41,10 @@ class Sealer:
 
     async def _seal_block(self, campaign: SiteCampaign, block: int, epoch: int) -> bool:
         async with self._limit:
-            if campaign.is_assigned(block, epoch):
-                seal = await self._context.stores.seal_block(self._build_request(campaign, block, epoch))
-                await self._context.commit_entry(BlockSealed(seal))
+            if not campaign.is_assigned(block, epoch):
+                return True
+            seal = await self._context.stores.seal_block(self._build_request(campaign, block, epoch))
+        await self._context.commit_entry(BlockSealed(seal))
         return True
 
     def _build_request(self, campaign: SiteCampaign, block: int, epoch: int) -> SealRequest:
