@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 FLUSH_DELAY_S = 1.0
 FLUSH_BYTES = 16 << 20
 MAX_UNREPORTED_BYTES = 256 << 20  # No job starts above this.
+# Nor above this. A longer queue would only delay sealing, and with it the patch jobs.
+MAX_UNREPORTED_JOBS = 2 * MAX_COMPLETION_JOBS
 MAX_CONCURRENT_DELIVERIES = 16
 MAX_REPORT_FAILURES = 64
 LEADER_TIMEOUT_S = 10.0
@@ -48,6 +50,7 @@ class Outbox:
         self._cancelled_seconds = 0.0
         self._has_unsuccessful_work = asyncio.Event()
         self._unreported_bytes = 0
+        self._unreported_job_count = 0
         self.has_capacity = asyncio.Event()
         self.has_capacity.set()
 
@@ -55,7 +58,7 @@ class Outbox:
         if results.failures:
             for failure, indexes in build_failures(self._campaign, lease, results, job_seconds):
                 self._failures.append((failure, lease, indexes))
-                self._count_bytes(len(failure.message))
+                self._add_backlog(len(indexes), len(failure.message))
             self._has_unsuccessful_work.set()
         if len(results.failures) == len(results.indexes):
             return
@@ -64,7 +67,7 @@ class Outbox:
         if buffer.row_count + len(results.indexes) > MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
             buffer = self._open_buffer(key)
-        self._count_bytes(buffer.add_results(lease, results, job_seconds, time.time()))
+        self._add_backlog(len(results.indexes), buffer.add_results(lease, results, job_seconds, time.time()))
         if buffer.byte_count >= FLUSH_BYTES or buffer.row_count == MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
 
@@ -93,9 +96,10 @@ class Outbox:
         timer.cancel()
         self._flushed_buffers.put_nowait(buffer)
 
-    def _count_bytes(self, change: int) -> None:
-        self._unreported_bytes += change
-        if self._unreported_bytes < MAX_UNREPORTED_BYTES:
+    def _add_backlog(self, job_count: int, byte_count: int) -> None:
+        self._unreported_job_count += job_count
+        self._unreported_bytes += byte_count
+        if self._unreported_bytes < MAX_UNREPORTED_BYTES and self._unreported_job_count < MAX_UNREPORTED_JOBS:
             self.has_capacity.set()
         else:
             self.has_capacity.clear()
@@ -113,7 +117,7 @@ class Outbox:
             await self._send_report(subject, ReportRequest([completion], [], 0.0))
         for lease, indexes in buffer.list_jobs():
             self._leases.release_jobs(lease, indexes)
-        self._count_bytes(-buffer.byte_count)
+        self._add_backlog(-buffer.row_count, -buffer.byte_count)
 
     async def _report_failures(self) -> None:
         while True:
@@ -126,7 +130,7 @@ class Outbox:
             await self._send_report("failed and cancelled jobs", request)
             for failure, lease, indexes in items:
                 self._leases.release_jobs(lease, indexes)
-                self._count_bytes(-len(failure.message))
+                self._add_backlog(-len(indexes), -len(failure.message))
             # The leader retries a failed job once a poll no longer lists it.
             self._context.poll_timer.request_poll()
 
