@@ -90,3 +90,16 @@ def test_block_is_not_leased_while_its_donation_is_being_committed():
     assert {lease.block for lease in site.poll_work("a", 1000)} == {I1, BORDER}
     site.scheduler.queue.withheld_blocks.clear()
     assert {lease.block for lease in site.poll_work("b", 1000)} == {I0}
+
+
+def test_straggler_is_copied_again_when_its_copy_fails():
+    site = SiteHarness()
+    site.observe_duration(I0, 4.0)
+    (slow,) = site.poll_work("a", 1)
+    site.scheduler.detect_stragglers(now=20.0)
+    (copy,) = site.poll_work("b", 1, now=20.0)
+    site.fail_jobs(copy.block, decode_jobs(copy), copy.attempt)
+    site.poll_work("b", 0, now=24.0)
+    assert site.scheduler.detect_stragglers(now=25.0)
+    (second_copy,) = site.poll_work("c", 1, now=25.0)
+    assert (second_copy.block, second_copy.jobs, second_copy.attempt) == (slow.block, slow.jobs, 3)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class ActiveLease:
     lease_id: int
     worker: str
@@ -18,7 +18,6 @@ class ActiveLease:
     attempt: int = 1
     queue_s: float = 0.0  # The expected time from the grant until its last job starts.
     generation: int = 0  # 1 for a speculative copy, 2 for a copy of that.
-    has_copy: bool = False
     is_cancelled: bool = False
 
 
@@ -69,6 +68,14 @@ class LeaseTable:
     def find_leased_jobs(self, block: int, epoch: int) -> BitMap:
         leases = self._by_block.get(block, {}).values()
         return BitMap.union(BitMap(), *(lease.jobs for lease in leases if lease.epoch == epoch))
+
+    def find_uncopied_jobs(self, lease: ActiveLease) -> BitMap:
+        """Return the unfinished jobs of `lease` that no later lease holds. A copy may fail or be lost."""
+        leases = self._by_block.get(lease.block, {})
+        if lease.lease_id not in leases:
+            return BitMap()
+        later_jobs = (other.jobs for other in leases.values() if other.lease_id > lease.lease_id)
+        return lease.unfinished - BitMap.union(BitMap(), *later_jobs)
 
     def count_idle_slots(self) -> int:
         return sum(

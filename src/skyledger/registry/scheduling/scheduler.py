@@ -90,31 +90,34 @@ class Scheduler:
         budget = WorkerBudget(worker, self.durations, self._estimate_runnable_seconds())
         granted = self._grant_copies(worker, budget, now)
         while len(granted) < MAX_LEASES_PER_REPLY and (block := self.queue.find_next_block()) is not None:
-            attempt, jobs = 1, self.queue.unleased[block]
-            if progress := self.campaign.progress.get(block):
-                attempt, jobs = progress.select_next_attempt(jobs)
+            attempt, jobs = self._select_next_attempt(block, self.queue.unleased[block])
+            if not jobs:  # The last attempt failed on a worker that had timed out.
+                self.queue.refresh_block(block)
+                continue
             if (job_count := budget.size_lease(block, len(jobs))) == 0:
                 break
             granted.append(self._create_lease(worker, budget, block, jobs[:job_count], attempt, 0, now))
         return granted
 
     def _grant_copies(self, worker: WorkerState, budget: WorkerBudget, now: float) -> list[Lease]:
-        granted = []
+        granted: list[Lease] = []
         for straggler in self._stragglers[:MAX_LEASES_PER_REPLY]:
             if straggler.worker == worker.name and len(self._leases.workers) > 1:
                 continue  # The machine may be what is slow.
-            holder = self._leases.workers.get(straggler.worker)
-            jobs = self._select_needed_jobs(straggler, straggler.unfinished)
-            if jobs and holder and straggler.lease_id in holder.leases:
-                if budget.size_lease(straggler.block, len(jobs)) == 0:
+            block, generation = straggler.block, straggler.generation + 1
+            uncopied = self._select_needed_jobs(straggler, self._leases.find_uncopied_jobs(straggler))
+            attempt, jobs = self._select_next_attempt(block, uncopied)
+            if jobs:
+                if budget.size_lease(block, len(jobs)) == 0:
                     break
-                attempt, generation = straggler.attempt + 1, straggler.generation + 1
-                granted.append(
-                    self._create_lease(worker, budget, straggler.block, jobs, attempt, generation, now)
-                )
-            straggler.has_copy = True
-        self._stragglers = [lease for lease in self._stragglers if not lease.has_copy]
+                attempt = max(attempt, straggler.attempt + 1)
+                granted.append(self._create_lease(worker, budget, block, jobs, attempt, generation, now))
+            self._stragglers.remove(straggler)
         return granted
+
+    def _select_next_attempt(self, block: int, jobs: BitMap) -> tuple[int, BitMap]:
+        progress = self.campaign.progress.get(block)
+        return progress.select_next_attempt(jobs - progress.find_settled_jobs()) if progress else (1, jobs)
 
     def _create_lease(
         self,

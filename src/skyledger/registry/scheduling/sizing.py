@@ -30,10 +30,6 @@ class WorkerBudget:
             self.add_jobs(lease.block, len(lease.unfinished))
 
     @property
-    def has_idle_slots(self) -> bool:
-        return self._load < self._slot_count
-
-    @property
     def queue_s(self) -> float:
         """An upper estimate of the time until the last job that it holds starts."""
         return self._load / self._slot_count * self._horizon_s

@@ -13,19 +13,19 @@ BUSY_SLOT_SHARE = 0.05
 def find_stragglers(
     leases: LeaseTable, durations: DurationModel, now: float, *, is_busy: bool
 ) -> list[ActiveLease]:
-    """Return the overdue leases that have no copy yet."""
+    """Return the overdue leases that have a job with no running copy."""
     if is_busy:
-        copies = (lease for lease in leases if lease.generation and not lease.has_copy)
-        if sum(len(lease.unfinished) for lease in copies) > BUSY_SLOT_SHARE * leases.slot_count:
+        copy_count = sum(len(lease.unfinished) for lease in leases if lease.generation)
+        if copy_count > BUSY_SLOT_SHARE * leases.slot_count:
             return []
+    delay_factor = BUSY_DELAY_FACTOR if is_busy else 1.0
     stragglers = []
     for lease in leases:
-        if lease.has_copy or lease.is_cancelled or not lease.unfinished or lease.generation >= MAX_GENERATION:
+        estimate = durations.estimate_duration(lease.block)
+        if estimate is None or lease.is_cancelled or lease.generation >= MAX_GENERATION:
             continue
-        if (estimate := durations.estimate_duration(lease.block)) is not None:
-            expected_s = MIN_DELAY_S + 2 * lease.queue_s + estimate.p90_s
-            if now - lease.granted_at > expected_s * 2**lease.generation * (
-                BUSY_DELAY_FACTOR if is_busy else 1
-            ):
-                stragglers.append(lease)
+        expected_s = MIN_DELAY_S + 2 * lease.queue_s + estimate.p90_s
+        is_overdue = now - lease.granted_at > expected_s * delay_factor * 2**lease.generation
+        if is_overdue and leases.find_uncopied_jobs(lease):
+            stragglers.append(lease)
     return stragglers
