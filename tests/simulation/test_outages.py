@@ -104,6 +104,22 @@ async def test_a_cut_off_site_keeps_working_with_a_frozen_view(cluster: Simulate
     assert (await cluster.operators[LYRA].get_status()).sites[LYRA].refused_job_count == 0
 
 
+@simulate_cluster(policy=Policy(fence_after_s=60), worker_count=1, pipeline={"job_seconds": 0.8})
+async def test_a_frozen_view_survives_a_failover(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster, done_job_count=1)
+    cluster.isolate_site(LYRA)
+    await asyncio.sleep(3)
+    first = await cluster.operators[LYRA].get_status()
+    await asyncio.sleep(2)
+    cluster.find_leader(LYRA).kill()
+    second = await cluster.operators[LYRA].get_status()
+    assert second.stale and second.local_done_job_count > first.local_done_job_count
+    assert (second.accepted_job_count, second.done_job_count) == (
+        first.accepted_job_count,
+        first.done_job_count,
+    )
+
+
 @simulate_cluster(policy=Policy(fence_after_s=2, reassign="on_demand", keep_intermediates=False))
 async def test_two_sites_take_over_on_demand_and_restore_copies(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

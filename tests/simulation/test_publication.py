@@ -53,6 +53,20 @@ async def test_published_files_gone_from_every_site_refuse_the_release(cluster: 
 
 
 @simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_a_published_file_corrupt_at_every_site_refuses_the_release(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)
+    pack = cluster.monitor.files.list_packs(cluster.campaign.get_manifest(0), [FileKind.PUBLISHED])[0]
+    for host in cluster.list_hosts(role=Role.STORE):
+        if path := host.disk.paths.get(pack):
+            host.disk.flip_bytes(path, pack.size)
+    with pytest.raises(ReleaseRefusedError, match="gone from every site") as refusal:
+        await publish_release(cluster.operators[LYRA])
+    assert refusal.value.is_permanent and cluster.campaign.release is None
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_file_at_only_one_site_delays_the_release(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
     await cluster.wait_for_acceptance()

@@ -15,7 +15,7 @@ from skyledger.protocol.records import CampaignSpec, Release
 from skyledger.store.client import StoreClient
 from skyledger.system.errors import InputError, ReleaseRefusedError
 
-COMMAND_TIMEOUT_S = 600.0
+COMMAND_TIMEOUT_S = 24 * 3600.0  # Publication rereads the release. Keepalives detect a dead leader.
 LEADER_TIMEOUT_S = 10.0
 
 

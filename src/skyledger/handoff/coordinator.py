@@ -1,6 +1,7 @@
 """Makes this site hold files: the one operation behind handoffs, receipts, repair and the release check."""
 
 import asyncio
+from contextlib import suppress
 from functools import partial
 
 from skyledger.handoff.fetcher import Fetcher
@@ -9,7 +10,7 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import Availability, Sourcing
 from skyledger.protocol.store import HoldRequest
-from skyledger.store.concurrency import SingleFlight, gather_results
+from skyledger.store.concurrency import SingleFlight, gather_results, process_items
 from skyledger.store.inventory import Inventory
 from skyledger.store.peers import StorePeers
 from skyledger.store.reader import RangeReader
@@ -21,6 +22,8 @@ from skyledger.system.disk import Buffer
 SHARED_FILE_COPIES = 2  # At each site, for a file that another site holds too (R2).
 MAX_ATTEMPTS = 3
 MAX_CONCURRENT_COPIES = 32
+MAX_CONCURRENT_REREADS = 4
+REREAD_BYTES = 2 << 20
 
 
 class HoldCoordinator:
@@ -48,6 +51,8 @@ class HoldCoordinator:
         validate_files(files)
         if unknown_sites := [site for site in sourcing.sites if site not in self._peers.placements]:
             raise RpcError(ErrorCode.INVALID, f"source sites {unknown_sites} are not in the cluster")
+        if sourcing.rereads_copy:
+            await process_items(self._reread_file, files, MAX_CONCURRENT_REREADS)
         copy_count = self._get_copy_count(sourcing)
         holders = await self._locator.find_likely_holders(files, copy_count)
         indexes = [index for index, stores in enumerate(holders) if len(stores) < copy_count]
@@ -59,6 +64,12 @@ class HoldCoordinator:
             results[index] = outcome
             self._inventory.count_if_revoked(files[index])
         return results
+
+    async def _reread_file(self, file: FileRef) -> None:
+        """A read drops each corrupt copy that it meets, which the search for holders then misses."""
+        with suppress(RpcError):
+            for offset in range(0, file.size, REREAD_BYTES):
+                await self._reader.read_ranges([(file, offset, min(REREAD_BYTES, file.size - offset))])
 
     def _get_copy_count(self, sourcing: Sourcing) -> int:
         pack_copies = self._peers.cluster.get_pack_copies(self._peers.site)

@@ -55,11 +55,17 @@ def freeze_status(current: Status, frozen: Status) -> None:
     """Mark `current` as served without a ledger quorum, and give it the global counts of `frozen`."""
     current.stale = True
     current.state, current.release = frozen.state, frozen.release
-    current.accepted_job_count, current.done_job_count = frozen.accepted_job_count, frozen.done_job_count
+    current.accepted_job_count = frozen.accepted_job_count
     for name, site in current.sites.items():
         site.owned_job_count = frozen.sites[name].owned_job_count
         site.accepted_job_count = frozen.sites[name].accepted_job_count
-        site.done_job_count = frozen.sites[name].done_job_count
+    set_done_counts(current, {name: site.done_job_count for name, site in frozen.sites.items()})
+
+
+def set_done_counts(status: Status, job_counts: Mapping[str, int]) -> None:
+    status.done_job_count = sum(job_counts.values())
+    for name, site in status.sites.items():
+        site.done_job_count = job_counts[name]
 
 
 def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:

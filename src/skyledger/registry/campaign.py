@@ -12,6 +12,7 @@ from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.operator import SlotUsage
 from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.work import Completion, Failure, Verdict
+from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.progress import BlockProgress, RowsLocation
 
 
@@ -23,6 +24,7 @@ class SiteFacts(msgspec.Struct, array_like=True):
     receipts: dict[int, Receipt] = {}  # For other sites' blocks that this site holds.
     refused_job_count: int = 0
     slot_seconds: SlotUsage = msgspec.field(default_factory=SlotUsage)
+    frozen_view: ViewFrozen | None = None
 
 
 class SiteCampaign:

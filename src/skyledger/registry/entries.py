@@ -40,6 +40,14 @@ class StoresAudited(Message, frozen=True, tag="audited"):
     tokens: dict[str, int]
 
 
+class ViewFrozen(Message, frozen=True, tag="frozen"):
+    """Each site's done jobs when the ledger quorum was lost, so that the next leader shows the same (R9)."""
+
+    campaign: str
+    ledger_sequence: int
+    done_job_counts: dict[str, int]
+
+
 class Relocation(Message, frozen=True, tag="relocation"):
     """A copy of the completion at `previous_index`, so that one slow block cannot prevent compaction."""
 
@@ -58,6 +66,7 @@ Entry = (
     | SlotsUsed
     | WorkerChange
     | StoresAudited
+    | ViewFrozen
     | Relocation
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, version=1)

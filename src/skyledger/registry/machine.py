@@ -72,6 +72,8 @@ class RegistryMachine:
                 self.workers.discard(worker)
             case entries.StoresAudited(tokens):
                 self.audited_tokens = tokens
+            case entries.ViewFrozen():
+                self.campaigns[entry.campaign].facts.frozen_view = entry
             case entries.Relocation(previous_index, completion):
                 self.campaigns[completion.campaign].relocate_rows(completion.block, previous_index, index)
         for observer in self.observers:

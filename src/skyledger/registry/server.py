@@ -54,8 +54,8 @@ class RegistryServer:
         self._route_to_leader(sites.CONFIRM_FILES, lambda duties: duties.publisher.confirm_files)
         self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda duties: duties.publisher.submit_campaign)
         self._route_to_leader(operator.PUBLISH_RELEASE, lambda duties: duties.publisher.publish_release)
-        self._route_to_leader(operator.GET_STATUS, lambda duties: duties.reporter.get_status)
-        self._route_to_leader(operator.GET_RECORDS, lambda duties: duties.reporter.get_records)
+        self._route_to_leader(operator.GET_STATUS, lambda duties: duties.queries.get_status)
+        self._route_to_leader(operator.GET_RECORDS, lambda duties: duties.queries.get_records)
 
     async def run(self) -> None:
         while True:

@@ -12,6 +12,7 @@ from typing import Protocol
 
 Buffer = bytes | bytearray | memoryview
 
+MIN_UNCACHED_READ_BYTES = 2 << 20  # Reads of this size are scans, such as the scrub.
 CACHED_TAIL_BYTES = 64 << 10  # An append, or a read of a footer, then needs no read from the device.
 
 
@@ -64,7 +65,10 @@ class LocalFile:
         self._descriptor = descriptor
 
     def read(self, offset: int, size: int) -> bytes:
-        return os.pread(self._descriptor, size, offset)
+        data = os.pread(self._descriptor, size, offset)
+        if size >= MIN_UNCACHED_READ_BYTES:
+            os.posix_fadvise(self._descriptor, 0, offset + size, os.POSIX_FADV_DONTNEED)
+        return data
 
     def write(self, offset: int, data: Buffer) -> None:
         remainder = memoryview(data).cast("B")

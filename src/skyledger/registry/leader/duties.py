@@ -13,6 +13,7 @@ from skyledger.registry.leader.outcomes import OutcomeRecorder
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.publishing import Publisher
 from skyledger.registry.leader.pushing import BorderPusher
+from skyledger.registry.leader.queries import QueryHandler
 from skyledger.registry.leader.reassignment import Reassigner
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.repair import Repairer
@@ -32,8 +33,9 @@ class Duties:
         self.dispatcher = Dispatcher(context, link, repairer.suspect_blocks)
         self.recorder = OutcomeRecorder(context)
         self.receiver = Receiver(context, holder, self.dispatcher.get_input_priority)
-        self.reporter = Reporter(context, link, peers, self.monitor, holder, self.dispatcher, self.receiver)
-        self.publisher = Publisher(context, link, peers, holder, self.reporter)
+        self.reporter = Reporter(context, peers, self.monitor, holder, self.dispatcher, self.receiver)
+        self.queries = QueryHandler(context, link, self.reporter)
+        self.publisher = Publisher(context, link, peers, holder, self.queries)
         self.sealer = Sealer(context)
         self.pusher = BorderPusher(context, peers)
         self.checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)

@@ -47,8 +47,10 @@ class Holder:
             self.lost_manifests[seal.manifest] = None
         return availability
 
-    async def hold_documents(self, documents: Sequence[FileRef]) -> list[Availability]:
-        sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.INPUT, priority=float("inf"))
+    async def hold_documents(
+        self, documents: Sequence[FileRef], *, rereads_copy: bool = False
+    ) -> list[Availability]:
+        sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.INPUT, float("inf"), rereads_copy)
         results = await self._context.stores.hold_files(documents, sourcing)
         if len(sourcing.sites) < len(self._context.other_sites):  # A silent site may have a copy.
             return [min(result, Availability.UNREACHABLE) for result in results]

@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import partial
 
 from skyledger.ledger.rules import list_unaccepted_work
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -16,25 +17,28 @@ from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.holding import Holder, describe_block_files, describe_loss
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
-from skyledger.registry.leader.reporting import Reporter
+from skyledger.registry.leader.queries import QueryHandler
 from skyledger.registry.validation import validate_submission
+from skyledger.store.concurrency import process_items, split_batches
 
 REQUIRED_SITES = 2
-CONFIRM_BATCH_SIZE = 2048
-CONFIRM_TIMEOUT_S = 60.0
+CONFIRM_BATCH_BYTES = 256 << 20
+BLOCK_OVERHEAD_BYTES = 128 << 10
+CONFIRMS_PER_STORE = 2
+CONFIRM_TIMEOUT_S = 600.0
 
 Findings = defaultdict[FileRef, dict[str, Availability]]
 
 
 class Publisher:
     def __init__(
-        self, context: LeaderContext, link: LedgerLink, peers: Peers, holder: Holder, reporter: Reporter
+        self, context: LeaderContext, link: LedgerLink, peers: Peers, holder: Holder, queries: QueryHandler
     ) -> None:
         self._context = context
         self._link = link
         self._peers = peers
         self._holder = holder
-        self._reporter = reporter
+        self._queries = queries
 
     async def submit_campaign(self, _caller: Identity, request: SubmitRequest) -> None:
         validate_submission(request)
@@ -61,7 +65,7 @@ class Publisher:
         if not campaign.ledger.is_complete:
             await attempt_step(self._link.confirm_copy)
         if reasons := list_unaccepted_work(campaign.ledger):
-            status = self._reporter.build_status(campaign)
+            status = await self._queries.build_status(campaign)
             return PublishReply([*status.problems, *reasons], is_permanent=status.state == "blocked")
         if release is not None and release == campaign.ledger.header.release:
             return PublishReply([], is_permanent=False)
@@ -73,10 +77,11 @@ class Publisher:
         return PublishReply([decision.refusal], is_permanent=True) if decision.refusal else reply
 
     async def confirm_files(self, _caller: Identity, request: ConfirmRequest) -> list[Availability]:
-        sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.CHECKPOINT)
+        sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.CHECKPOINT, rereads_copy=True)
         blocks = [describe_block_files(seal, sourcing, with_inputs=False) for seal in request.seals]
         document_results, block_results = await asyncio.gather(
-            self._holder.hold_documents(request.documents), self._context.stores.hold_blocks(blocks)
+            self._holder.hold_documents(request.documents, rereads_copy=True),
+            self._context.stores.hold_blocks(blocks),
         )
         return document_results + block_results
 
@@ -93,14 +98,19 @@ class Publisher:
             if record.seal
         }
 
+        async def send_request(site: str, request: ConfirmRequest) -> None:
+            results = await attempt_step(self._confirm_at_site, site, request)
+            for index, file in enumerate([*request.documents, *(seal.manifest for seal in request.seals)]):
+                findings[file][site] = results[index] if results else Availability.UNREACHABLE
+
         async def ask_site(site: str, documents: list[FileRef], seals: Sequence[Seal]) -> None:
-            while documents or seals:
-                request = ConfirmRequest(documents, list(seals[:CONFIRM_BATCH_SIZE]))
-                files = [*request.documents, *(seal.manifest for seal in request.seals)]
-                results = await attempt_step(self._confirm_at_site, site, request)
-                for index, file in enumerate(files):
-                    findings[file][site] = results[index] if results else Availability.UNREACHABLE
-                documents, seals = [], seals[CONFIRM_BATCH_SIZE:]
+            requests = [ConfirmRequest(documents, [])] if documents else []
+            requests += [
+                ConfirmRequest([], batch)
+                for batch in split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
+            ]
+            concurrency = CONFIRMS_PER_STORE * len(self._context.cluster.sites[site].stores)
+            await process_items(partial(send_request, site), requests, concurrency)
 
         for choice in (slice(REQUIRED_SITES), slice(REQUIRED_SITES, None)):
             unconfirmed = [seal for seal in candidates if not _is_confirmed(findings[seal.manifest])]
@@ -138,3 +148,7 @@ def judge_findings(campaign: SiteCampaign, findings: Findings) -> PublishReply:
 
 def _is_confirmed(results: dict[str, Availability]) -> bool:
     return list(results.values()).count(Availability.HELD) >= REQUIRED_SITES
+
+
+def _estimate_read_bytes(seal: Seal) -> int:
+    return seal.manifest.size + seal.published_bytes + BLOCK_OVERHEAD_BYTES

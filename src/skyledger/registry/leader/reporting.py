@@ -1,20 +1,16 @@
-"""Describes this site to the other sites, and the whole campaign to operators."""
+"""Describes this site to the other sites."""
 
 import itertools
-import time
 from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from skyledger.ledger import view
 from skyledger.net.rpc import Identity
-from skyledger.protocol.operator import CampaignQuery, CampaignRecords, Status
 from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.holding import Holder, describe_loss
-from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.stores import StoreMonitor
@@ -42,7 +38,6 @@ class Reporter:
     def __init__(
         self,
         context: LeaderContext,
-        link: LedgerLink,
         peers: Peers,
         monitor: StoreMonitor,
         holder: Holder,
@@ -50,15 +45,12 @@ class Reporter:
         receiver: Receiver,
     ) -> None:
         self._context = context
-        self._link = link
         self._peers = peers
         self._monitor = monitor
         self._holder = holder
         self._dispatcher = dispatcher
         self._receiver = receiver
         self._versions = itertools.count(1)
-        self._fresh_statuses: dict[SiteCampaign | None, Status] = {}
-        context.start_task(repeat_step, self._refresh_status)
 
     def collect_reports(self) -> dict[str, AgedReport]:
         reports = self._peers.get_reports() | {self._context.site: AgedReport(self._build_report(), 0.0)}
@@ -66,35 +58,6 @@ class Reporter:
 
     async def get_reports(self, caller: Identity, _request: None) -> list[AgedReport]:
         return [aged for site, aged in self.collect_reports().items() if site != caller.site]
-
-    async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
-        context = self._context
-        await context.group.confirm_leadership()
-        return self.build_status(
-            context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
-        )
-
-    async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:
-        await self._context.group.confirm_leadership()
-        campaign = self._context.get_campaign(query.campaign).ledger
-        records = [campaign.records[block] for block in range(campaign.graph.block_count)]
-        header = campaign.header
-        return CampaignRecords(campaign.spec, records, campaign.history, header.release, header.published_at)
-
-    def build_status(self, campaign: SiteCampaign | None) -> Status:
-        ledger, reports = self._context.machine.ledger, self.collect_reports()
-        status = view.build_status(
-            ledger, campaign.ledger if campaign else None, reports, self._context.site, time.time()
-        )
-        if self._link.is_fresh:
-            self._fresh_statuses[campaign] = status
-        else:
-            view.freeze_status(status, self._fresh_statuses.setdefault(campaign, status))
-        return status
-
-    async def _refresh_status(self) -> None:
-        """Keep a recent view to freeze, should the ledger quorum be lost."""
-        self.build_status(self._context.machine.latest_campaign)
 
     def _build_report(self) -> SiteReport:
         context = self._context

@@ -1,0 +1,53 @@
+"""Answers operators' queries about the whole campaign (R9)."""
+
+import time
+
+from skyledger.ledger import view
+from skyledger.net.rpc import Identity
+from skyledger.protocol.operator import CampaignQuery, CampaignRecords, Status
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import ViewFrozen
+from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.reporting import Reporter
+
+
+class QueryHandler:
+    def __init__(self, context: LeaderContext, link: LedgerLink, reporter: Reporter) -> None:
+        self._context = context
+        self._link = link
+        self._reporter = reporter
+        # The view to serve without a ledger quorum, with its ledger sequence.
+        self._last_views: dict[SiteCampaign | None, tuple[int, Status]] = {}
+        context.start_task(repeat_step, lambda: self.build_status(context.machine.latest_campaign))
+
+    async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
+        context = self._context
+        await context.group.confirm_leadership()
+        return await self.build_status(
+            context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
+        )
+
+    async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:
+        await self._context.group.confirm_leadership()
+        campaign = self._context.get_campaign(query.campaign).ledger
+        records = [campaign.records[block] for block in range(campaign.graph.block_count)]
+        header = campaign.header
+        return CampaignRecords(campaign.spec, records, campaign.history, header.release, header.published_at)
+
+    async def build_status(self, campaign: SiteCampaign | None) -> Status:
+        ledger, reports = self._context.machine.ledger, self._reporter.collect_reports()
+        records = campaign.ledger if campaign else None
+        status = view.build_status(ledger, records, reports, self._context.site, time.time())
+        if self._link.is_fresh:
+            self._last_views[campaign] = (ledger.sequence, status)
+            return status
+        stored = campaign.facts.frozen_view if campaign else None
+        if campaign not in self._last_views and stored and stored.ledger_sequence == ledger.sequence:
+            view.set_done_counts(status, stored.done_job_counts)
+        sequence, last_status = self._last_views.setdefault(campaign, (ledger.sequence, status))
+        view.freeze_status(status, last_status)
+        counts = {name: site.done_job_count for name, site in status.sites.items()}
+        if campaign and (entry := ViewFrozen(campaign.name, sequence, counts)) != stored:
+            await self._context.commit_entry(entry)
+        return status
