@@ -8,7 +8,7 @@ CAMPAIGN = """
 name = "faults"
 exposures.synthetic = { count = 40, ra = [20, 30], dec = [-4, 4] }
 sky = { patch_order = 6, shard_jobs = 1000 }
-policy = { fence_after_s = 4 }
+policy = { fence_after_s = 4, reassign = "all" }
 pipeline.synthetic = { image_seconds = 0.2, rows_per_patch = 10 }
 testbed.slots_per_worker = 40
 testbed.round_trip_ms = 50

@@ -54,7 +54,7 @@ class Settings:
     slot_count: int = 2
     plan_seed: int = 0
     liveness_timeout_s: float = 180.0
-    policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0))
+    policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0, reassign="all"))
     shares: tuple[float, ...] = (40, 35, 25)
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
 

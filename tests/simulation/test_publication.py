@@ -98,7 +98,9 @@ async def test_losing_the_documents_of_an_attempt_is_not_permanent(cluster: Simu
     assert await publication == event.request.release
 
 
-@simulate_cluster(policy=Policy(fence_after_s=2, keep_intermediates=False), pipeline={"job_seconds": 0.2})
+@simulate_cluster(
+    policy=Policy(fence_after_s=2, reassign="all", keep_intermediates=False), pipeline={"job_seconds": 0.2}
+)
 async def test_a_second_campaign_leaves_the_first_release_intact(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
     with pytest.raises(InputError, match="not yet published"):

@@ -103,7 +103,7 @@ class SkyConfig(Section, frozen=True):
 
 class Policy(Section, frozen=True):
     fence_after_s: PositiveSeconds = 6 * 3600.0
-    reassign: Literal["all", "on_demand"] = "all"
+    reassign: Literal["all", "on_demand"] = "on_demand"
     max_attempts: Annotated[int, Meta(ge=1, le=1000)] = 5
     keep_intermediates: bool = True
     max_unaccepted_jobs: PositiveInt = 20_000_000
