@@ -58,15 +58,15 @@ def test_on_demand_takes_nearby_shards_with_their_inputs_only_when_idle():
 
 
 def test_balanced_sites_move_nothing():
-    balancer, schedule = build_balancer(lyra=40, westhaven=35, northmoor=25)
-    assert balancer.plan_donation(schedule, lambda block: True) == []
+    balancer, _ = build_balancer(lyra=40, westhaven=35, northmoor=25)
+    assert balancer.find_recipient() is None
 
 
 def test_slow_site_donates_its_untouched_shards_next_to_the_recipient():
     balancer, schedule = build_balancer(lyra=30, westhaven=35, northmoor=35)
     started_interior = 100 + 39
     moves = balancer.plan_donation(
-        schedule, lambda block: block != started_interior and OWNERS[block] == LYRA
+        balancer.find_recipient(), schedule, lambda block: block != started_interior and OWNERS[block] == LYRA
     )
     assert list_shards(moves, NORTHMOOR) == list(range(29, 39))
 
@@ -74,4 +74,4 @@ def test_slow_site_donates_its_untouched_shards_next_to_the_recipient():
 def test_nothing_is_donated_over_a_link_whose_backlog_exceeds_the_gain():
     transfer = Transfer(100, age_s=3600.0, block=0, source=LYRA, target=NORTHMOOR, size=1)
     balancer, schedule = build_balancer(slow_transfers=(transfer,), lyra=30, westhaven=35, northmoor=35)
-    assert balancer.plan_donation(schedule, lambda block: OWNERS[block] == LYRA) == []
+    assert balancer.plan_donation(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA) == []

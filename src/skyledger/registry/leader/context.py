@@ -87,7 +87,7 @@ async def attempt_step(
     try:
         return await function(*arguments)
     except RpcError as error:
-        level = logging.DEBUG if error.code in RETRYABLE_CODES else logging.WARNING
+        level = logging.DEBUG if error.code in (*RETRYABLE_CODES, ErrorCode.REVOKED) else logging.WARNING
         logger.log(level, "a step will be retried after error %s: %s", error.code, error)
         return None
 

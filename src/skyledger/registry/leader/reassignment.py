@@ -13,12 +13,15 @@ from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import POLL_INTERVAL_S, Peers
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.scheduling.balancing import Balancer
+from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
 
 STALL_FENCE_RATIO = 2.0
 MIN_STALL_S = 30.0
+# An imbalance must last for this share of the recipient's remaining time, so a brief slowdown moves nothing.
+PERSISTENCE_SHARE = 0.1
 
 
 class Reassigner:
@@ -36,6 +39,8 @@ class Reassigner:
         self._dispatcher = dispatcher
         self._reporter = reporter
         self._could_work_at = get_time()
+        self._recipient: str | None = None
+        self._recipient_since = 0.0
         context.start_task(repeat_step, self._review_ownership, None, POLL_INTERVAL_S)
 
     async def _review_ownership(self) -> None:
@@ -76,24 +81,35 @@ class Reassigner:
         moves = Balancer(campaign, reports).plan_takeover(campaign.site)
         return Reassign(campaign.name, MoveReason.STALL, campaign.site, moves) if moves else None
 
-    async def _donate_shards(self, campaign: SiteCampaign, reports: dict[str, SiteReport]) -> None:
-        dispatcher, sequence = self._dispatcher, campaign.ledger.ownership_sequence
+    def _plan_donation(self, scheduler: Scheduler, reports: dict[str, SiteReport]) -> list[Move]:
+        campaign = scheduler.campaign
+        sequence = campaign.ledger.ownership_sequence
+        if not all(item.capacity.is_known and item.ledger_sequence >= sequence for item in reports.values()):
+            return []
+        balancer = Balancer(campaign, reports)
+        if (recipient := balancer.find_recipient()) != self._recipient:
+            self._recipient, self._recipient_since = recipient, get_time()
+        if recipient is None:
+            return []
+        if get_time() - self._recipient_since < PERSISTENCE_SHARE * balancer.estimate_remaining_seconds(
+            recipient
+        ):
+            return []
 
         def is_untouched(block: int) -> bool:
-            is_started = block in campaign.progress or dispatcher.leases.is_leased(block)
+            is_started = block in campaign.progress or self._dispatcher.leases.is_leased(block)
             return campaign.is_assigned(block) and not is_started
 
-        is_informed = all(
-            item.capacity.is_known and item.ledger_sequence >= sequence for item in reports.values()
-        )
-        if dispatcher.scheduler and is_informed and not campaign.list_donations():
-            queue = dispatcher.scheduler.queue
-            if moves := Balancer(campaign, reports).plan_donation(list(queue.ranks), is_untouched):
-                queue.withheld_blocks = {move.block for move in moves}
-                try:
-                    await self._context.commit_entry(Donation(campaign.name, moves))
-                finally:
-                    queue.withheld_blocks.clear()
+        return balancer.plan_donation(recipient, list(scheduler.queue.ranks), is_untouched)
+
+    async def _donate_shards(self, campaign: SiteCampaign, reports: dict[str, SiteReport]) -> None:
+        scheduler = self._dispatcher.scheduler
+        if scheduler and not campaign.list_donations() and (moves := self._plan_donation(scheduler, reports)):
+            scheduler.queue.withheld_blocks = {move.block for move in moves}
+            try:
+                await self._context.commit_entry(Donation(campaign.name, moves))
+            finally:
+                scheduler.queue.withheld_blocks.clear()
         if moves := campaign.list_donations():
             await self._propose_moves(Reassign(campaign.name, MoveReason.REBALANCE, campaign.site, moves))
 

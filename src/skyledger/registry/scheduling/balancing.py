@@ -77,15 +77,24 @@ class Balancer:
         taken |= self._take_shards(shards, set(blocks), quota)
         return [self._campaign.describe_move(block, site) for block in sorted(taken)]
 
-    def plan_donation(self, schedule: Sequence[int], is_untouched: Callable[[int], bool]) -> list[Move]:
-        """Give untouched shards of `schedule` to the site that would finish first, if that is much sooner."""
+    def find_recipient(self) -> str | None:
+        """Return the site that would finish first, if that is much sooner than this site."""
         own = self._backlogs[self._campaign.site]
-        recipient = min(self._backlogs, key=lambda site: self._backlogs[site].duration_s)
-        other = self._backlogs[recipient]
-        if not other.work_per_s or other.duration_s >= IMBALANCE_RATIO * own.duration_s:
-            return []
+        recipient = min(self._backlogs, key=self.estimate_remaining_seconds)
+        if self.estimate_remaining_seconds(recipient) >= IMBALANCE_RATIO * own.duration_s:
+            return None
         if not own.work_per_s and self._reports[recipient].capacity.has_runnable_jobs:
-            return []  # This site's workers may yet arrive.
+            return None  # This site's workers may yet arrive.
+        return recipient
+
+    def estimate_remaining_seconds(self, site: str) -> float:
+        return self._backlogs[site].duration_s
+
+    def plan_donation(
+        self, recipient: str, schedule: Sequence[int], is_untouched: Callable[[int], bool]
+    ) -> list[Move]:
+        """Give `recipient` untouched shards of `schedule`, so that the sites finish together."""
+        own, other = self._backlogs[self._campaign.site], self._backlogs[recipient]
         backlogs = self._backlogs.values()
         common_s = sum(item.work for item in backlogs) / sum(item.work_per_s for item in backlogs)
         quota = min(own.work - common_s * own.work_per_s, common_s * other.work_per_s - other.work)
