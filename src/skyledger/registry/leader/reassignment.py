@@ -2,7 +2,7 @@
 
 import logging
 
-from skyledger.protocol.ledger import Reassign, Rejoin
+from skyledger.protocol.ledger import Move, Reassign, Rejoin
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import SiteReport
 from skyledger.registry.campaign import SiteCampaign
