@@ -9,7 +9,8 @@ import math
 from skyledger.registry.scheduling.durations import DurationModel
 from skyledger.registry.scheduling.leases import WorkerState
 
-MAX_HORIZON_S = 0.5
+HORIZON_S = 0.5
+LONG_JOB_HORIZON_S = 2.0  # Also covers a failover. With shorter jobs, it would lengthen the tail.
 MIN_HORIZON_S = 0.1
 # A worker pays once per block for expanding it and reading its input manifests, so short blocks stay whole.
 MAX_WHOLE_BLOCK_S = 2.0
@@ -22,8 +23,9 @@ class WorkerBudget:
         """`runnable_s` is how long the site's unleased jobs would fill all its slots."""
         self._slot_count = worker.slot_count
         self._durations = durations
+        max_horizon_s = min(max((durations.image_seconds or 0.0) / 2, HORIZON_S), LONG_JOB_HORIZON_S)
         # Leases shrink as work runs out, so that all workers finish together.
-        self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), MAX_HORIZON_S)
+        self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), max_horizon_s)
         self._whole_block_s = min(runnable_s, MAX_WHOLE_BLOCK_S)
         self._load = 0.0
         for lease in worker.leases.values():
