@@ -18,7 +18,7 @@ from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
-from skyledger.system.process import tune_process
+from skyledger.system.process import pin_process, tune_process
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
@@ -93,12 +93,15 @@ def serve_worker(
         str | None, typer.Option(help="Recorded in provenance. Default: SITE-worker-HOSTNAME.")
     ] = None,
     slots: Annotated[int, typer.Option(min=1, help="The number of concurrent jobs.")] = 1,
+    core: Annotated[int | None, typer.Option(help="Run on this CPU core only. Default: on any.")] = None,
     pipeline_path: Annotated[
         Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Run jobs. Workers may start and stop at any time."""
+    if core is not None:
+        pin_process(core)
     from skyledger.worker.service import run_worker
 
     cluster = load_cluster(cluster_path)

@@ -1,15 +1,19 @@
 """Settings for a long-running process that moves megabyte buffers. Apply them before importing numpy."""
 
 import ctypes
+import gc
 import os
 import platform
 import sys
+
+from skyledger.system.errors import InputError
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 # By default glibc returns each large buffer to the kernel, and the next one pays a page fault per 4 KiB.
 _MALLOC_OPTIONS = {_M_MMAP_THRESHOLD: 32 << 20, _M_TRIM_THRESHOLD: 256 << 20, _M_ARENA_MAX: 1}
 # The event loop must regain the interpreter lock from a job's thread for every TLS record.
 _SWITCH_INTERVAL_S = 0.0002
+_GC_THRESHOLD = 50_000  # At the default of 700, full collections stall a worker with thousands of slots.
 _ENVIRONMENT_DEFAULTS = {
     # Parallelism comes from processes and slots; a library's own threads would only compete with them.
     "OMP_NUM_THREADS": "1",
@@ -24,6 +28,14 @@ def tune_process() -> None:
     for name, value in _ENVIRONMENT_DEFAULTS.items():
         os.environ.setdefault(name, value)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
+    gc.set_threshold(_GC_THRESHOLD)
     if platform.libc_ver()[0] == "glibc":
         for option, limit in _MALLOC_OPTIONS.items():
             ctypes.CDLL(None).mallopt(option, limit)
+
+
+def pin_process(core: int) -> None:
+    """Keep this thread and later ones on `core`, where passing the interpreter lock wakes no other core."""
+    if core not in (allowed_cores := os.sched_getaffinity(0)):
+        raise InputError(f"--core: {core} is not one of this process's cores {sorted(allowed_cores)}")
+    os.sched_setaffinity(0, {core})

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import itertools
+import os
+import random
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -97,9 +99,10 @@ async def open_testbed(
             mbit_s = LOCAL_LINK_MBIT_S if is_local else scenario.testbed.link_mbit_s
             link = open_link(group, cluster, proxy, round_trip_ms=round_trip_ms, mbit_s=mbit_s)
             testbed.links.append(await stack.enter_async_context(link))
+        cores = _iterate_worker_cores(scenario)
         for role, site in itertools.product((Role.REGISTRY, Role.STORE, Role.WORKER), scenario.sites):
             for index in range(scenario.testbed.count_nodes(site, role)):
-                testbed.nodes.append(_start_node(testbed, group, options, Identity(site, role), index))
+                testbed.nodes.append(_start_node(testbed, group, options, Identity(site, role), index, cores))
         for site in scenario.sites:
             network: Network = await stack.enter_async_context(
                 open_network(cluster, paths.cluster, Identity(site, Role.OPERATOR), f"{site}-operator")
@@ -132,8 +135,21 @@ def _build_cluster(scenario: Scenario, allocate_address: Callable[[], str]) -> C
     return ClusterConfig(sites=sites, proxies=tuple(ProxyConfig(pair, allocate_address()) for pair in pairs))
 
 
+def _iterate_worker_cores(scenario: Scenario) -> Iterator[int]:
+    """Yield a core for each worker, unless cores are too few or a user's pipeline might use several."""
+    cores = sorted(os.sched_getaffinity(0))
+    worker_count = sum(scenario.testbed.count_nodes(site, Role.WORKER) for site in scenario.sites)
+    if scenario.campaign.pipeline.synthetic is not None and worker_count < len(cores):
+        yield from random.sample(cores, worker_count)  # Random, because other testbeds may be running.
+
+
 def _start_node(
-    testbed: Testbed, group: ProcessGroup, options: TestbedOptions, identity: Identity, index: int
+    testbed: Testbed,
+    group: ProcessGroup,
+    options: TestbedOptions,
+    identity: Identity,
+    index: int,
+    cores: Iterator[int],
 ) -> LocalNode:
     site, role, scenario = identity.site, identity.role, testbed.scenario
     name = f"{site}-{role}-{index}"
@@ -142,6 +158,8 @@ def _start_node(
     command += ["node", role, "--cluster", str(testbed.paths.cluster_file), "--name", name]
     if role == Role.WORKER:
         command += ["--site", site, "--slots", str(scenario.testbed.slots_per_worker)]
+        if (core := next(cores, None)) is not None:
+            command += ["--core", str(core)]
         if scenario.campaign.pipeline.synthetic is None:
             command += ["--pipeline-path", scenario.directory]
     else:
