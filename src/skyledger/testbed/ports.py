@@ -4,13 +4,24 @@ import contextlib
 import random
 import socket
 from collections.abc import Iterator
+from pathlib import Path
 
 from skyledger.system.errors import SkyledgerError
 
 LOOPBACK_HOST = "127.0.0.1"
-# Below the ephemeral ranges of Linux and macOS, so no outgoing connection takes a stopped node's port.
-PORT_RANGE = range(12000, 32000)
+PORT_RANGE = range(12000, 32000)  # Below the default ephemeral ranges of Linux and macOS.
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 MAX_ATTEMPTS = 1000
+
+
+def list_candidate_ports() -> list[int]:
+    """Avoid the ephemeral range if possible: an outgoing connection could take a stopped node's port."""
+    try:
+        first_port, last_port = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
+    except OSError:
+        return list(PORT_RANGE)
+    ports = [port for port in PORT_RANGE if not first_port <= port <= last_port]
+    return ports if len(ports) >= MAX_ATTEMPTS else list(PORT_RANGE)
 
 
 @contextlib.contextmanager
@@ -20,7 +31,7 @@ def reserve_address() -> Iterator[str]:
     The lock is the UDP port of the same number: it is exclusive across processes and users, leaves the
     TCP port free for the node, and is released by the kernel if this process is killed.
     """
-    for port in random.SystemRandom().sample(PORT_RANGE, MAX_ATTEMPTS):
+    for port in random.SystemRandom().sample(list_candidate_ports(), MAX_ATTEMPTS):
         with socket.socket(type=socket.SOCK_DGRAM) as lock:
             try:
                 lock.bind((LOOPBACK_HOST, port))
