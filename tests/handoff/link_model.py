@@ -3,6 +3,7 @@
 import heapq
 import itertools
 from dataclasses import dataclass
+from random import Random
 
 from pyroaring import BitMap
 
@@ -35,8 +36,14 @@ def make_scheduler(backlog_bytes: float, detour_round_trip_s: float) -> LinkSche
     return scheduler
 
 
-def simulate_link(mbit_s, start_times, duration_s, round_trip_s=ROUND_TRIP_S) -> list[Reply]:
-    """Run one store for each of `start_times` through one FIFO queue."""
+def simulate_link(
+    mbit_s, start_times, duration_s, round_trip_s=ROUND_TRIP_S, overtaking_share=0.0
+) -> list[Reply]:
+    """Run one store for each of `start_times` through one FIFO queue.
+
+    `overtaking_share` of the replies skip the queue, as those of an idle sender do under fair queuing.
+    """
+    random = Random(0)
     bytes_per_s = mbit_s * 1e6 / 8
     schedulers = [
         make_scheduler(2 * bytes_per_s * duration_s, max(2 * ROUND_TRIP_S, round_trip_s)) for _ in start_times
@@ -51,5 +58,7 @@ def simulate_link(mbit_s, start_times, duration_s, round_trip_s=ROUND_TRIP_S) ->
             replies.append(Reply(now, index, answered.size, now - answered.sent_at))
         for request in schedulers[index].plan_requests(now, 0):
             idle_at = max(idle_at, now + round_trip_s / 2) + request.size / bytes_per_s
-            heapq.heappush(events, (idle_at + round_trip_s / 2, next(sequences), index, request))
+            is_overtaking = random.random() < overtaking_share
+            arrival_time = now + round_trip_s if is_overtaking else idle_at + round_trip_s / 2
+            heapq.heappush(events, (arrival_time, next(sequences), index, request))
     return replies

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -9,8 +10,10 @@ from pyroaring import BitMap
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import Purpose
 from skyledger.protocol.store import CHUNK_BYTES
+from skyledger.store.placement import SMALL_FILE_BYTES
 
 CHECKPOINT_SHARE = 0.3  # Of the bytes, while inputs are waiting too.
+MAX_INTERLEAVED_FILES = 4
 
 
 @dataclass(slots=True, eq=False)
@@ -24,6 +27,10 @@ class Download:
     unrequested_chunks: BitMap = field(default_factory=BitMap)
     sequence: int = 0  # Orders downloads of equal priority.
     pending_write_count: int = 0
+
+    @property
+    def is_striped(self) -> bool:
+        return self.file.size >= SMALL_FILE_BYTES
 
     def count_bytes(self, chunks: BitMap) -> int:
         """Return the size of `chunks`. The file's last chunk may be short."""
@@ -68,8 +75,11 @@ class DownloadQueue:
                     self._heaps[purpose], (-priority, download.sequence, next(self._sequences), download)
                 )
 
-    def take_extent(self, max_bytes: int) -> Extent | None:
-        """Remove and return the most urgent chunks. `max_bytes` is at least one chunk."""
+    def take_extent(self, max_bytes: int, get_load: Callable[[Download], int]) -> Extent | None:
+        """Remove and return the most urgent chunks. `max_bytes` is at least one chunk.
+
+        `get_load` returns the bytes in flight from the store that would serve a download.
+        """
         for heap in self._heaps.values():
             while heap and not heap[0][-1].unrequested_chunks:
                 heapq.heappop(heap)
@@ -78,10 +88,23 @@ class DownloadQueue:
             return None
         is_contended = waiting[:2] == [Purpose.INPUT, Purpose.CHECKPOINT]
         purpose = Purpose.CHECKPOINT if is_contended and self._checkpoint_credit > 0 else waiting[0]
-        extent = _take_chunks(self._heaps[purpose][0][-1], max_bytes // CHUNK_BYTES)
+        extent = _take_chunks(self._choose_download(purpose, get_load), max_bytes // CHUNK_BYTES)
         if is_contended:
             self._checkpoint_credit += extent.size * (CHECKPOINT_SHARE - (purpose == Purpose.CHECKPOINT))
         return extent
+
+    def _choose_download(self, purpose: Purpose, get_load: Callable[[Download], int]) -> Download:
+        """Interleave large files of equal priority: one at a time would leave most sending stores idle."""
+        heap = self._heaps[purpose]
+        if not heap[0][-1].is_striped:
+            return heap[0][-1]
+        entries = [heapq.heappop(heap)]
+        while heap and len(entries) < MAX_INTERLEAVED_FILES and heap[0][0] == entries[0][0]:
+            if (entry := heapq.heappop(heap))[-1].unrequested_chunks:
+                entries.append(entry)
+        for entry in entries:
+            heapq.heappush(heap, entry)
+        return min((entry[-1] for entry in entries), key=get_load)
 
 
 def _take_chunks(download: Download, max_count: int) -> Extent:

@@ -4,16 +4,13 @@ import math
 from dataclasses import dataclass, field
 
 from skyledger.handoff.detour import DetourPolicy
-from skyledger.handoff.queue import DownloadQueue, Extent
+from skyledger.handoff.queue import Download, DownloadQueue, Extent
 from skyledger.handoff.sources import SourceTable
-from skyledger.handoff.window import Window
-from skyledger.store.placement import SMALL_FILE_BYTES
+from skyledger.handoff.window import Window, WindowState
 
 # Counts the cost of a file on disk and on the wire, and keeps a request under MAX_REQUEST_FILES.
 MIN_EXTENT_BYTES = 2048
 SILENCE_TIMEOUT_S = 3.0
-REROUTE_LATENCY_FACTOR = 0.85  # The queue delay of the window supplies the rest.
-MAX_REROUTE_LATENCY_S = 0.8
 
 
 @dataclass(slots=True, eq=False)
@@ -24,7 +21,7 @@ class Request:
     extents: list[Extent] = field(default_factory=list)
     size: int = 0
     lane: int = 0
-    concurrent_bytes: int = 0
+    window_state: WindowState = field(default_factory=WindowState)
     is_on_open_lane: bool = False  # Otherwise its latency includes a handshake.
     is_hedged: bool = False
 
@@ -42,10 +39,7 @@ class LinkScheduler:
     def record_round_trip(self, via_site: str | None, latency_s: float) -> None:
         self.windows[via_site].record_round_trip(latency_s)
         if via_site is not None:
-            # While the direct link is down, the network takes the detour unasked. That delay is no queue.
-            self.windows[None].min_target_latency_s = min(
-                REROUTE_LATENCY_FACTOR * latency_s, MAX_REROUTE_LATENCY_S
-            )
+            self.windows[None].reroute_latency_s = latency_s
 
     def is_silent(self, now: float) -> bool:
         """Return whether calls fail and no store of the site has answered for a while."""
@@ -68,9 +62,17 @@ class LinkScheduler:
         request_bytes = window.get_request_bytes()
         requests: list[Request] = []
         last_requests: dict[str, Request] = {}
-        while window.get_free_bytes() >= request_bytes and (extent := self.queue.take_extent(request_bytes)):
-            is_striped = extent.download.file.size >= SMALL_FILE_BYTES
-            store = self.sources.choose_store(now, extent.download.sources, is_striped=is_striped)
+
+        def choose_store(download: Download) -> str:
+            return self.sources.choose_store(now, download.sources, is_striped=download.is_striped)
+
+        def get_load(download: Download) -> int:
+            return self.sources[choose_store(download)].in_flight_bytes
+
+        while window.get_free_bytes() >= request_bytes and (
+            extent := self.queue.take_extent(request_bytes, get_load)
+        ):
+            store = choose_store(extent.download)
             size = max(extent.size, MIN_EXTENT_BYTES)
             request = last_requests.get(store)
             if request is None or request.size + size > request_bytes:
@@ -82,9 +84,9 @@ class LinkScheduler:
             self.sources[store].in_flight_bytes += size
         for request in requests:
             source = self.sources[request.store]
-            request.lane = source.choose_lane(via_site)
+            request.lane = source.choose_lane(via_site, request_bytes)
             request.is_on_open_lane = (via_site, request.lane) in source.open_lanes
-            request.concurrent_bytes = window.in_flight_bytes
+            request.window_state = window.get_state()
             source.lane_bytes[via_site, request.lane] += request.size
             self.requests[request] = None
         return requests
@@ -109,7 +111,7 @@ class LinkScheduler:
         self._detour.record_reply(reply_bytes, is_detour=request.via_site is not None)
         if request.is_on_open_lane and reply_bytes:
             window = self.windows[request.via_site]
-            window.record_reply(now, now - request.sent_at, request.size, request.concurrent_bytes)
+            window.record_reply(now, now - request.sent_at, request.size, request.window_state)
 
     def record_failure(self, now: float, request: Request) -> None:
         self._release_request(request)

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from skyledger.protocol.store import FIRST_BULK_LANE
 
 LANES = range(FIRST_BULK_LANE, FIRST_BULK_LANE + 32)
-LANE_BYTES = 1 << 20  # A lane takes a request below this load. TCP's default window is about 2.5 MB.
+REQUESTS_PER_LANE = 2  # At most 2 MiB. TCP's default window is about 2.5 MB.
 MIN_PENALTY_S = 5.0
 MAX_PENALTY_S = 60.0
 MAX_CONSECUTIVE_FAILURES = 2  # One failure may be a connection reset, which an immediate retry overcomes.
@@ -31,10 +31,10 @@ class Source:
     def is_down(self) -> bool:
         return self.failure_count >= MAX_CONSECUTIVE_FAILURES
 
-    def choose_lane(self, via_site: str | None) -> int:
-        """Use as few connections as the load needs, so that they stay open with large TCP windows."""
+    def choose_lane(self, via_site: str | None, request_bytes: int) -> int:
+        """Requests grow with the window, so the same few connections serve it and slow-start together."""
         for lane in LANES:
-            if self.lane_bytes[via_site, lane] < LANE_BYTES:
+            if self.lane_bytes[via_site, lane] < REQUESTS_PER_LANE * request_bytes:
                 return lane
         return min(LANES, key=lambda lane: self.lane_bytes[via_site, lane])
 

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from typing import NamedTuple
 
 from skyledger.protocol.store import CHUNK_BYTES
 
@@ -10,16 +11,28 @@ INITIAL_WINDOW_BYTES = 512 << 10
 MAX_WINDOW_BYTES = 256 << 20
 MAX_REQUEST_BYTES = 1 << 20
 REQUESTS_PER_WINDOW = 16  # A reset loses partly received replies, so each is a small part of the window.
-ZERO_DELAY_WINDOW_BYTES = 1 << 30
-# At 150 ms, the target latency is 0.48 s for a window of 256 KiB and 0.36 s for 16 MiB.
+ZERO_DELAY_WINDOW_BYTES = 64 << 20
+# At 150 ms, the target latency is 0.40 s for a window of 256 KiB and 0.28 s for 16 MiB.
 BASE_LATENCY_FACTOR = 1.6
 DELAY_PER_HALVING_S = 0.02
 MAX_GROWTH = 2.5
+STARTUP_GROWTH = 2.0
 FILTER_SAMPLE_COUNT = 4
+REROUTE_REPLY_COUNT = 16
+REROUTE_TOLERANCE = 0.9
+REROUTE_LATENCY_FACTOR = 1.1
+MAX_REROUTE_LATENCY_S = 0.8
 COLLAPSE_FACTOR = 16
 REBASE_AFTER_S = 3.0
 MAX_REBASED_LATENCY_S = 0.4  # Bounds the error if the delay is a queue after all.
 MIN_HEDGE_DELAY_S = 2.0
+
+
+class WindowState(NamedTuple):
+    """A window's counters when a request was sent."""
+
+    in_flight_bytes: int = 0  # Including that request.
+    delivered_bytes: int = 0
 
 
 class Window:
@@ -33,11 +46,17 @@ class Window:
         self.size = float(INITIAL_WINDOW_BYTES)
         self.in_flight_bytes = 0
         self.hedged_bytes = 0
-        self.min_target_latency_s = 0.0
+        self.reroute_latency_s = math.inf  # The round trip through the third site.
+        self._delivered_bytes = 0
+        self._slow_reply_count = 0  # Consecutive replies that may have come through the third site.
         self._base_latency_s = math.inf
         self._latencies: deque[float] = deque(maxlen=FILTER_SAMPLE_COUNT)
+        self._delivery_rates: deque[float] = deque(maxlen=FILTER_SAMPLE_COUNT)
         self._peak_size = self.size
         self._collapsed_at = math.inf
+
+    def get_state(self) -> WindowState:
+        return WindowState(self.in_flight_bytes, self._delivered_bytes)
 
     def get_request_bytes(self) -> int:
         size = min(int(self.size) // REQUESTS_PER_WINDOW, MAX_REQUEST_BYTES)
@@ -53,24 +72,39 @@ class Window:
     def record_round_trip(self, latency_s: float) -> None:
         self._base_latency_s = min(self._base_latency_s, latency_s)
 
-    def record_reply(self, now: float, latency_s: float, reply_bytes: int, concurrent_bytes: int) -> None:
-        """Adapt to a reply whose request was sent with `concurrent_bytes` in flight, itself included."""
+    def record_reply(self, now: float, latency_s: float, reply_bytes: int, sent_state: WindowState) -> None:
+        """Move toward the size that the link delivers within the target latency."""
+        latency_s = max(latency_s, 1e-6)
+        self._record_sample(latency_s, reply_bytes, sent_state)
+        # A queue delays every reply, whereas a slow disk or a new connection delays only some.
+        min_latency_s, target_s = min(self._latencies), self._compute_target_latency()
+        ratio = min(target_s / min_latency_s, MAX_GROWTH)
+        weight = reply_bytes / self.size
+        if ratio >= STARTUP_GROWTH:  # The delivery rate would lag by a round trip.
+            target_size, weight = sent_state.in_flight_bytes * ratio, 4 * weight
+        else:  # If each sender has its own queue, a fast reply has overtaken bytes that are still in flight.
+            target_size = max(self._delivery_rates) * target_s
+        if latency_s <= target_s:
+            target_size = max(target_size, self.size)  # A partly used window says nothing about capacity.
+        size = self.size + min(weight, 1.0) * (target_size - self.size)
+        self.size = min(max(size, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
+        self._update_base(now, min_latency_s)
+
+    def _record_sample(self, latency_s: float, reply_bytes: int, sent_state: WindowState) -> None:
         self.record_round_trip(latency_s)
         self._latencies.append(latency_s)
-        # A queue delays every reply, whereas a slow disk or a new connection delays only some.
-        latency_s = max(min(self._latencies), 1e-6)
+        self._delivered_bytes += reply_bytes
+        self._delivery_rates.append((self._delivered_bytes - sent_state.delivered_bytes) / latency_s)
+        is_slow = latency_s >= REROUTE_TOLERANCE * self.reroute_latency_s
+        self._slow_reply_count = self._slow_reply_count + 1 if is_slow else 0
+
+    def _compute_target_latency(self) -> float:
+        base_s = BASE_LATENCY_FACTOR * self._base_latency_s
+        if self._slow_reply_count >= REROUTE_REPLY_COUNT:
+            # While the direct link is down, the network takes the detour unasked. That delay is no queue.
+            base_s = max(base_s, min(REROUTE_LATENCY_FACTOR * self.reroute_latency_s, MAX_REROUTE_LATENCY_S))
         # A small window tolerates more delay than a large one, so windows that share a link converge.
-        queue_delay_s = DELAY_PER_HALVING_S * math.log2(ZERO_DELAY_WINDOW_BYTES / self.size)
-        target_s = max(BASE_LATENCY_FACTOR * self._base_latency_s, self.min_target_latency_s) + queue_delay_s
-        ratio = min(target_s / latency_s, MAX_GROWTH)
-        target_size = concurrent_bytes * ratio
-        if ratio >= 1:
-            target_size = max(target_size, self.size)  # A partly used window says nothing about capacity.
-        weight = min(1.0, (4 if ratio >= 2 else 1) * reply_bytes / self.size)
-        self.size = min(
-            max(self.size + weight * (target_size - self.size), MIN_WINDOW_BYTES), MAX_WINDOW_BYTES
-        )
-        self._update_base(now, latency_s)
+        return base_s + DELAY_PER_HALVING_S * math.log2(ZERO_DELAY_WINDOW_BYTES / self.size)
 
     def _update_base(self, now: float, latency_s: float) -> None:
         """A delay that persists after the window has collapsed comes from a longer route or other traffic."""
