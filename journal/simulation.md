@@ -63,3 +63,11 @@ would then no longer test the deployed timeouts.
   local reader then reported as unreadable. It now loses a patch block, which no job reads.
 - Disabling R5's input check does not fail a campaign without faults. Only the model's counterexamples, replayed
   on the state machines, test that clause.
+
+## Found by the first run of 10,000 seeds
+
+Seed 1289 never finished. A ledger follower was killed after storing the last entry but before storing its commit
+index, and restarted warm. The leader saw nothing to send, and a follower commits only up to what the current leader has
+confirmed to it, so that replica stayed behind for as long as the ledger was idle. Its node also led its site, which
+owned the last blocks and waited for a current copy. The leader now probes a follower whose acknowledgement is below its
+match index. The Raft simulator had missed it because its progress check commits a new entry.

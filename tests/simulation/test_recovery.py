@@ -206,3 +206,17 @@ async def test_a_block_lost_while_its_checkpoint_is_in_flight_is_fetched(cluster
         lambda: files.count_intact_copies(manifest)[site] == 2, "the owner has two copies"
     )
     assert cluster.campaign.get_manifest(manifest.block) == manifest
+
+
+@simulate_cluster(policy=NO_FENCING, worker_count=0)
+async def test_a_warm_restart_applies_the_last_entry_of_an_idle_ledger(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await asyncio.sleep(1)
+    host = next(
+        host for host in cluster.list_hosts(role=Role.REGISTRY) if not host.node.ledger_group.is_leader
+    )
+    sequence = host.node.ledger.ledger.sequence
+    host.kill()
+    host.start()
+    await asyncio.sleep(3)
+    assert host.node.ledger.ledger.sequence == sequence > 0

@@ -51,6 +51,8 @@ class ReplicationStream:
                 if reply.received_index >= self._sent_index:
                     self._sent_index = reply.received_index
                     self._is_confirmed = True
+                # After a warm restart, only a probe tells the follower that it may commit its entries.
+                self._is_probe_due |= reply.received_index < self.match_index
             case AppendRejection() if reply.generation == self._generation:
                 self._generation += 1
                 self._sent_index = min(self._sent_index, reply.hint_index)
