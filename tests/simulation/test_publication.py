@@ -8,6 +8,7 @@ from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.operator import PUBLISH_RELEASE
+from skyledger.protocol.sites import CONFIRM_FILES
 from skyledger.release.publish import publish_release
 from skyledger.system.errors import InputError, ReleaseRefusedError
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
@@ -114,3 +115,19 @@ async def test_a_second_campaign_leaves_the_first_release_intact(cluster: Simula
     assert (await cluster.operators[LYRA].get_status()).reassigned_job_count > 0
     assert await publish_release(cluster.operators[LYRA], CAMPAIGN) == first_release
     check_accepted_manifests(cluster.monitor.files, cluster.monitor.ledger.facts[CAMPAIGN], cluster.plan)
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_a_connection_reset_during_publication_copies_no_block(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)
+    events = []
+    cluster.fabric.observers.append(events.append)
+    publication = asyncio.create_task(publish_release(cluster.operators[LYRA]))
+    event = await cluster.wait_for_event(lambda event: event.method is CONFIRM_FILES and event.request.seals)
+    cluster.fabric.reset_connections(event.target)
+    await publication
+    for event in events:
+        for seal in event.request.seals if event.method is CONFIRM_FILES else ():
+            assert event.target.partition("-")[0] in cluster.campaign.records[seal.manifest.block].holders

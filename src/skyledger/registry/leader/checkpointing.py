@@ -3,7 +3,6 @@
 import asyncio
 import logging
 
-from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import AddHolder, Checkpoint, LedgerDelta, Receipt
 from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S
 from skyledger.protocol.storage import Availability
@@ -59,17 +58,10 @@ class Checkpointer:
         self._can_propose.set()
 
     async def _request_receipt(self, handoff: Handoff) -> Receipt | None:
-        """Repeat the offer while the receiver is live: its transfer outlasts a reset connection."""
         while self._peers.is_live(handoff.site):
-            try:
-                reply = await self._peers.call_leader(
-                    handoff.site, OFFER_BLOCK, handoff.offer, timeout_s=2 * OFFER_HOLD_S
-                )
-            except RpcError as error:
-                if error.code not in (ErrorCode.UNREACHABLE, ErrorCode.NOT_LEADER):
-                    raise
-                await asyncio.sleep(POLL_INTERVAL_S)
-                continue
+            reply = await self._peers.call_leader(
+                handoff.site, OFFER_BLOCK, handoff.offer, timeout_s=2 * OFFER_HOLD_S
+            )
             if reply.failure == Availability.LOST:
                 self._suspect_blocks.add(handoff.offer.seal.manifest.block)
             if reply.receipt or reply.failure:

@@ -1,10 +1,11 @@
 """Collects the other sites' reports, and decides which sites are live and which are silent."""
 
+import asyncio
 from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.ledger.view import STALE_AFTER_S
-from skyledger.net.rpc import Method, ReplyT, RequestT
+from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.sites import GET_REPORTS, AgedReport, SiteReport
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.system.clock import get_time
@@ -47,7 +48,16 @@ class Peers:
     async def call_leader(
         self, site: str, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float
     ) -> ReplyT:
-        return await self._context.network.call(self._leaders[site], method, request, timeout_s=timeout_s)
+        """Repeat the call after a reset connection or a failover, for as long as `site` is live."""
+        while True:
+            try:
+                return await self._context.network.call(
+                    self._leaders[site], method, request, timeout_s=timeout_s
+                )
+            except RpcError as error:
+                if error.code not in (ErrorCode.UNREACHABLE, ErrorCode.NOT_LEADER) or not self.is_live(site):
+                    raise
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _poll_node(self, site: str, node: str) -> None:
         sent_at = get_time()
