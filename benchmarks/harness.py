@@ -55,7 +55,8 @@ def load_scaled_scenario(path: Path, scale: float) -> Scenario:
 def compare_contenders(contenders: Mapping[str, Contender], options: argparse.Namespace) -> None:
     """Run the contenders alternately, then print every run, the medians and the first one's ratios."""
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
-    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", PYTHONPATH=str(REPOSITORY))
+    python_path = f"{REPOSITORY}{os.pathsep}{REPOSITORY / 'src'}"
+    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", PYTHONPATH=python_path)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the context managers clean up.
     runs: dict[str, list[Metrics]] = {name: [] for name in contenders}
     for repeat in range(options.repeats):
