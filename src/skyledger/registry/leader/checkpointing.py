@@ -16,7 +16,9 @@ from skyledger.system.clock import get_time
 logger = logging.getLogger(__name__)
 
 MIN_PROPOSAL_INTERVAL_S = 0.35  # Three sites stay under ten ledger writes per second.
-PLANNING_INTERVAL_S = 0.02
+MIN_PLANNING_INTERVAL_S = 0.02
+# A planning pass visits every block in progress. This keeps it to a constant share of the leader's time.
+PLANNING_INTERVAL_PER_BLOCK_S = 200e-6
 HOLDINGS_INTERVAL_S = 5.0
 
 
@@ -49,7 +51,7 @@ class Checkpointer:
         if planner := self._get_planner():
             for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time()):
                 self._context.start_task(self._run_handoff, planner, handoff)
-            await asyncio.sleep(PLANNING_INTERVAL_S)
+            await asyncio.sleep(_compute_planning_interval(planner))
 
     async def _run_handoff(self, planner: CheckpointPlanner, handoff: Handoff) -> None:
         receipt = await attempt_step(self._request_receipt, handoff)
@@ -79,8 +81,14 @@ class Checkpointer:
                     "checkpoint refused for blocks %s: %s", decision.offending_blocks, decision.refusal
                 )
             await asyncio.sleep(next_at - get_time())
+        elif planner:
+            await asyncio.sleep(_compute_planning_interval(planner))
 
     async def _declare_holdings(self) -> None:
         for campaign in list(self._context.machine.campaigns.values()):
             if self._link.is_fresh and (blocks := campaign.list_undeclared_holdings()):
                 await self._link.propose_command(AddHolder(campaign.name, blocks))
+
+
+def _compute_planning_interval(planner: CheckpointPlanner) -> float:
+    return max(MIN_PLANNING_INTERVAL_S, PLANNING_INTERVAL_PER_BLOCK_S * len(planner.campaign.progress))
