@@ -22,6 +22,8 @@ from skyledger.worker.slots import SlotPool
 logger = logging.getLogger(__name__)
 
 SPOOL_FAILURE_DELAY_S = 5.0
+# Expansion, hashing and delivery run outside the slot, but limit the rate of very short jobs.
+JOB_OVERHEAD_S = 20e-6
 
 
 class CampaignRunner:
@@ -95,7 +97,7 @@ class CampaignRunner:
         self._table.finish_jobs(lease, results.indexes)
         self._outbox.add_results(lease, results, job_seconds)
         if success_count := len(results.indexes) - len(results.failures) - len(results.exclusions):
-            self._durations.add_jobs(lease.grant.block, job_seconds, success_count)
+            self._durations.add_jobs(lease.grant.block, job_seconds + JOB_OVERHEAD_S, success_count)
         self._announce_progress(lease)
 
     def _cancel_lease(self, lease: LeaseState) -> None:
