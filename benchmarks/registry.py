@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import psutil
 import uvloop
 from pyroaring import BitMap
 
@@ -174,14 +175,20 @@ async def measure_registry(
                 await node.process.kill()
         epoch = (await operator.get_records()).blocks[0].epoch
         generator = partial(send_reports, scenario, testbed.paths.cluster_file, epoch, options.window)
+        registries = testbed.list_nodes(site, Role.REGISTRY)
+        cpu_meters = [psutil.Process(node.process.pid) for node in registries]
+        for meter in cpu_meters:
+            meter.cpu_percent()  # Each call measures from the previous one.
         await asyncio.to_thread(run_generators, generator, workload)
+        *_, follower_cores, leader_cores = sorted(meter.cpu_percent() / 100 for meter in cpu_meters)
         if (done_count := (await operator.get_status()).local_done_job_count) != workload.job_count:
             raise RuntimeError(f"the registry has {done_count} done jobs; expected {workload.job_count}")
-        registries = testbed.list_nodes(site, Role.REGISTRY)
         log_bytes = max(measure_disk_usage(node.data_directory) for node in registries)
         stores = testbed.list_nodes(site, Role.STORE)
         manifest_bytes = sum(measure_disk_usage(node.data_directory) for node in stores)
     return workload.compute_rates() | {
+        "leader cores": leader_cores,
+        "follower cores": follower_cores,
         "bytes/row/replica": log_bytes / workload.row_count,
         "manifest bytes/row/copy": manifest_bytes
         / testbed.cluster.get_pack_copies(site)
