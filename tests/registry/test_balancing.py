@@ -75,3 +75,10 @@ def test_nothing_is_donated_over_a_link_whose_backlog_exceeds_the_gain():
     transfer = Transfer(100, age_s=3600.0, block=0, source=LYRA, target=NORTHMOOR, size=1)
     balancer, schedule = build_balancer(slow_transfers=(transfer,), lyra=30, westhaven=35, northmoor=35)
     assert balancer.plan_donation(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA) == []
+
+
+def test_border_blocks_make_up_a_fraction_of_a_shard():
+    balancer, schedule = build_balancer(lyra=61, westhaven=70, northmoor=69)
+    moves = balancer.plan_donation(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA)
+    assert list_shards(moves, NORTHMOOR) == list(range(31, 40))
+    assert GRAPH.readers.index((30, 31)) in [move.block for move in moves]

@@ -13,6 +13,7 @@ from skyledger.registry.campaign import SiteCampaign
 # those that are real grow, relative to the remaining time, until they pass this ratio.
 IMBALANCE_RATIO = 0.85
 MIN_GAIN_S = 1.0
+MOVE_LATENCY_S = 1.5  # From the jobs that a report counts until the recipient starts its new ones.
 SPEED_NOISE_RATIO = 1.5
 ON_DEMAND_SHARE = 0.25
 
@@ -107,10 +108,15 @@ class Balancer:
             work = self._measure_work(blocks)
             own_s = Backlog(own.work - moved_work, own.work_per_s).duration_s
             other_s = Backlog(other.work + moved_work + work, other.work_per_s).duration_s
-            if moved_work + work / 2 > quota or other_s + min_gain_s > own_s:
+            if (moved_work + work if moved else work / 2) > quota or other_s + min_gain_s > own_s:
                 break
             moved |= dict.fromkeys(blocks)
             moved_work += work
+        # The new border crosses the link whichever side runs it, so it makes up the last fraction of a shard.
+        for block in self._list_new_border(moved, is_untouched):
+            if moved_work + self._graph.job_counts[block] <= quota:
+                moved[block] = None
+                moved_work += self._graph.job_counts[block]
         return [self._campaign.describe_move(block, recipient) for block in moved]
 
     def _estimate_link_delay(self, recipient: str) -> float:
@@ -131,6 +137,10 @@ class Balancer:
         nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient))
         # A disc around one shard has a shorter border than a strip along the recipient's region.
         return order_by_affinity(graph, nearest, nearest[:1])
+
+    def _list_new_border(self, moved: Collection[int], is_untouched: Callable[[int], bool]) -> list[int]:
+        inputs = {block for shard in moved for block in self._graph.inputs[shard]}
+        return sorted(filter(is_untouched, inputs.difference(moved)))
 
     def _list_departing_inputs(self, shard: int, moved: Collection[int]) -> list[int]:
         """Return the inputs of `shard` that no shard staying at this site reads."""
@@ -173,4 +183,9 @@ class Balancer:
         image_s = capacity.image_seconds or self._image_s
         if 1 / SPEED_NOISE_RATIO < image_s / self._image_s < SPEED_NOISE_RATIO:
             image_s = self._image_s
-        return Backlog(work, capacity.slot_count / image_s if capacity.can_work else 0.0)
+        if not capacity.can_work:
+            return Backlog(work, 0.0)
+        work_per_s = capacity.slot_count / image_s
+        if capacity.has_runnable_jobs:  # Its running jobs are half finished, and it works on during a move.
+            work = max(work - capacity.slot_count / 2 - MOVE_LATENCY_S * work_per_s, work / 2)
+        return Backlog(work, work_per_s)
