@@ -99,10 +99,13 @@ def show_transfers(
         for source, counters in sites[target].inbound_links.items()
     }
     stragglers = sorted((item for status in sites.values() for item in status.slow_transfers), reverse=True)
+    stale_sites = [name for name, status in sites.items() if status.stale]
     if as_json:
-        print_json({"links": links, "stragglers": stragglers})
-    else:
-        _print_transfers(links, stragglers)
+        print_json({"links": links, "stragglers": stragglers, "stale_sites": stale_sites})
+        return
+    _print_transfers(links, stragglers)
+    for name in stale_sites:
+        print(f"STALE: the figures for links to {name} are {sites[name].age_s:.0f} s old")
 
 
 async def _get_explained_status(client: OperatorClient, campaign: str | None) -> Status:
