@@ -41,5 +41,5 @@ The receiving stores used 109 to 125 CPU-seconds for 6 GB. In a profile, the lar
 were TLS and SHA-256, which runs once for each of the two copies. Files of 20 kB reach only 660 files/s, probably
 because each is copied inside the site by its own request.
 
-Real TCP later changed the target latency, the rate estimate and the use of connections: see
+Real TCP later changed the target latency, its floor, the rate estimate and the use of connections: see
 [separate machines](separate-machines.md#handoff).

@@ -42,13 +42,15 @@ No run had a `stall` or `loss` reassignment: the faults are too short for the fi
    changes between two searches, did not reproduce. Two sites were fetching the file from each other, and each took the
    other's fetch for a copy in flight. Fixed in `Locator.confirm_loss`; the regression test in
    `tests/handoff/test_hold.py` fails for 7 of its 12 delays without the fix.
-3. **Open: a failover at a cut-off site changes its frozen view.** With the leader killed during an isolation,
-   `done_job_count` went from 5,303 to 4,198, and `accepted_job_count` stayed at 2,375. The new leader has no reports
-   from the other sites. This is no overcount, but R9 says that the view is frozen. The checker compares only the
-   replies of one leader.
-4. **Open: the release check does not read contents.** With one byte flipped in every copy of a block's published
+3. **A failover at a cut-off site changed its frozen view.** With the leader killed during an isolation,
+   `done_job_count` went from 5,303 to 4,198, and `accepted_job_count` stayed at 2,375. The new leader had no reports
+   from the other sites. This is no overcount, but R9 says that the view is frozen. Fixed: the frozen counts are
+   committed to the site's log, which `tests/simulation/test_outages.py` tests. The history checker still compares only
+   the replies of one leader.
+4. **The release check did not read contents.** With one byte flipped in every copy of a block's published
    packs, publication succeeded and the export failed. That is beyond the fault budget, but a refusal would be right.
-   The fix costs a read of all published bytes at two sites, inside the makespan.
+   Fixed, at the cost of reading all published bytes at two sites inside the makespan; the regression test is in
+   `tests/simulation/test_publication.py`.
 
 ## Does the checker detect faults?
 

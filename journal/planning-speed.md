@@ -56,7 +56,8 @@ in isolation, but within noise overall. Testing rafts before detectors has not b
 
 ## Shard size on a link-bound campaign
 
-Planned counts for the edge scenario; these are not timed runs.
+Planned counts for the edge scenario; these are not timed runs. They predate the
+[change to the first split](borders-and-shard-size.md#the-first-split), which lowered the 6,997 to 4,597.
 
 | `shard_order` | Shards | Blocks | Images on the busiest link | Split of image jobs |
 | --- | ---: | ---: | ---: | --- |

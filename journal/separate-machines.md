@@ -83,4 +83,5 @@ predate this change.
   step for each site.
 - `transfers` counts from each store's last start, so its totals fall after a restart. It can list one block twice, once
   for each offer, and omits the links into a site that the current leader has never heard from.
-- At a cut-off site, `transfers` and the refusal of `release publish` print old counts without a stale mark.
+- At a cut-off site, `transfers` and the refusal of `release publish` printed old counts without a stale mark.
+  `transfers` now marks them; the refusal does not.

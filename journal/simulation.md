@@ -35,9 +35,9 @@ No seed violated a safety rule. The bugs were in repair, availability and the re
 | Review, then script | Losing the documents of an uncommitted release was a permanent refusal | It is transient, since the next attempt rebuilds them |
 | Script | Two sites that fetched one lost file reported it to each other as in flight. In 13 of 16 schedules the first attempt did not give a permanent refusal that named both files as gone | The search is repeated while a copy is in flight: 0 of 16 |
 
-The list of newly registered blocks to audit is in the leader's memory. A new leader audits its own unaccepted
-blocks again, but not a receipt, or a block accepted, in the second before the failover. Such a file can lack one
-copy inside a site until the next audit or, for a manifest or published output, the publication check.
+The list of newly registered blocks to audit is in the leader's memory. A new leader at first audited only its own
+unaccepted blocks again, and so missed a receipt, or a block accepted, in the second before the failover. It now audits
+every block that the site holds.
 
 ## Cost
 
@@ -61,8 +61,8 @@ would then no longer test the deployed timeouts.
   awaited a cancelled task, whereas the TLS transport answers UNAVAILABLE.
 - The first regression test for the checkpoint in flight passed without the fix: it lost an image block, which a
   local reader then reported as unreadable. It now loses a patch block, which no job reads.
-- Disabling R5's input check does not fail a campaign without faults. Only the model's counterexamples, replayed
-  on the state machines, test that clause.
+- Disabling R5's input check does not fail a campaign without faults. Only a model checker's counterexamples, replayed
+  on the state machines by `tests/simulation/test_counterexamples.py`, test that clause.
 
 ## Found by the first run of 10,000 seeds
 

@@ -67,4 +67,5 @@ Two later runs with raised thresholds gave downloads of 21 and 24 MB/s at 5 ms, 
 
 Each `SSLObject` call releases the GIL and may wait one switch interval to reacquire it. A write encrypts 256 KiB, but a
 read returns at most one 16 KiB record, so downloads suffer most. A shorter switch interval helps most, but it is a
-setting of the whole process, so the transport does not change it. Its cost to the computing thread was not measured.
+setting of the whole process, so `tune_process` sets it to 0.2 ms for nodes, and the transport does not change it.
+Its cost to the computing thread was not measured.

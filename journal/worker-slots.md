@@ -37,7 +37,7 @@ The first version needed 0.78 to 0.86 cores for 5,000 slots.
 | Compute small batches on the event loop instead of in a thread | 0.54 | Yes. Context switches fell from 99,000 to 16,000 |
 | Reuse the star search between consecutive batches | 0.48 | Yes |
 | Round sleep deadlines up to 4 ms, so that batches share wake-ups | 0.49 | No. The guess that wake-ups dominate was wrong |
-| `gc.freeze()` and higher collection thresholds | 0.47 | No |
+| `gc.freeze()` and higher collection thresholds | 0.47 | No. Nodes later raised the threshold; see [slot utilisation](slot-utilisation.md) |
 
 ## A `function` per job
 
@@ -53,7 +53,7 @@ A time limit needs no estimate of the duration, so a long job after many short o
 | `async def` that sleeps, 5,000 slots | 207 to 211 µs |
 
 The last row misses the target of 50 µs. Each of its jobs has its own task, timer and result columns. Higher
-collection thresholds, together with a concatenation that allocates fewer objects, gave 161 µs. Only the latter is kept.
+collection thresholds, together with a concatenation that allocates fewer objects, gave 161 µs. Both are now in use.
 
 ## Flush delay
 
@@ -80,7 +80,7 @@ The aim of 20 µs is missed. The profile has no single peak: stacking and photom
 rendering 14%, SHA-256 10%, plan expansion 10% and Parquet leaves 8%.
 
 Pinning cut context switches from 111,000 to 9,000, and was also faster in wall time. The slot, fetch and flush
-threads share the interpreter lock, so a second core adds little but hand-overs. The worker does not pin itself,
+threads share the interpreter lock, so a second core adds little but hand-overs. A worker is pinned only with `--core`,
 because only its launcher knows which cores are free.
 
 Two wrong guesses: higher glibc trim and mmap thresholds removed the image stage's page faults in isolation but left
