@@ -22,7 +22,7 @@ def check_stale_marks(history: History, _release: Release) -> Iterator[str]:
 
 
 def check_frozen_views(history: History, _release: Release) -> Iterator[str]:
-    """Compare consecutive replies of one leader. A new leader freezes its own first view."""
+    """Compare consecutive replies of one leader. The simulation tests the view across a failover."""
     for fault in _list_isolations(history):
         calls = sorted(
             _list_isolated_calls(history, fault, STALE_DELAY_S), key=lambda call: call.request.process
