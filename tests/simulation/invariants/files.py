@@ -1,5 +1,6 @@
 """What has reached the disks, observed below the product's code."""
 
+import hashlib
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
@@ -38,7 +39,10 @@ class StoreDisk(SimulatedDisk):
         if target.startswith(FILES_DIRECTORY) and (file := parse_path(target)):
             self.paths[file] = target
             self._unsynced_files[file] = None
-            self._index.containers.setdefault(file, self.read_file(target))
+            container = self.read_file(target)
+            # A fault may have corrupted the staged file, which then cannot be the reference for other copies.
+            if hashlib.sha256(container[len(container) - file.size :]).digest() == file.digest:
+                self._index.containers.setdefault(file, container)
 
     def observe_sync(self, path: str, data: list[bytes]) -> None:
         for file in [file for file in self._unsynced_files if self.is_durable(self.paths[file])]:
@@ -69,7 +73,8 @@ class StoreDisk(SimulatedDisk):
             super().remove_file(self.paths[file])
 
     def has_intact_copy(self, file: FileRef) -> bool:
-        return file in self.paths and self.read_file(self.paths[file]) == self._index.containers[file]
+        reference = self._index.containers.get(file)
+        return reference is not None and file in self.paths and self.read_file(self.paths[file]) == reference
 
     def list_intact_files(self) -> list[FileRef]:
         return list(filter(self.has_intact_copy, self.paths))
