@@ -10,6 +10,7 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.store.layout import FILES_DIRECTORY, parse_path
 from skyledger.system.clock import get_time
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.invariants.violations import check_rule
 
 
 def get_site(node: str) -> str:
@@ -32,6 +33,7 @@ class StoreDisk(SimulatedDisk):
         self.paths: dict[FileRef, str] = {}  # Every file that was ever installed here.
         self.loss_times: dict[FileRef, float] = {}  # Of durable copies; infinite until a fault destroys one.
         self._index = index
+        self._corrupted_paths: set[str] = set()
         self._unsynced_files: dict[FileRef, None] = {}
 
     def rename_file(self, source: str, target: str) -> None:
@@ -39,10 +41,19 @@ class StoreDisk(SimulatedDisk):
         if target.startswith(FILES_DIRECTORY) and (file := parse_path(target)):
             self.paths[file] = target
             self._unsynced_files[file] = None
-            container = self.read_file(target)
-            # A fault may have corrupted the staged file, which then cannot be the reference for other copies.
-            if hashlib.sha256(container[len(container) - file.size :]).digest() == file.digest:
+            # A staged file that a fault has corrupted cannot be the reference for other copies.
+            if source not in self._corrupted_paths:
+                container = self.read_file(target)
+                digest = hashlib.sha256(container[len(container) - file.size :]).digest()
+                check_rule(
+                    "R2", digest == file.digest, "%s installed %s with other contents", self.name, file
+                )
                 self._index.containers.setdefault(file, container)
+        self._corrupted_paths.discard(source)
+
+    def flip_bytes(self, path: str, offset: int, size: int = 1) -> None:
+        super().flip_bytes(path, offset, size)
+        self._corrupted_paths.add(path)
 
     def observe_sync(self, path: str, data: list[bytes]) -> None:
         for file in [file for file in self._unsynced_files if self.is_durable(self.paths[file])]:
