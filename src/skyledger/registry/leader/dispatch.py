@@ -118,7 +118,7 @@ class Dispatcher:
             scheduler.queue.is_throttled = (
                 self._link.is_fresh and scheduler.campaign.exceeds_unaccepted_limit()
             )
-            if scheduler.detect_stragglers(now) or scheduler.queue.has_jobs:
+            if scheduler.detect_stragglers() or scheduler.queue.has_jobs:
                 self._work_available.set()
         for name in sorted(self._context.machine.workers - self.leases.workers.keys()):
             await self._context.commit_entry(WorkerChange(name, is_present=False))

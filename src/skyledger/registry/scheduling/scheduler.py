@@ -78,9 +78,9 @@ class Scheduler:
             )
         return [lease.lease_id for lease in worker.leases.values() if lease.is_cancelled]
 
-    def detect_stragglers(self, now: float) -> bool:
+    def detect_stragglers(self) -> bool:
         """Choose the leases to copy at the next polls. Return whether there are any."""
-        self._stragglers = find_stragglers(self._leases, self.durations, now, is_busy=self.queue.has_jobs)
+        self._stragglers = find_stragglers(self._leases, self.durations, is_busy=self.queue.has_jobs)
         self._stragglers.sort(key=lambda lease: self.queue.ranks.get(lease.block, 0))
         return bool(self._stragglers)
 

@@ -10,9 +10,7 @@ BUSY_DELAY_FACTOR = 2.0
 BUSY_SLOT_SHARE = 0.05
 
 
-def find_stragglers(
-    leases: LeaseTable, durations: DurationModel, now: float, *, is_busy: bool
-) -> list[ActiveLease]:
+def find_stragglers(leases: LeaseTable, durations: DurationModel, *, is_busy: bool) -> list[ActiveLease]:
     """Return the overdue leases that have a job with no running copy."""
     if is_busy:
         copy_count = sum(len(lease.unfinished) for lease in leases if lease.generation)
@@ -25,7 +23,9 @@ def find_stragglers(
         if estimate is None or lease.is_cancelled or lease.generation >= MAX_GENERATION:
             continue
         expected_s = MIN_DELAY_S + 2 * lease.queue_s + estimate.p90_s
-        is_overdue = now - lease.granted_at > expected_s * delay_factor * 2**lease.generation
+        # The jobs may have finished since the worker's last poll, which an idle leader holds.
+        age_s = leases.workers[lease.worker].polled_at - lease.granted_at
+        is_overdue = age_s > expected_s * delay_factor * 2**lease.generation
         if is_overdue and leases.find_uncopied_jobs(lease):
             stragglers.append(lease)
     return stragglers
