@@ -19,3 +19,8 @@ the three pairs. They compare the versions, but overstate both makespans. No sit
 | Input | 521, 398, 535 | 457, 370, 370 |
 | Frontier | 287, 216, 231 | 259, 153, 149 |
 | Manifest | 55, 54, 54 | 54, 54, 54 |
+
+## `outage.toml`
+
+652.7 s, an efficiency of 0.914, with 332,004 results refused; one verified run, at a load average of about 100 from other
+work. It ran at `c8b5762`, whose source differs from the tag only in how stores confirm that a file is lost.

@@ -65,3 +65,8 @@ published and passed `verify`:
 | A stale view is not frozen | `check_frozen_views` |
 | Duplicates are acknowledged as first results | `check_first_acknowledgements`, `check_acknowledged_results` |
 | No leases without a ledger quorum | `check_isolated_progress` |
+
+## Fifty runs at `017da8b`
+
+Seeds 0 to 49 all published, verified and passed the checker: 366 faults, 1,010,299 acknowledged jobs, 42,778 of them
+voided by revocations, 25,226 statuses and 2,946 refused publication attempts.

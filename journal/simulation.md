@@ -71,3 +71,8 @@ index, and restarted warm. The leader saw nothing to send, and a follower commit
 confirmed to it, so that replica stayed behind for as long as the ledger was idle. Its node also led its site, which
 owned the last blocks and waited for a current copy. The leader now probes a follower whose acknowledgement is below its
 match index. The Raft simulator had missed it because its progress check commits a new entry.
+
+Seed 4076 crashed the monitor, not the product. A fault corrupted a staged manifest just before its rename, and the
+monitor took that first copy as its reference. A first fix ignored any copy with a wrong digest; an independent check
+showed that this also hid a store that installs wrong bytes. The monitor now asserts the digest of every installed file
+that no fault touched.

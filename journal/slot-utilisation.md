@@ -55,4 +55,12 @@ that exist. In the next run the release followed the last full wave of jobs by a
 | No donation unless the gain exceeds the link's current delay | Kept. On `edge.toml` a move of 2,785 jobs had added 30 MB, or 15 s, to the busiest link |
 | Blocks are withheld from workers while the donation commits | Kept. A benchmark had seen 2,765 jobs start at both sites |
 
-The last three were not timed by themselves.
+Those three were not timed by themselves. With them and pinning, `outage.toml` took 641.6 s (0.9297), and the sites ran
+out of image jobs 4.5 s apart. Counting running jobs as half done, and making up the last fraction of a shard with border
+blocks, gave 639.7 s. Each is one run, so the 1.9 s may be chance: the sites were still about 3 s apart.
+
+## What remains
+
+Without a fault the run takes 629.1 s, and 0.95 needs 627.9 s. About 2.7 s go to planning and submission, about 21 s to the
+tail of the two stages, and 2.4 to 3.1 s to publication, which took 1.9 s before it reread the release. Not tried: refining the
+first split with border blocks, reading patch manifests before the last acceptance, and accepting sealed images early.
