@@ -7,11 +7,12 @@ Runs are on an otherwise idle 32-core machine, and every release verified. "Curr
 | --- | --- | --- | --- |
 | `flood.toml` | 62.4, 47.8, 47.6 | 44.9, 41.8, 53.4 | Alternately |
 | `edge.toml` | 136.9, 94.8, 107.9 | 136.6, 94.3, 81.3 | Each pair at the same time |
+| `edge.toml` | 79.7, 86.4, 80.9 | 74.0, 75.0, 75.9 | Alternately |
 
 An earlier baseline run of `flood.toml` took 70.6 s. Like the 62.4 s run it was the first on a fresh machine, and first
 runs were slow for every version.
 
-The `edge.toml` pairs shared the machine to save time, and its host withheld 25%, 23% and 11% of the CPU time during
+The simultaneous `edge.toml` pairs shared the machine to save time, and its host withheld 25%, 23% and 11% of the CPU time during
 the three pairs. They compare the versions, but overstate both makespans. No site was fenced.
 
 | `edge.toml`, MB across links | Baseline | Current |
