@@ -76,3 +76,5 @@ Seed 4076 crashed the monitor, not the product. A fault corrupted a staged manif
 monitor took that first copy as its reference. A first fix ignored any copy with a wrong digest; an independent check
 showed that this also hid a store that installs wrong bytes. The monitor now asserts the digest of every installed file
 that no fault touched.
+
+Seeds 0 to 9,999 all pass at `9bb8f81`, at about 2 CPU-seconds each.
