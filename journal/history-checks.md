@@ -70,3 +70,4 @@ published and passed `verify`:
 
 Seeds 0 to 49 all published, verified and passed the checker: 366 faults, 1,010,299 acknowledged jobs, 42,778 of them
 voided by revocations, 25,226 statuses and 2,946 refused publication attempts.
+The same 50 seeds passed again at `9bb8f81`.
