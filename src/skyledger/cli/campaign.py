@@ -11,6 +11,7 @@ from rich.table import Column, Table
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    CampaignOption,
     ClusterOption,
     JsonOption,
     SiteOption,
@@ -29,8 +30,6 @@ WATCH_INTERVAL_S = 1.0
 
 app = typer.Typer()
 console = Console(highlight=False, markup=False)
-
-CampaignOption = Annotated[str | None, typer.Option(help="The campaign's name. Default: the latest.")]
 
 
 @app.command("submit")

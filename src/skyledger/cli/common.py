@@ -19,6 +19,7 @@ ResultT = TypeVar("ResultT")
 DEFAULT_CLUSTER_PATH = Path("cluster.toml")
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
+CampaignOption = Annotated[str | None, typer.Option("--campaign", help="Campaign name. Default: the latest.")]
 ClusterOption = Annotated[
     Path, typer.Option("--cluster", envvar="SKYLEDGER_CLUSTER", help="Path of the cluster file.")
 ]

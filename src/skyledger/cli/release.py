@@ -8,6 +8,7 @@ import typer
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    CampaignOption,
     ClusterOption,
     JsonOption,
     SiteOption,
@@ -25,7 +26,6 @@ ResultT = TypeVar("ResultT")
 
 MAX_PRINTED_PROBLEMS = 50
 
-CampaignOption = Annotated[str | None, typer.Option("--campaign", help="Campaign name. Default: the latest.")]
 
 release_app = typer.Typer(name="release", help="Check, publish and export a release.", no_args_is_help=True)
 app = typer.Typer()
