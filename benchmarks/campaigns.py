@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from benchmarks.harness import REPOSITORY
 from skyledger.client.operator import OperatorClient
-from skyledger.config.campaign import PipelineConfig, StageConfig, resolve_pipeline
 from skyledger.config.cluster import Role
+from skyledger.config.pipeline import PipelineConfig, StageConfig, resolve_pipeline
 from skyledger.config.scenario import Scenario
 from skyledger.plan.plan import Plan
 from skyledger.protocol.operator import Status

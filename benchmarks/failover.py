@@ -19,8 +19,8 @@ from msgspec.structs import replace
 from benchmarks.campaigns import open_ready_testbed, replace_pipeline, wait_for_status
 from benchmarks.harness import Metrics, compare_contenders, create_parser, load_scaled_scenario
 from benchmarks.pipelines import START_DTYPE
-from skyledger.config.campaign import PipelineConfig, StageConfig, resolve_pipeline
 from skyledger.config.cluster import Role
+from skyledger.config.pipeline import PipelineConfig, StageConfig, resolve_pipeline
 from skyledger.config.scenario import Scenario
 from skyledger.plan.builder import build_plan
 

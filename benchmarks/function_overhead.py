@@ -12,8 +12,8 @@ import uvloop
 from benchmarks.campaigns import isolate_image_stage, time_campaign
 from benchmarks.harness import Metrics, compare_contenders, create_parser, load_scaled_scenario
 from benchmarks.pipelines import IMAGE_OUTPUTS
-from skyledger.config.campaign import StageConfig
 from skyledger.config.cluster import Role
+from skyledger.config.pipeline import StageConfig
 from skyledger.config.scenario import Scenario
 from skyledger.plan.builder import build_plan
 

@@ -20,7 +20,7 @@ import uvloop
 from benchmarks import peers, postgres
 from benchmarks.campaigns import isolate_image_stage, time_campaign
 from benchmarks.harness import Metrics, compare_contenders, create_parser, load_scaled_scenario
-from skyledger.config.campaign import resolve_pipeline
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan, encode_plan

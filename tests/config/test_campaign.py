@@ -2,7 +2,8 @@ import re
 
 import pytest
 
-from skyledger.config.campaign import load_campaign, resolve_pipeline
+from skyledger.config.campaign import load_campaign
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.system.errors import InputError
 
 SYNTHETIC_CAMPAIGN = """

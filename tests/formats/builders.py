@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from skyledger.config.campaign import PipelineConfig, SyntheticPipeline, resolve_pipeline
+from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
 from skyledger.formats.rows import ImageProvenance, Outcomes, build_completion
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.storage import SealRequest

@@ -2,7 +2,8 @@
 
 import hashlib
 
-from skyledger.config.campaign import PipelineSpec, Policy, StageConfig
+from skyledger.config.campaign import Policy
+from skyledger.config.pipeline import PipelineSpec, StageConfig
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileKind, FileRef, Seal, describe_document, hash_manifests

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from skyledger import ImageBatch, PatchBatch
-from skyledger.config.campaign import SyntheticPipeline
+from skyledger.config.pipeline import SyntheticPipeline
 from skyledger.pipeline.inputs import InputColumn, InputTable, PatchInputs
 from skyledger.pipeline.synthetic import calibrate_images
 from skyledger.pipeline.synthetic.sky import compute_frames

@@ -3,7 +3,7 @@ import sys
 
 import pytest
 
-from skyledger.config.campaign import StageConfig
+from skyledger.config.pipeline import StageConfig
 from skyledger.pipeline.loader import CallStyle, load_stage
 from skyledger.system.errors import InputError
 

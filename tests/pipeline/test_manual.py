@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from skyledger.config.campaign import PipelineConfig, resolve_pipeline
+from skyledger.config.pipeline import PipelineConfig, resolve_pipeline
 from tests.simulation.loop import run_simulation
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, build_one_shard_plan
 

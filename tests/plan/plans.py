@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from skyledger.config.campaign import PipelineConfig, SkyConfig, SyntheticPipeline, resolve_pipeline
+from skyledger.config.campaign import SkyConfig
+from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import build_lsstcam
 from skyledger.plan.exposures import Exposures

@@ -6,7 +6,8 @@ import sys
 import numpy as np
 import pytest
 
-from skyledger.config.campaign import SkyConfig, resolve_pipeline
+from skyledger.config.campaign import SkyConfig
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.plan import expansion, scan
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import build_lsstcam

@@ -9,15 +9,9 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from skyledger.config.campaign import (
-    CampaignConfig,
-    ExposuresConfig,
-    PipelineConfig,
-    Policy,
-    SkyConfig,
-    StageConfig,
-)
+from skyledger.config.campaign import CampaignConfig, ExposuresConfig, Policy, SkyConfig
 from skyledger.config.cluster import ClusterConfig, SiteConfig
+from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.manifest import build_manifest
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion

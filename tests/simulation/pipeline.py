@@ -9,7 +9,7 @@ from random import Random
 import msgspec
 import pyarrow as pa
 
-from skyledger.config.campaign import PipelineConfig, StageConfig
+from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.pipeline import ExcludeJob, ImageJob, PatchJob
 
 PIPELINE = PipelineConfig(

@@ -12,7 +12,8 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
-from skyledger.config.campaign import Policy, resolve_pipeline
+from skyledger.config.campaign import Policy
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.ledger import rules
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.plan.graph import BlockGraph

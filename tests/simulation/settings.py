@@ -6,15 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from skyledger.config.campaign import (
-    CampaignConfig,
-    ExposuresConfig,
-    Policy,
-    SkyConfig,
-    SyntheticExposures,
-    resolve_pipeline,
-)
+from skyledger.config.campaign import CampaignConfig, ExposuresConfig, Policy, SkyConfig, SyntheticExposures
 from skyledger.config.cluster import ClusterConfig, SiteConfig
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import Camera
 from skyledger.plan.expansion import PlanExpander

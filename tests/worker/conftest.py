@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from skyledger.config.campaign import PipelineSpec, StageConfig
+from skyledger.config.pipeline import PipelineSpec, StageConfig
 from tests.worker.pipelines import calibrate_image, concatenate_inputs
 from tests.worker.site import PIPELINE_MODULE, FakeSite, build_one_shard_plan
 

@@ -11,15 +11,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pyroaring import BitMap
 
-from skyledger.config.campaign import (
-    CampaignConfig,
-    ExposuresConfig,
-    PipelineConfig,
-    SkyConfig,
-    SyntheticExposures,
-    SyntheticPipeline,
-)
+from skyledger.config.campaign import CampaignConfig, ExposuresConfig, SkyConfig, SyntheticExposures
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
+from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
 from skyledger.formats.manifest import build_manifest, read_output_locations
 from skyledger.formats.rows_header import validate_completion
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, RpcError

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from pyroaring import BitMap
 
-from skyledger.config.campaign import StageConfig
+from skyledger.config.pipeline import StageConfig
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.store import PUT_PIECES, FileState
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, POLL_WORK, REPORT_WORK

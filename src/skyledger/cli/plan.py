@@ -10,7 +10,8 @@ from rich.console import Console
 from rich.table import Column, Table
 
 from skyledger.cli.common import JsonOption, print_json
-from skyledger.config.campaign import CampaignConfig, load_campaign, resolve_pipeline
+from skyledger.config.campaign import CampaignConfig, load_campaign
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import assign_blocks

@@ -7,17 +7,10 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from skyledger.config.campaign import (
-    CampaignConfig,
-    Fraction,
-    PositiveInt,
-    PositiveSeconds,
-    Seconds,
-    Section,
-    load_campaign,
-)
+from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.cluster import MIN_PACK_COPIES, SITE_COUNT, Role
 from skyledger.config.loading import convert_document, read_toml
+from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
 
 Bandwidth = Annotated[float, Meta(ge=0.001, le=1e6)]
 

@@ -10,7 +10,7 @@ import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 from pyroaring import BitMap
 
-from skyledger.config.campaign import PipelineSpec
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.formats.columns import convert_to_arrow
 from skyledger.formats.digests import Digests, get_value_buffers, hash_ranges
 from skyledger.formats.rows_header import (

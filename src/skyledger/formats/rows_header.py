@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from skyledger.config.campaign import PipelineSpec
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.protocol.files import FileKind, Message
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from skyledger.config.campaign import StageConfig
+from skyledger.config.pipeline import StageConfig
 from skyledger.system.errors import InputError
 
 SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"

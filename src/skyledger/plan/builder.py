@@ -4,7 +4,8 @@ from collections import Counter
 
 import numpy as np
 
-from skyledger.config.campaign import CampaignConfig, PipelineSpec, SkyConfig, resolve_pipeline
+from skyledger.config.campaign import CampaignConfig, SkyConfig
+from skyledger.config.pipeline import PipelineSpec, resolve_pipeline
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.camera import Camera
 from skyledger.plan.candidates import compute_cell_vectors

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from skyledger.config.campaign import PipelineSpec
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures

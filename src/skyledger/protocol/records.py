@@ -2,7 +2,8 @@
 
 import enum
 
-from skyledger.config.campaign import PipelineSpec, Policy
+from skyledger.config.campaign import Policy
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileRef, Message, Seal
 

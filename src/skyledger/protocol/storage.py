@@ -2,8 +2,8 @@
 
 import enum
 
-from skyledger.config.campaign import PipelineSpec
 from skyledger.config.cluster import Role
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileKind, FileRef, Message
 

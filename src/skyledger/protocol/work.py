@@ -1,6 +1,7 @@
 """Between a worker and its site's registry leader. Job sets are serialized pyroaring bitmaps."""
 
 from skyledger.config.cluster import Role
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message
 
@@ -17,6 +18,7 @@ class Lease(Message, frozen=True):
     attempt: int  # From 1.
     inputs: list[FileRef]  # Manifests of `graph.inputs[block]`, in that order (R4).
     is_urgent: bool  # Start it before other queued leases.
+    exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
 
 
 class HeldLease(Message, frozen=True):
@@ -48,12 +50,15 @@ class PollRequest(Message, frozen=True):
     leases: list[HeldLease]
     samples: list[DurationSample]  # Since the last poll.
     unreadable_blocks: list[int]  # Inputs that could not be read. Their readers' leases were dropped.
+    pipeline_version: str | None = None  # The version that it has loaded.
+    problem: str | None = None  # Why it cannot load the current version.
 
 
 class PollReply(Message, frozen=True):
     plan: FileRef | None  # Of the running campaign; it is in this site's stores.
     leases: list[Lease]
     cancelled_lease_ids: list[int]  # Revoked, or all their unfinished jobs are done elsewhere.
+    pipeline: PipelineSpec | None = None  # The current version, unless the request named it.
 
 
 class Completion(Message, frozen=True, tag="completion"):
@@ -80,6 +85,9 @@ class Failure(Message, frozen=True, tag="failure"):
     slot_seconds: float
     message: str  # The first line is the cause; a traceback may follow.
     job_labels: list[str]  # For each job, such as "exposure 12 detector 3" or "patch 77".
+    worker: str = ""
+    pipeline_version: str = ""
+    log: FileRef | None = None  # The whole output of the attempt, already stored.
 
 
 class ReportRequest(Message, frozen=True):

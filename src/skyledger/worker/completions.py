@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from skyledger.config.campaign import PipelineSpec
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.formats.columns import convert_to_arrow
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
 from skyledger.pipeline.inputs import build_binary_array

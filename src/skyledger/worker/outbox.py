@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from skyledger.config.campaign import PipelineSpec
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.plan.arrays import IntArray
