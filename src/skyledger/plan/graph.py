@@ -14,6 +14,9 @@ class BlockGraph(msgspec.Struct, frozen=True, dict=True):
     shard_centers: list[tuple[float, float, float]]  # Unit vectors.
     job_counts: list[int]
     readers: list[tuple[int, ...]]  # Ascending patch blocks; empty for a patch block.
+    # From `exposures.readable_at`. Both are empty if every site can read every raw image.
+    site_sets: list[tuple[str, ...]] = []
+    site_set_indexes: list[int] = []  # For each image block, the sites that can read its raw images.
 
     @property
     def shard_count(self) -> int:
@@ -42,3 +45,9 @@ class BlockGraph(msgspec.Struct, frozen=True, dict=True):
 
     def is_patch_block(self, block: int) -> bool:
         return block < len(self.shard_centers)
+
+    def can_run(self, block: int, site: str) -> bool:
+        """False if `block` is an image block whose raw images `site` cannot read."""
+        if not self.site_sets or self.is_patch_block(block):
+            return True
+        return site in self.site_sets[self.site_set_indexes[block - self.shard_count]]
