@@ -7,16 +7,22 @@ import pytest
 from skyledger.cli import cluster
 from skyledger.cli.main import COMMAND_MODULES
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
+from skyledger.system.version import VERSION
 
 
 @pytest.mark.parametrize("command", COMMAND_MODULES)
 def test_each_command_of_the_table_exists(run_command, command):
-    assert run_command(command, "--help").exit_code == 0
+    assert run_command(*command.split(), "--help").exit_code == 0
 
 
 def test_help_lists_all_commands(run_command):
-    usage = run_command("--help").stdout
-    assert [command for command in COMMAND_MODULES if command not in usage] == []
+    for key in COMMAND_MODULES:
+        *group, command = key.split()
+        assert command in run_command(*group, "--help").stdout
+
+
+def test_version_is_printed(run_command):
+    assert run_command("--version") == (0, f"skyledger {VERSION}\n", "")
 
 
 def test_unknown_command_is_bad_input(run_command):

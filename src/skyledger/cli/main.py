@@ -1,16 +1,20 @@
 """The entry point: imports the requested command's module and maps errors to exit codes."""
 
 import importlib
+import os
 import sys
 from collections.abc import Sequence
+from typing import Annotated
 
 import typer
 
 from skyledger.cli.common import print_json
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
+from skyledger.system.version import VERSION
 
 # Each module exposes `app`, a `typer.Typer`. A named app is a command group; the commands of an
-# unnamed app are added at the top level.
+# unnamed app are added at the top level. Groups of the same name are merged: a key such as
+# "release serve" names the module of one subcommand, and the key "release" that of the others.
 COMMAND_MODULES = {
     "demo": "run",
     "run": "run",
@@ -27,8 +31,9 @@ COMMAND_MODULES = {
 
 def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else list(arguments)
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing numpy starts a thread per core.
     try:
-        build_app(arguments[0] if arguments else "")(arguments, prog_name="skyledger")
+        build_app(*arguments[:2])(arguments, prog_name="skyledger")
     except SkyledgerError as error:
         print(f"error: {error}", file=sys.stderr)
         if "--json" in arguments:
@@ -36,18 +41,50 @@ def main(arguments: Sequence[str] | None = None) -> None:
         sys.exit(error.exit_code)
 
 
-def build_app(command: str) -> typer.Typer:
-    """Import only the module of `command`, or all modules if the usage message must list them."""
+def build_app(command: str = "", subcommand: str = "") -> typer.Typer:
+    """Import only the module that is needed, or all those that the usage message must list."""
     app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
 
-    @app.callback()  # Without a callback, typer would not expect the name of an app's only command.
-    def describe_program() -> None:
+    @app.callback()
+    def describe_program(
+        _version: Annotated[
+            bool, typer.Option("--version", callback=_print_version, help="Print the version and exit.")
+        ] = False,
+    ) -> None:
         """Reprocess a sky survey across three computing centers into one verifiable catalog."""
 
-    modules = [COMMAND_MODULES[command]] if command in COMMAND_MODULES else COMMAND_MODULES.values()
-    for module in dict.fromkeys(modules):
-        app.add_typer(importlib.import_module(f"skyledger.cli.{module}").app)
+    groups: dict[str, typer.Typer] = {}
+    for module in dict.fromkeys(_select_modules(command, subcommand)):
+        _merge_commands(importlib.import_module(f"skyledger.cli.{module}").app, app, groups)
     return app
+
+
+def _select_modules(command: str, subcommand: str) -> list[str]:
+    if module := COMMAND_MODULES.get(f"{command} {subcommand}"):
+        return [module]
+    if command in COMMAND_MODULES and subcommand not in ("", "--help"):
+        return [COMMAND_MODULES[command]]
+    group_modules = [module for key, module in sorted(COMMAND_MODULES.items()) if key.split()[0] == command]
+    return group_modules or list(COMMAND_MODULES.values())
+
+
+def _merge_commands(source: typer.Typer, target: typer.Typer, groups: dict[str, typer.Typer]) -> None:
+    if isinstance(name := source.info.name, str):
+        if name not in groups:
+            groups[name] = typer.Typer(name=name, help=source.info.help, no_args_is_help=True)
+            groups[name].registered_callback = source.registered_callback
+            target.add_typer(groups[name])
+        target = groups[name]
+    target.registered_commands += source.registered_commands
+    for group in source.registered_groups:
+        assert group.typer_instance is not None
+        _merge_commands(group.typer_instance, target, groups)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"skyledger {VERSION}")
+        raise typer.Exit
 
 
 def describe_error(error: SkyledgerError) -> dict[str, object]:

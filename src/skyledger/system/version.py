@@ -1,0 +1,3 @@
+"""Identifies the installed code."""
+
+VERSION = "0.1.0"
