@@ -3,11 +3,11 @@ import asyncio
 import pytest
 
 from skyledger.config.cluster import Role
+from skyledger.handoff import locator
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Retention, Sourcing
 from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, Piece
 from skyledger.store.layout import format_path
-from skyledger.store.peers import StorePeers
 from tests.formats.builders import complete_jobs
 from tests.store.harness import (
     FROM_LYRA,
@@ -97,7 +97,7 @@ async def test_lost_requires_an_answer_from_every_store(store):
 @simulate_test
 async def test_copy_that_arrives_during_the_search_is_not_lost(monkeypatch):
     file, contents = make_file(10)
-    search_site = StorePeers.search_site
+    search_site = locator.search_site
 
     async def search_and_move_copy(*arguments):
         results = await search_site(*arguments)
@@ -106,7 +106,7 @@ async def test_copy_that_arrives_during_the_search_is_not_lost(monkeypatch):
         await network.call("lyra-store-0", CHECK_FILES, [file], timeout_s=1)
         return results
 
-    monkeypatch.setattr(StorePeers, "search_site", search_and_move_copy)
+    monkeypatch.setattr(locator, "search_site", search_and_move_copy)
     cluster = await start_cluster(sites=["lyra"])
     network = cluster.connect_network()
     assert await cluster.hold_files("lyra", [file], LOCAL) == [UNREACHABLE]

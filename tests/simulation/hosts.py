@@ -83,7 +83,11 @@ class WorkerHost(Host):
         self._slot_count = slot_count
 
     def _run_node(self, network: SimulatedNetwork, random: Random) -> Coroutine[Any, Any, None]:
-        return run_worker(self.name, self._fabric.cluster, network, random, self._slot_count)
+        cluster = self._fabric.cluster
+        home_store = random.choice(
+            [None, random.choice(cluster.list_nodes(network.identity.site, Role.STORE))]
+        )
+        return run_worker(self.name, cluster, network, random, self._slot_count, home_store=home_store)
 
 
 class RegistryHost(Host):

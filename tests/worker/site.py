@@ -24,6 +24,7 @@ from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.store import (
     CHECK_FILES,
     PUT_PIECES,
+    READ_LOCATIONS,
     READ_RANGES,
     CheckReply,
     FileRanges,
@@ -43,6 +44,8 @@ from skyledger.protocol.work import (
     ReportRequest,
     Verdict,
 )
+from skyledger.store.client import StoreClient
+from skyledger.store.locations import LocationServer
 from skyledger.system.clock import wait_for_event
 from skyledger.worker.service import run_worker
 
@@ -104,6 +107,7 @@ class FakeSite:
     @asynccontextmanager
     async def start_worker(self, slot_count: int) -> AsyncIterator[None]:
         async with asyncio.TaskGroup() as tasks:
+            self._locations = LocationServer(tasks, StoreClient(self, CLUSTER))
             worker = tasks.create_task(run_worker("lyra-worker-0", CLUSTER, self, Random(0), slot_count))
             yield
             worker.cancel()
@@ -181,6 +185,8 @@ class FakeSite:
             return CheckReply(
                 [FileState.HELD if file in self.files else FileState.ABSENT for file in request], 1
             )
+        if method is READ_LOCATIONS:
+            return await self._locations.read_locations(self.identity, request)
         handlers = {PUT_PIECES.name: self._put_piece, READ_RANGES.name: self._read_ranges}
         return list(map(handlers[method.name], request))
 

@@ -32,7 +32,8 @@ class ManifestHeader(msgspec.Struct, frozen=True):
     epoch: int
     site: str
     outputs: dict[str, FileKind]
-    packs: list[tuple[FileKind, bytes, int]]  # Kind, digest and size. The `KIND_pack` columns index it.
+    # Kind, digest, size and home. The `KIND_pack` columns index this list.
+    packs: list[tuple[FileKind, bytes, int, int | None]]
     inputs: list[FileRef]
 
     def list_packs(self) -> list[FileRef]:
@@ -126,13 +127,21 @@ def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> t
         epoch=request.epoch,
         site=request.site,
         outputs=kinds,
-        packs=[(pack.kind, pack.digest, pack.size) for pack in merged.packs],
+        packs=[(pack.kind, pack.digest, pack.size, pack.home) for pack in merged.packs],
         inputs=request.inputs,
     )
     contents = _write_parquet(pa.table(columns), header)
     digest = hashlib.sha256(contents).digest()
     seal = Seal(
-        FileRef(request.campaign, request.block, request.epoch, FileKind.MANIFEST, digest, len(contents)),
+        FileRef(
+            request.campaign,
+            request.block,
+            request.epoch,
+            FileKind.MANIFEST,
+            digest,
+            len(contents),
+            request.home,
+        ),
         inputs_digest=hash_manifests(request.inputs),
         input_bytes=sum(pack.size for pack in merged.packs if pack.kind == FileKind.INPUT),
         published_bytes=sum(pack.size for pack in merged.packs if pack.kind == FileKind.PUBLISHED),

@@ -63,6 +63,7 @@ def build_completion(
     slot_seconds: float,
     worker: str,
     pipeline: PipelineSpec,
+    home: int | None = None,
 ) -> tuple[Completion, list[tuple[FileRef, bytes]]]:
     """Return the completion and the packs to store before reporting it. Empty packs are omitted."""
     is_patch_block = isinstance(outcomes.provenance, PatchProvenance)
@@ -97,7 +98,7 @@ def build_completion(
     for kind, pack_segments in segments.items():
         contents = b"".join(pack_segments)
         digest = hashlib.sha256(contents).digest()
-        packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents)), contents))
+        packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents), home), contents))
     exclusions = {int(job): _truncate_reason(reason) for job, reason in outcomes.exclusions.items()}
     rows = encode_rows(Rows(worker, pipeline.version, string_ids, exclusions, records.view(np.uint8).data))
     files = [file for file, _ in packs]

@@ -51,9 +51,10 @@ class Fetcher:
         }
 
     def start_links(self, name: str) -> None:
+        home = Placement(self._cluster, self._cluster.nodes[name].site).get_home(name)
         for site, link in self.links.items():
             self._tasks.create_task(link.run())
-            ranking = Placement(self._cluster, site).rank_stores(name.encode())
+            ranking = Placement(self._cluster, site).rank_stores(home)
             link.open_connections(ranking[:EAGER_CONNECTION_COUNT])
 
     async def fetch_file(self, file: FileRef, sourcing: Sourcing, sources: Mapping[str, list[str]]) -> bool:

@@ -9,7 +9,8 @@ from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES, FileState
 from skyledger.store.concurrency import Batcher, gather_results
-from skyledger.store.peers import CHECK_TIMEOUT_S, SearchResult, StorePeers
+from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
+from skyledger.store.search import SearchResult, search_site
 
 MAX_LOSS_SEARCHES = 6
 IN_FLIGHT_DELAY_S = 0.5
@@ -23,7 +24,7 @@ class Locator:
             store: Batcher(tasks, partial(self._check_store, store)) for store in self._placement.stores
         }
         self._searches: dict[str, Batcher[FileRef, SearchResult]] = {
-            site: Batcher(tasks, partial(peers.search_site, site)) for site in peers.placements
+            site: Batcher(tasks, partial(search_site, peers, site)) for site in peers.placements
         }
 
     async def find_likely_holders(self, files: Sequence[FileRef], copy_count: int) -> list[list[str]]:
@@ -53,7 +54,6 @@ class Locator:
         return [False] * len(files)
 
     async def search_sites(self, file: FileRef, sites: Sequence[str]) -> dict[str, SearchResult]:
-        """Ask every store of `sites`."""
         results = await gather_results(self._searches[site].submit_items([file]) for site in sites)
         return {site: result for site, [result] in zip(sites, results, strict=True)}
 

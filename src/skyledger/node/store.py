@@ -11,10 +11,12 @@ from skyledger.handoff.fetcher import Fetcher
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.protocol.storage import HEARTBEAT_INTERVAL_S, SEND_HEARTBEAT, StoreHeartbeat
-from skyledger.protocol.store import HOLD_BLOCKS, HOLD_FILES, SEAL_BLOCK
+from skyledger.protocol.store import CACHE_DOCUMENT, HOLD_BLOCKS, HOLD_FILES, READ_LOCATIONS, SEAL_BLOCK
 from skyledger.store.cleanup import Cleaner
 from skyledger.store.client import StoreClient
+from skyledger.store.documents import DocumentCache
 from skyledger.store.inventory import Inventory
+from skyledger.store.locations import LocationServer
 from skyledger.store.loopback import LoopbackNetwork
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.receiver import FileReceiver
@@ -46,6 +48,9 @@ async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: D
         network.register_handler(HOLD_FILES, coordinator.hold_files)
         network.register_handler(HOLD_BLOCKS, BlockCoordinator(client, pack_lists).hold_blocks)
         network.register_handler(SEAL_BLOCK, BlockSealer(tasks, network, client).seal_block)
+        network.register_handler(READ_LOCATIONS, LocationServer(tasks, client).read_locations)
+        documents = DocumentCache(tasks, name, client, inventory, receiver)
+        network.register_handler(CACHE_DOCUMENT, documents.cache_document)
 
         fetcher.start_links(name)
         tasks.create_task(cleaner.run_deletions())

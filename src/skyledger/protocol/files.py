@@ -7,6 +7,7 @@ from collections.abc import Iterable
 import msgspec
 
 NO_BLOCK = -1
+RING_SIZE = 1 << 16
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True):
@@ -30,6 +31,8 @@ class FileRef(Message, frozen=True):
     kind: FileKind
     digest: bytes  # SHA-256 of the contents.
     size: int
+    # A position below RING_SIZE. Each site keeps the file on the stores nearest to it.
+    home: int | None = None
 
     def __str__(self) -> str:
         location = "" if self.block == NO_BLOCK else f" of block {self.block}, epoch {self.epoch}"

@@ -56,6 +56,7 @@ class SealRequest(Message, frozen=True):
     inputs: list[FileRef]
     log_indexes: list[int]  # Of its completions, in the order in which they first committed (R3).
     registry_nodes: list[str]  # Where to read them, in order of preference.
+    home: int | None = None  # Of the manifest.
 
 
 class RowsRequest(Message, frozen=True):

@@ -10,6 +10,7 @@ from skyledger.protocol.storage import Availability, BlockFiles, SealRequest, So
 CHUNK_BYTES = 32 << 10  # The unit of checksums, and of resuming a transfer.
 MAX_READ_BYTES = 16 << 20
 MAX_REQUEST_FILES = 1024
+MAX_REQUEST_LOCATIONS = 250_000
 FIRST_BULK_LANE = 1
 PACK_KINDS = (FileKind.PUBLISHED, FileKind.INPUT, FileKind.INTERMEDIATE)
 
@@ -48,6 +49,22 @@ class HoldRequest(Message, frozen=True):
     sourcing: Sourcing
 
 
+class LocationsRequest(Message, frozen=True):
+    """Where the outputs `names` of some of a manifest's jobs are."""
+
+    manifest: FileRef
+    names: tuple[str, ...]
+    jobs: bytes  # Little-endian uint32, in the order of the reply.
+
+
+class LocationsReply(Message, frozen=True):
+    """The arrays of a `formats.manifest.OutputLocations`."""
+
+    packs: list[FileRef]
+    is_excluded: bytes
+    outputs: dict[str, list[bytes]]
+
+
 _ALL_ROLES = tuple(Role)
 _REMOTE_READERS = (Role.STORE, Role.REGISTRY, Role.OPERATOR)
 
@@ -55,6 +72,8 @@ PUT_PIECES = Method("store.put", list[Piece], list[FileState], (Role.WORKER, Rol
 # For each `FileRanges`: its ranges concatenated, or the reason why the store cannot read them.
 READ_RANGES = Method("store.read", list[FileRanges], list[bytes | FileState], _ALL_ROLES, _REMOTE_READERS)
 CHECK_FILES = Method("store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMOTE_READERS)
+READ_LOCATIONS = Method("store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES)
+CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES)
 # None: the file must be fetched, and this store's disk is full.
 HOLD_FILES = Method("store.hold_files", HoldRequest, list[Availability | None], (Role.REGISTRY, Role.STORE))
 HOLD_BLOCKS = Method("store.hold_blocks", list[BlockFiles], list[Availability], (Role.REGISTRY,))

@@ -63,7 +63,7 @@ class Cleaner:
         packs = [file for file in self._inventory.list_files(block) if file.kind in PACK_KINDS]
         if manifest is None or not packs:
             return
-        named_packs = set(await self._pack_lists.list_packs(manifest))
+        named_packs = set(await self._pack_lists.list_packs(manifest, at_any_site=True))
         self._inventory.retention.refuse_unnamed_packs(pack for pack in packs if pack not in named_packs)
         await self._inventory.delete_refused(packs)
         await asyncio.sleep(SWEEP_PAUSE_S)

@@ -7,14 +7,25 @@ from functools import partial
 from typing import TypeVar
 
 from skyledger.config.cluster import ClusterConfig
-from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.storage import Availability, BlockFiles, SealRequest, Sourcing
-from skyledger.protocol.store import HOLD_BLOCKS, HOLD_FILES, MAX_REQUEST_FILES, SEAL_BLOCK, HoldRequest
+from skyledger.protocol.store import (
+    CACHE_DOCUMENT,
+    FIRST_BULK_LANE,
+    HOLD_BLOCKS,
+    HOLD_FILES,
+    MAX_REQUEST_FILES,
+    READ_LOCATIONS,
+    SEAL_BLOCK,
+    HoldRequest,
+    LocationsReply,
+    LocationsRequest,
+)
 from skyledger.store.concurrency import gather_results, process_items, split_batches
 from skyledger.store.peers import StorePeers
-from skyledger.store.placement import get_block_key, get_file_key
-from skyledger.store.reader import RangeReader
+from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_key, get_file_key
+from skyledger.store.reader import READ_TIMEOUT_S, RangeReader
 from skyledger.store.writer import Upload, write_copies
 from skyledger.system.disk import Buffer
 
@@ -26,6 +37,7 @@ HOLD_TIMEOUT_S = 24 * 3600.0
 HOLD_PIPELINE_DEPTH = 4
 SEAL_TIMEOUT_S = 300.0
 MAX_COORDINATOR_ATTEMPTS = 8
+DOCUMENT_FAN_OUT = 3
 MAX_INLINE_HASH_BYTES = 128 << 10  # Hashing this much costs about as much as a switch to a thread.
 
 
@@ -69,6 +81,20 @@ class StoreClient:
             return _verify_digests(files, buffers)
         return await asyncio.to_thread(_verify_digests, files, buffers)
 
+    async def read_document(self, file: FileRef, near_store: str) -> bytes:
+        """Read a document that many processes need at once, from the parent of `near_store` in a tree."""
+        ranking = self.peers.placements[self.peers.site].rank_stores(get_file_key(file))
+        parents = []
+        if file.size >= SMALL_FILE_BYTES and (rank := ranking.index(near_store)) >= self._copy_count:
+            parents = [ranking[(rank - self._copy_count) // DOCUMENT_FAN_OUT]]
+            await self.peers.call_store(parents[0], CACHE_DOCUMENT, file, timeout_s=READ_TIMEOUT_S)
+        buffers = await self._reader.read_ranges([(file, 0, file.size)], holders=parents)
+        return (await asyncio.to_thread(_verify_digests, [file], buffers))[0]
+
+    async def read_locations(self, request: LocationsRequest) -> LocationsReply:
+        key = get_file_key(request.manifest)
+        return await self._call_first_store(key, READ_LOCATIONS, request, READ_TIMEOUT_S, FIRST_BULK_LANE)
+
     async def read_ranges(
         self, ranges: Sequence[tuple[FileRef, int, int]], sites: Sequence[str] = ()
     ) -> list[Buffer]:
@@ -100,7 +126,7 @@ class StoreClient:
     async def _hold_items(
         self,
         items: Sequence[ItemT],
-        keys: list[bytes],
+        keys: list[PlacementKey],
         send_request: Callable[[str, list[ItemT]], Awaitable[_HoldReply]],
     ) -> list[Availability]:
         """Send each item to the first working store for its key, where requests for one file meet."""
@@ -139,12 +165,23 @@ class StoreClient:
 
     async def seal_block(self, request: SealRequest) -> Seal:
         """Have a store build the block's manifest and store `pack_copies` copies of it."""
-        key = get_block_key(request.campaign, request.block)
+        key = get_block_key(request.campaign, request.block) if request.home is None else request.home
+        return await self._call_first_store(key, SEAL_BLOCK, request, SEAL_TIMEOUT_S, CONTROL_LANE)
+
+    async def _call_first_store(
+        self,
+        key: PlacementKey,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        timeout_s: float,
+        lane: int,
+    ) -> ReplyT:
+        """Call the first working store for `key`, where equal requests meet."""
         tried: list[str] = []
         error = RpcError(ErrorCode.UNAVAILABLE, f"site {self.peers.site} has no store")
         while len(tried) < MAX_COORDINATOR_ATTEMPTS and (stores := self.peers.choose_targets(key, 1, tried)):
-            reply = await self.peers.call_store(stores[0], SEAL_BLOCK, request, timeout_s=SEAL_TIMEOUT_S)
-            if isinstance(reply, Seal):
+            reply = await self.peers.call_store(stores[0], method, request, timeout_s=timeout_s, lane=lane)
+            if not isinstance(reply, RpcError):
                 return reply
             error = reply
             tried += stores

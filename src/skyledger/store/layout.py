@@ -6,7 +6,7 @@ Complete files share one directory, so that one fsync commits any number of them
 import re
 
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
+from skyledger.protocol.files import NO_BLOCK, RING_SIZE, FileKind, FileRef
 from skyledger.system.disk import Disk
 
 FILES_DIRECTORY = "files"
@@ -31,6 +31,8 @@ def validate_file(file: FileRef) -> None:
         problem = f"digest has {len(file.digest)} bytes instead of 32"
     elif not 0 <= file.size <= MAX_FILE_BYTES:
         problem = f"size {file.size} is not between 0 and {MAX_FILE_BYTES}"
+    elif not 0 <= (file.home or 0) < RING_SIZE:
+        problem = f"home {file.home} is not between 0 and {RING_SIZE - 1}"
     else:
         return
     raise RpcError(ErrorCode.INVALID, f"{file}: {problem}")
@@ -38,7 +40,8 @@ def validate_file(file: FileRef) -> None:
 
 def format_path(file: FileRef, directory: str = FILES_DIRECTORY) -> str:
     prefix = f"{file.campaign}+{file.block}+{file.epoch}"
-    return f"{directory}/{prefix}+{_KIND_NAMES[file.kind]}+{file.digest.hex()}+{file.size}"
+    home = "" if file.home is None else f"@{file.home}"
+    return f"{directory}/{prefix}+{_KIND_NAMES[file.kind]}+{file.digest.hex()}+{file.size}{home}"
 
 
 def format_partial_path(file: FileRef) -> str:
@@ -48,11 +51,11 @@ def format_partial_path(file: FileRef) -> str:
 def parse_path(path: str) -> FileRef | None:
     """Invert `format_path`. Return None for any other path."""
     directory, _, name = path.partition("/")
+    name, _, home = name.partition("@")
     try:
         campaign, block, epoch, kind, digest, size = name.split("+")
-        file = FileRef(
-            campaign, int(block), int(epoch), FileKind[kind.upper()], bytes.fromhex(digest), int(size)
-        )
+        contents = (FileKind[kind.upper()], bytes.fromhex(digest), int(size))
+        file = FileRef(campaign, int(block), int(epoch), *contents, int(home) if home else None)
     except (KeyError, ValueError):
         return None
     return file if path == format_path(file, directory) else None

@@ -23,27 +23,30 @@ class PackLists:
         self._reads: SingleFlight[list[FileRef]] = SingleFlight(tasks)
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
 
-    async def list_packs(self, manifest: FileRef) -> list[FileRef]:
-        """Raises `RpcError` unless `manifest` can be read at this site."""
+    async def list_packs(self, manifest: FileRef, *, at_any_site: bool = False) -> list[FileRef]:
+        """Raises `RpcError` unless `manifest` can be read at this site, or else `at_any_site`."""
         if manifest in self._cache:
             return self._cache[manifest]
-        return await self._reads.share_call(manifest, partial(self._load_packs, manifest))
+        sites = list(self._client.peers.placements) if at_any_site else []
+        return await self._reads.share_call(
+            (manifest, at_any_site), partial(self._load_packs, manifest, sites)
+        )
 
-    async def _load_packs(self, manifest: FileRef) -> list[FileRef]:
+    async def _load_packs(self, manifest: FileRef, sites: list[str]) -> list[FileRef]:
         async with self._read_slots:
             packs = self._cache[manifest] = await self._read_footer(
-                manifest, min(FOOTER_BYTES, manifest.size)
+                manifest, sites, min(FOOTER_BYTES, manifest.size)
             )
         self._cached_pack_count += len(packs) + 1
         while self._cached_pack_count > MAX_CACHED_PACKS:
             self._cached_pack_count -= len(self._cache.popitem(last=False)[1]) + 1
         return packs
 
-    async def _read_footer(self, manifest: FileRef, size: int) -> list[FileRef]:
-        [suffix] = await self._client.read_ranges([(manifest, manifest.size - size, size)])
+    async def _read_footer(self, manifest: FileRef, sites: list[str], size: int) -> list[FileRef]:
+        [suffix] = await self._client.read_ranges([(manifest, manifest.size - size, size)], sites)
         try:
             return await asyncio.to_thread(list_packs, suffix)
         except ValueError as error:
             if size == manifest.size:
                 raise RpcError(ErrorCode.INVALID, f"{manifest}: {error}") from error
-        return await self._read_footer(manifest, min(8 * size, manifest.size))
+        return await self._read_footer(manifest, sites, min(8 * size, manifest.size))

@@ -6,9 +6,8 @@ from dataclasses import dataclass
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.store import CHECK_FILES, CheckReply, FileState
-from skyledger.store.concurrency import gather_results
-from skyledger.store.placement import Placement, get_file_key
+from skyledger.protocol.store import CHECK_FILES
+from skyledger.store.placement import Placement, PlacementKey, get_file_key
 from skyledger.system.clock import get_time
 
 MIN_BACKOFF_S = 1.0
@@ -26,16 +25,6 @@ CALLER_ERROR_CODES = (ErrorCode.FORBIDDEN, ErrorCode.INVALID, ErrorCode.REVOKED,
 class _Backoff:
     delay_s: float
     probe_at: float
-
-
-@dataclass(frozen=True, slots=True)
-class SearchResult:
-    """What all stores of one site answered about one file."""
-
-    holders: list[str]
-    is_complete: bool  # Every store answered, and none has a copy in flight.
-    absence_tokens: list[int | None] | None  # Their contents tokens, if each is sure that it is ABSENT.
-    is_in_flight: bool
 
 
 class StorePeers:
@@ -58,7 +47,7 @@ class StorePeers:
         return not is_full and not self.is_down(store)
 
     def choose_targets(
-        self, key: bytes, count: int, excluded: Collection[str], holders: Sequence[str] = ()
+        self, key: PlacementKey, count: int, excluded: Collection[str], holders: Sequence[str] = ()
     ) -> list[str]:
         """Return up to `count` local stores to write to. Those that recently failed are the last resort."""
         placement = self.placements[self.site]
@@ -108,25 +97,3 @@ class StorePeers:
         self._backoffs[store] = _Backoff(delay_s, get_time() + delay_s)
         await self._network.call(store, CHECK_FILES, [], timeout_s=timeout_s, lane=lane)
         self._backoffs.pop(store, None)
-
-    async def search_site(self, site: str, files: list[FileRef]) -> list[SearchResult]:
-        """Ask every store of `site` about `files`."""
-        stores = self.placements[site].stores
-        outcomes = await gather_results(
-            self.call_store(store, CHECK_FILES, files, timeout_s=CHECK_TIMEOUT_S) for store in stores
-        )
-        replies = {
-            store: reply
-            for store, reply in zip(stores, outcomes, strict=True)
-            if isinstance(reply, CheckReply)
-        }
-        tokens = [reply.contents_token for reply in replies.values()]
-        results = []
-        for index in range(len(files)):
-            states = [reply.states[index] for reply in replies.values()]
-            holders = [store for store, state in zip(replies, states, strict=True) if state == FileState.HELD]
-            is_in_flight = FileState.IN_FLIGHT in states
-            is_complete = len(states) == len(stores) and not is_in_flight
-            is_absent = states.count(FileState.ABSENT) == len(stores) and None not in tokens
-            results.append(SearchResult(holders, is_complete, tokens if is_absent else None, is_in_flight))
-        return results

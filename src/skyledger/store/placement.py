@@ -7,26 +7,34 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.files import RING_SIZE, FileKind, FileRef
 
 SMALL_FILE_BYTES = 4 << 20
 RANKING_CACHE_SIZE = 1024
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+PlacementKey = bytes | int  # Bytes are hashed. An integer is a position on the ring.
 
 
 def get_block_key(campaign: str, block: int) -> bytes:
     return f"{campaign}/{block}".encode()
 
 
-def get_file_key(file: FileRef) -> bytes:
+def get_file_key(file: FileRef) -> PlacementKey:
     """A block's small files stay together, so that one request reads them. Large files spread evenly."""
+    if file.home is not None:
+        return file.home
     if file.kind == FileKind.MANIFEST or (file.kind != FileKind.DOCUMENT and file.size < SMALL_FILE_BYTES):
         return get_block_key(file.campaign, file.block)
     return file.digest
 
 
 class Placement:
-    """Rendezvous hashing over the stores of one site."""
+    """Ranks the stores of one site, by rendezvous hashing or by their distance on a ring.
+
+    Hashing makes every writer use every store. With a store beside each worker, the ring gives each machine
+    a few fixed partners instead, at its own site and at the others.
+    """
 
     def __init__(self, cluster: ClusterConfig, site: str) -> None:
         self.stores = cluster.list_nodes(site, Role.STORE)
@@ -34,12 +42,20 @@ class Placement:
         self._host_count = len(set(self._hosts.values()))
         self._names = np.array(self.stores, dtype=object)
         self._seeds = np.array([xxh3_64_intdigest(store.encode()) for store in self.stores], dtype=np.uint64)
+        # The order of the hashes separates hosts that are listed together, and may fail together.
+        self._homes = (2 * self._seeds.argsort().argsort() + 1) * RING_SIZE // (2 * len(self.stores))
         self.rank_stores = lru_cache(RANKING_CACHE_SIZE)(self._rank_stores)
 
-    def _rank_stores(self, key: bytes) -> Sequence[str]:
-        scores = (self._seeds ^ np.uint64(xxh3_64_intdigest(key))) * _MULTIPLIER
-        scores = (scores ^ (scores >> 32)) * _MULTIPLIER
-        ranking: list[str] = self._names[scores.argsort()].tolist()
+    def get_home(self, store: str) -> int:
+        return int(self._homes[self.stores.index(store)])
+
+    def _rank_stores(self, key: PlacementKey) -> Sequence[str]:
+        if isinstance(key, int):
+            scores = np.minimum((self._homes - key) % RING_SIZE, (key - self._homes) % RING_SIZE)
+        else:
+            hashes = (self._seeds ^ np.uint64(xxh3_64_intdigest(key))) * _MULTIPLIER
+            scores = (hashes ^ (hashes >> 32)) * _MULTIPLIER
+        ranking: list[str] = self._names[scores.argsort(kind="stable")].tolist()
         return ranking
 
     def select_stores(self, candidates: Iterable[str], count: int, holders: Sequence[str] = ()) -> list[str]:

@@ -9,6 +9,7 @@ from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FIRST_BULK_LANE, MAX_REQUEST_FILES, READ_RANGES, FileRanges, FileState
 from skyledger.store.concurrency import process_items, split_batches
 from skyledger.store.peers import StorePeers
+from skyledger.store.search import search_site
 from skyledger.system.disk import Buffer
 
 REQUEST_BYTES = 4 << 20
@@ -123,7 +124,7 @@ class RangeReader:
         for read in reads:
             read.has_failed_call = False
         for site in sites:
-            results = await self._peers.search_site(site, [read.ranges.file for read in reads])
+            results = await search_site(self._peers, site, [read.ranges.file for read in reads])
             for read, result in zip(reads, results, strict=True):
                 read.candidates = iter(result.holders)
                 read.has_failed_call |= not result.is_complete

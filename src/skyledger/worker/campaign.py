@@ -38,7 +38,7 @@ class CampaignRunner:
         self._table = LeaseTable()
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
-        self._preparer = LeasePreparer(plan, context.site, context.stores, tasks)
+        self._preparer = LeasePreparer(plan, context.site, context.stores)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, name, plan.pipeline, self._table)
         self._slots = SlotPool(context.slot_count, context.executor, self._outbox, self._accept_results)

@@ -55,7 +55,7 @@ class CompletionBuffer:
         ]
 
     def build_completion(
-        self, campaign: str, worker: str, pipeline: PipelineSpec
+        self, campaign: str, worker: str, pipeline: PipelineSpec, home: int | None
     ) -> tuple[Completion, list[tuple[FileRef, bytes]]]:
         lease = next(iter(self._parts))
         return build_completion(
@@ -67,6 +67,7 @@ class CompletionBuffer:
             slot_seconds=self._slot_seconds,
             worker=worker,
             pipeline=pipeline,
+            home=home,
         )
 
     def _merge_outcomes(self) -> Outcomes:

@@ -45,5 +45,7 @@ class WorkerContext:
     allowed_pipelines: tuple[str, ...]
     leader: LeaderClient
     stores: StoreClient
+    home: int | None  # Of the packs that it writes.
+    near_store: str  # Its position in the tree that distributes the plan.
     executor: Executor  # Only for pipeline code, which could otherwise starve uploads of threads.
     poll_timer: PollTimer

@@ -110,7 +110,11 @@ class Outbox:
 
     async def _deliver_buffer(self, buffer: CompletionBuffer) -> None:
         completion, packs = await asyncio.to_thread(
-            buffer.build_completion, self._campaign, self._context.worker_id, self._pipeline
+            buffer.build_completion,
+            self._campaign,
+            self._context.worker_id,
+            self._pipeline,
+            self._context.home,
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
         if await _retry_call(f"storing packs of {subject}", partial(self._context.stores.put_files, packs)):

@@ -24,19 +24,28 @@ PLAN_RETRY_DELAY_S = 1.0
 
 
 async def run_worker(
-    name: str, cluster: ClusterConfig, network: Network, random: Random, slot_count: int
+    name: str,
+    cluster: ClusterConfig,
+    network: Network,
+    random: Random,
+    slot_count: int,
+    home_store: str | None = None,
 ) -> None:
     """Run jobs until cancelled. Raises `InputError` if a campaign's pipeline cannot be loaded."""
     if slot_count < 1:
         raise InputError(f"slot_count = {slot_count} must be at least 1")
     site = network.identity.site
+    stores = StoreClient(network, cluster)
+    placement = stores.peers.placements[site]
     context = WorkerContext(
         worker_id=f"{name}.{random.getrandbits(32):08x}",
         site=site,
         slot_count=slot_count,
         allowed_pipelines=cluster.sites[site].allowed_pipelines,
         leader=LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)),
-        stores=StoreClient(network, cluster),
+        stores=stores,
+        home=placement.get_home(home_store) if home_store else None,
+        near_store=home_store or random.choice(placement.stores),
         executor=ThreadPoolExecutor(slot_count, thread_name_prefix="slot"),
         poll_timer=PollTimer(),
     )
@@ -106,7 +115,8 @@ class _Worker:
     async def _load_plan(self, plan_file: FileRef) -> Plan:
         while True:
             try:
-                return await asyncio.to_thread(decode_plan, await self._context.stores.read_file(plan_file))
+                contents = await self._context.stores.read_document(plan_file, self._context.near_store)
+                return await asyncio.to_thread(decode_plan, contents)
             except RpcError as error:
                 logger.warning("cannot read the plan of campaign %s: %s", plan_file.campaign, error)
             except ValueError as error:

@@ -15,29 +15,30 @@ SEALS_PER_STORE = 16
 class Sealer:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
-        self._started: set[tuple[int, int]] = set()
+        self._homes: dict[tuple[str, int, int], int | None] = {}  # Of the manifests that are being built.
         self._limit = asyncio.Semaphore(SEALS_PER_STORE * len(context.cluster.sites[context.site].stores))
         nodes = context.cluster.list_nodes(context.site, Role.REGISTRY)
         self._followers = [node for node in nodes if node != context.node]
         context.machine.observers.append(self._observe_entry)
         if campaign := context.machine.latest_campaign:
             for block in campaign.progress:
-                self._start_if_ready(campaign, block)
+                self._start_if_ready(campaign, block, None)
 
     def _observe_entry(self, entry: Entry) -> None:
         if isinstance(entry, Completion) and self._context.is_current:
-            self._start_if_ready(self._context.get_campaign(entry.campaign), entry.block)
+            home = entry.packs[0].home if entry.packs else None  # Readers find both on one store.
+            self._start_if_ready(self._context.get_campaign(entry.campaign), entry.block, home)
 
-    def _start_if_ready(self, campaign: SiteCampaign, block: int) -> None:
+    def _start_if_ready(self, campaign: SiteCampaign, block: int, home: int | None) -> None:
         epoch = campaign.ledger.records[block].epoch
-        if campaign.is_ready_to_seal(block) and (block, epoch) not in self._started:
-            self._started.add((block, epoch))
+        if campaign.is_ready_to_seal(block) and (campaign.name, block, epoch) not in self._homes:
+            self._homes[campaign.name, block, epoch] = home
             self._context.start_task(self._seal_until_done, campaign, block, epoch)
 
     async def _seal_until_done(self, campaign: SiteCampaign, block: int, epoch: int) -> None:
         while not await attempt_step(self._seal_block, campaign, block, epoch):
             await asyncio.sleep(RETRY_INTERVAL_S)
-        self._started.remove((block, epoch))
+        del self._homes[campaign.name, block, epoch]
 
     async def _seal_block(self, campaign: SiteCampaign, block: int, epoch: int) -> bool:
         async with self._limit:
@@ -62,4 +63,5 @@ class Sealer:
             inputs=campaign.get_inputs(block) or [],
             log_indexes=[rows.log_index for rows in campaign.progress[block].rows],
             registry_nodes=[*self._followers, self._context.node],
+            home=self._homes[campaign.name, block, epoch],
         )

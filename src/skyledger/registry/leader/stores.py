@@ -1,6 +1,7 @@
 """Follows the site's stores through their heartbeats, and tells them what they may delete (R8)."""
 
 from collections import Counter, defaultdict
+from functools import lru_cache
 
 import msgspec
 
@@ -14,6 +15,7 @@ from skyledger.system.clock import get_time
 STORE_TIMEOUT_S = 3.0
 # A store that restarts within this time costs no extra copies.
 REPLACE_COPIES_AFTER_S = 20.0
+MAX_CACHED_UPDATES = 16
 
 
 class StoreMonitor:
@@ -21,6 +23,8 @@ class StoreMonitor:
         self._context = context
         self._heard_at = dict.fromkeys(context.cluster.list_nodes(context.site, Role.STORE), get_time())
         self._heartbeats: dict[str, StoreHeartbeat] = {}
+        # Most stores ask for the same few ranges of the ledger.
+        self._get_update = lru_cache(MAX_CACHED_UPDATES)(self._build_update)
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
         if heartbeat.store not in self._heard_at:
@@ -29,17 +33,19 @@ class StoreMonitor:
             )
         self._heard_at[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
-        ledger = self._context.machine.ledger
+        return self._get_update(heartbeat.ledger_sequence, self._context.machine.ledger.sequence)
+
+    def _build_update(self, base_sequence: int, sequence: int) -> RetentionUpdate:
         retentions = []
-        for campaign in ledger.campaigns.values():
-            changed = [record.block for record in campaign.list_changed_records(heartbeat.ledger_sequence)]
+        for campaign in self._context.machine.ledger.campaigns.values():
+            changed = campaign.list_changed_records(base_sequence)
+            blocks = {record.block for record in changed if record.seal or record.epoch > 1}
             # Accepting a reader can release its inputs.
-            blocks = set(changed).union(*(campaign.graph.inputs[block] for block in changed))
-            records = (campaign.records[block] for block in sorted(blocks))
-            retentions += [
-                rules.describe_retention(campaign, item) for item in records if item.seal or item.epoch > 1
-            ]
-        return RetentionUpdate(ledger.sequence, retentions)
+            for block in sorted(blocks.union(*(campaign.graph.inputs[block] for block in blocks))):
+                retention = rules.describe_retention(campaign, campaign.records[block])
+                if block in blocks or retention.drops_intermediates:
+                    retentions.append(retention)
+        return RetentionUpdate(sequence, retentions)
 
     def count_writable_stores(self) -> int:
         now = get_time()

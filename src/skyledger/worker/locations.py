@@ -1,0 +1,53 @@
+"""Finds the packs, offsets and checksums of a lease's inputs."""
+
+from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
+
+from skyledger.formats.locations import COLUMN_DTYPES, decode_locations
+from skyledger.formats.manifest import OutputColumns, OutputLocations
+from skyledger.plan.arrays import IntArray
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, LocationsRequest
+from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import process_items
+from skyledger.worker.fetching import retry_read
+
+MAX_CONCURRENT_MANIFESTS = 32
+
+
+async def locate_outputs(
+    stores: StoreClient,
+    manifests: Sequence[FileRef],
+    names: tuple[str, ...],
+    blocks: IntArray,
+    jobs: IntArray,
+) -> OutputLocations:
+    """Return one row for each (block, job), with the packs of all `manifests` in one list."""
+    outputs = {
+        name: OutputColumns(*(np.empty(len(jobs), dtype) for dtype in COLUMN_DTYPES.values()))
+        for name in names
+    }
+    gathered = OutputLocations([], np.empty(len(jobs), np.bool_), outputs)
+    batch_size = MAX_REQUEST_LOCATIONS // len(names)
+
+    async def read_manifest(manifest: FileRef) -> None:
+        block_rows = np.flatnonzero(blocks == manifest.block)
+        for start in range(0, len(block_rows), batch_size):
+            rows = block_rows[start : start + batch_size]
+            request = LocationsRequest(manifest, names, jobs[rows].astype("<u4").tobytes())
+            reply = await retry_read(manifest.block, partial(stores.read_locations, request))
+            _copy_rows(decode_locations(reply), gathered, rows)
+
+    await process_items(read_manifest, manifests, MAX_CONCURRENT_MANIFESTS)
+    return gathered
+
+
+def _copy_rows(source: OutputLocations, target: OutputLocations, rows: IntArray) -> None:
+    target.is_excluded[rows] = source.is_excluded
+    for name, columns in source.outputs.items():
+        for key in COLUMN_DTYPES:
+            getattr(target.outputs[name], key)[rows] = getattr(columns, key)
+        target.outputs[name].pack_index[rows] += len(target.packs)
+    target.packs.extend(source.packs)

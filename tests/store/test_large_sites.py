@@ -1,0 +1,77 @@
+"""No operation on a present file may involve all stores of a site, or load one with all readers."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.files import describe_document
+from skyledger.protocol.storage import Availability, Retention
+from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, Piece
+from skyledger.store.peers import StorePeers
+from skyledger.store.placement import SMALL_FILE_BYTES
+from skyledger.store.search import WAVE_SIZE
+from tests.store.harness import make_file, simulate_test, start_cluster
+
+STORE_COUNT = 30
+
+
+@pytest.fixture
+def calls(monkeypatch):
+    """Counts calls by method name and store."""
+    counts, call_store = (
+        {method.name: Counter() for method in (CHECK_FILES, READ_RANGES)},
+        StorePeers.call_store,
+    )
+
+    async def count_call(peers, store, method, request, **options):
+        counts.get(method.name, Counter())[store] += 1
+        return await call_store(peers, store, method, request, **options)
+
+    monkeypatch.setattr(StorePeers, "call_store", count_call)
+    return counts
+
+
+@simulate_test
+async def test_no_store_sends_the_plan_to_more_than_a_few_readers(calls):
+    cluster = await start_cluster(store_count=STORE_COUNT, sites=["lyra"])
+    contents = bytes(SMALL_FILE_BYTES)
+    plan = describe_document("dr1", contents)
+    await cluster.connect_client(role=Role.OPERATOR).put_files([(plan, contents)])
+    reads = [cluster.connect_client().read_document(plan, store) for store in cluster.list_stores()]
+    assert set(await asyncio.gather(*reads)) == {contents}
+    assert max(calls[READ_RANGES.name].values()) <= 9
+
+
+@simulate_test
+async def test_search_ends_with_the_wave_that_finds_the_file(calls):
+    cluster = await start_cluster(store_count=STORE_COUNT, sites=["lyra"])
+    file, contents = make_file(10)
+    holder = cluster.rank_stores(file)[WAVE_SIZE + 1]
+    await cluster.connect_network().call(holder, PUT_PIECES, [Piece(file, 0, contents)], timeout_s=1)
+    assert await cluster.connect_client().read_file(file) == contents
+    assert len(calls[CHECK_FILES.name]) == 2 * WAVE_SIZE
+
+
+@simulate_test
+async def test_search_for_a_dropped_file_ends_with_the_first_wave(calls):
+    cluster = await start_cluster(store_count=STORE_COUNT, sites=["lyra"])
+    file, _ = await cluster.put_file(10)
+    await cluster.apply_retention("lyra", Retention("dr1", 1, 1, None, True))
+    with pytest.raises(RpcError, match="no store of lyra has"):
+        await cluster.connect_client().read_file(file)
+    assert len(calls[CHECK_FILES.name]) == WAVE_SIZE
+
+
+@simulate_test
+async def test_file_with_a_home_survives_a_restart_and_a_handoff():
+    cluster = await start_cluster(store_count=6)
+    file, contents = make_file(10)
+    file = replace(file, home=0)
+    await cluster.connect_client().put_files([(file, contents)])
+    await cluster.restart_stores(cluster.list_stores())
+    assert await cluster.hold_files("westhaven", [file]) == [Availability.HELD]
+    assert cluster.list_holders(file, "westhaven") == cluster.rank_stores(file, "westhaven")[:2]
