@@ -1,7 +1,6 @@
-"""`skyledger submit`, `status` and `transfers`."""
+"""`skyledger status` and `transfers`."""
 
 import asyncio
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -20,7 +19,6 @@ from skyledger.cli.common import (
     run_coroutine,
 )
 from skyledger.client.operator import OperatorClient
-from skyledger.config.campaign import load_campaign
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.operator import SiteStatus, Status, Transfer
@@ -30,31 +28,6 @@ WATCH_INTERVAL_S = 1.0
 
 app = typer.Typer()
 console = Console(highlight=False, markup=False)
-
-
-@app.command("submit")
-def submit_campaign(
-    campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml")],
-    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
-    site: SiteOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Plan a campaign and start it on a running cluster. Safe to repeat."""
-    from skyledger.plan.builder import build_plan  # Deferred, so that `status` starts quickly.
-
-    config = load_campaign(campaign_path)
-
-    async def submit_plan() -> int:
-        async with open_operator(cluster_path, site) as client:
-            plan = await asyncio.to_thread(build_plan, config)
-            await client.submit_campaign(config, plan)
-            return sum(plan.graph.job_counts)
-
-    job_count = run_coroutine(submit_plan())
-    if as_json:
-        print_json({"campaign": config.name, "total_job_count": job_count})
-    else:
-        print(f"submitted campaign {config.name} with {job_count:,} jobs")
 
 
 @app.command("status")

@@ -19,7 +19,7 @@ COMMAND_MODULES = {
     "demo": "run",
     "run": "run",
     "plan": "plan",
-    "submit": "campaign",
+    "submit": "submit",
     "status": "campaign",
     "transfers": "campaign",
     "release": "release",

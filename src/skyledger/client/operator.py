@@ -1,33 +1,78 @@
 """An operator's access to the cluster, through the registry and the stores of the operator's site."""
 
 import asyncio
+import getpass
+import os
+import time
+from functools import cached_property
+from typing import TYPE_CHECKING
 
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.leader import LeaderClient
-from skyledger.net.rpc import ErrorCode, Network, RpcError
-from skyledger.plan.partition import assign_blocks
-from skyledger.plan.plan import Plan, encode_plan
+from skyledger.net.rpc import ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol import operator
+from skyledger.protocol.control import COMMIT_ACTION, Action, AuditRecord, CommitAction
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.operator import CampaignQuery, CampaignRecords, NodeStatus, Status
 from skyledger.protocol.records import CampaignSpec, Release
-from skyledger.store.client import StoreClient
 from skyledger.system.errors import InputError, ReleaseRefusedError
+
+# Modules that import numpy or pyarrow are imported on use, so that `status` starts quickly.
+if TYPE_CHECKING:
+    from skyledger.plan.plan import Plan
+    from skyledger.store.client import StoreClient
 
 COMMAND_TIMEOUT_S = 24 * 3600.0  # Publication rereads the release. Keepalives detect a dead leader.
 LEADER_TIMEOUT_S = 10.0
+
+
+def get_operator_name() -> str:
+    """Return the name for the audit log."""
+    try:
+        return os.environ.get("SKYLEDGER_OPERATOR") or getpass.getuser()
+    except (KeyError, OSError):  # A container's user may have no name.
+        return f"uid {os.getuid()}"
 
 
 class OperatorClient:
     def __init__(self, network: Network, cluster: ClusterConfig) -> None:
         self.site = network.identity.site
         self.cluster = cluster
-        self.stores = StoreClient(network, cluster)
         self._network = network
-        self._registry = LeaderClient(network, cluster.list_nodes(self.site, Role.REGISTRY))
+        self._registries = {
+            site: LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)) for site in cluster.sites
+        }
 
-    async def submit_campaign(self, config: CampaignConfig, plan: Plan) -> None:
+    @cached_property
+    def stores(self) -> "StoreClient":
+        from skyledger.store.client import StoreClient
+
+        return StoreClient(self._network, self.cluster)
+
+    async def call_leader(
+        self,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        site: str | None = None,
+        timeout_s: float = LEADER_TIMEOUT_S,
+        call_timeout_s: float | None = None,
+    ) -> ReplyT:
+        """Call the leader of `site`, by default the operator's. An invalid request raises `InputError`."""
+        try:
+            return await self._registries[site or self.site].call(
+                method, request, timeout_s=timeout_s, call_timeout_s=call_timeout_s
+            )
+        except RpcError as error:
+            if error.code == ErrorCode.INVALID:
+                raise InputError(str(error)) from error
+            raise
+
+    async def submit_campaign(self, config: CampaignConfig, plan: "Plan") -> None:
+        from skyledger.plan.partition import assign_blocks
+        from skyledger.plan.plan import encode_plan
+
         for site in config.shares:
             if site not in self.cluster.sites:
                 raise InputError(f"shares.{site}: the cluster's sites are {', '.join(self.cluster.sites)}")
@@ -36,28 +81,25 @@ class OperatorClient:
         )
         file = describe_document(config.name, contents)
         await self.stores.put_files([(file, contents)])
-        spec = CampaignSpec(config.name, file, plan.graph, plan.pipeline, config.policy, config.shares)
+        spec = CampaignSpec(
+            config.name, file, plan.graph, plan.pipeline, config.policy, config.shares, get_operator_name()
+        )
         request = operator.SubmitRequest(spec, owners)
-        try:
-            await self._registry.call(
-                operator.SUBMIT_CAMPAIGN,
-                request,
-                timeout_s=LEADER_TIMEOUT_S,
-                call_timeout_s=COMMAND_TIMEOUT_S,
-            )
-        except RpcError as error:
-            if error.code == ErrorCode.INVALID:
-                raise InputError(str(error)) from error
-            raise
+        await self.call_leader(operator.SUBMIT_CAMPAIGN, request, call_timeout_s=COMMAND_TIMEOUT_S)
+
+    async def commit_action(self, campaign: str | None, action: Action, reason: str = "") -> None:
+        """Raise `InputError` if the ledger refuses `action`. After an `RpcError` the result is unknown."""
+        record = AuditRecord(time.time(), self.site, get_operator_name(), reason, action)
+        await self.call_leader(
+            COMMIT_ACTION, CommitAction(campaign, record), call_timeout_s=COMMAND_TIMEOUT_S
+        )
 
     async def get_status(self, campaign: str | None = None, *, timeout_s: float = LEADER_TIMEOUT_S) -> Status:
-        return await self._registry.call(operator.GET_STATUS, CampaignQuery(campaign), timeout_s=timeout_s)
+        return await self.call_leader(operator.GET_STATUS, CampaignQuery(campaign), timeout_s=timeout_s)
 
     async def get_records(self, campaign: str | None = None) -> CampaignRecords:
         """Return this site's copy of the ledger's records."""
-        return await self._registry.call(
-            operator.GET_RECORDS, CampaignQuery(campaign), timeout_s=LEADER_TIMEOUT_S
-        )
+        return await self.call_leader(operator.GET_RECORDS, CampaignQuery(campaign))
 
     async def get_node_status(self, node: str, *, timeout_s: float = 2.0) -> NodeStatus:
         return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=timeout_s)
@@ -84,8 +126,6 @@ class OperatorClient:
     async def commit_release(self, campaign: str, release: Release | None) -> None:
         """Publish `release`, or only check if it is None. After an `RpcError` the result is unknown."""
         request = operator.PublishRequest(campaign, release)
-        reply = await self._registry.call(
-            operator.PUBLISH_RELEASE, request, timeout_s=LEADER_TIMEOUT_S, call_timeout_s=COMMAND_TIMEOUT_S
-        )
+        reply = await self.call_leader(operator.PUBLISH_RELEASE, request, call_timeout_s=COMMAND_TIMEOUT_S)
         if reply.refusal_reasons:
             raise ReleaseRefusedError(reply.refusal_reasons, is_permanent=reply.is_permanent)

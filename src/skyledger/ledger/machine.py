@@ -4,9 +4,11 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from skyledger.ledger import rules
+from skyledger.ledger import actions, rules
 from skyledger.ledger.state import Campaign, Ledger
+from skyledger.protocol import control
 from skyledger.protocol.codec import Codec
+from skyledger.protocol.control import AuditRecord, CommitAction
 from skyledger.protocol.ledger import (
     AddHolder,
     Checkpoint,
@@ -59,7 +61,7 @@ class LedgerMachine:
     def _execute_proposal(self, proposal: Proposal) -> None:
         match command := proposal.command:
             case CreateCampaign():
-                self._create_campaign(command)
+                self._create_campaign(proposal, command)
             case Checkpoint():
                 self._accept_checkpoint(proposal.site, command)
             case AddHolder():
@@ -67,29 +69,52 @@ class LedgerMachine:
             case Reassign():
                 self._reassign_blocks(proposal, command)
             case Rejoin():
-                self.ledger.fenced_sites = tuple(sorted(set(self.ledger.fenced_sites) - {proposal.site}))
+                self._rejoin_site(proposal)
             case Publish():
-                self._publish_release(proposal.time, command)
+                self._publish_release(proposal, command)
+            case CommitAction():
+                self._commit_action(command)
 
-    def _get_campaign(self, name: str) -> Campaign:
-        if name not in self.ledger.campaigns:
-            raise _RefusalError(f"campaign {name!r} does not exist")
-        return self.ledger.campaigns[name]
+    def _get_campaign(self, name: str | None) -> Campaign:
+        campaign = self.ledger.latest_campaign if name is None else self.ledger.campaigns.get(name)
+        if campaign is None:
+            raise _RefusalError(f"campaign {name!r} does not exist" if name else "no campaign exists yet")
+        return campaign
 
-    def _create_campaign(self, command: CreateCampaign) -> None:
+    def _get_uncancelled_campaign(self, name: str) -> Campaign:
+        campaign = self._get_campaign(name)
+        if campaign.is_cancelled:
+            raise _RefusalError(f"campaign {name!r} is cancelled")
+        return campaign
+
+    def _record_event(self, proposal: Proposal, event: control.LedgerEvent, operator: str = "") -> None:
+        record = AuditRecord(proposal.time, proposal.site, operator, "", event)
+        self._get_campaign(None).append_action(record, self.ledger.sequence)
+
+    def _set_site_modes(self, site: str, **values: bool) -> None:
+        """Add `site` to, or remove it from, the named fields of `SiteModes`."""
+        for mode, is_set in values.items():
+            sites = set(getattr(self.ledger.site_modes, mode))
+            sites = sites | {site} if is_set else sites - {site}
+            self.ledger.site_modes = replace(self.ledger.site_modes, **{mode: tuple(sorted(sites))})
+
+    def _create_campaign(self, proposal: Proposal, command: CreateCampaign) -> None:
         spec, latest = command.spec, self.ledger.latest_campaign
         if existing := self.ledger.campaigns.get(spec.name):
+            if existing.is_cancelled:
+                raise _RefusalError(f"name: campaign {spec.name!r} is cancelled; use another name")
             if (existing.spec.plan, existing.spec.policy) != (spec.plan, spec.policy):
                 raise _RefusalError(f"name: campaign {spec.name!r} exists with another plan or policy")
             return
-        if latest is not None and latest.header.release is None:
-            raise _RefusalError(f"campaign {latest.name!r} is not yet published")
+        if latest is not None and not latest.is_closed:
+            raise _RefusalError(f"campaign {latest.name!r} is not yet published or cancelled")
         campaign = self.ledger.campaigns[spec.name] = Campaign(spec, self.ledger.sequence)
         for block, owner in enumerate(command.owners):
             campaign.put_record(BlockRecord(block, owner, FIRST_EPOCH), self.ledger.sequence)
+        self._record_event(proposal, control.Submitted(), spec.submitted_by)
 
     def _accept_checkpoint(self, site: str, command: Checkpoint) -> None:
-        campaign = self._get_campaign(command.campaign)
+        campaign = self._get_uncancelled_campaign(command.campaign)
         checkpoint = {item.seal.manifest.block: item for item in command.blocks}
         if offending_blocks := rules.find_offending_blocks(campaign, site, checkpoint):
             refused_count = campaign.header.refused_checkpoint_count + 1
@@ -109,14 +134,17 @@ class LedgerMachine:
                 campaign.put_record(replace(held, holders=(*held.holders, site)), self.ledger.sequence)
 
     def _reassign_blocks(self, proposal: Proposal, command: Reassign) -> None:
-        campaign, previous_owner = self._get_campaign(command.campaign), command.previous_owner
+        campaign, previous_owner = self._get_uncancelled_campaign(command.campaign), command.previous_owner
         if command.reason != MoveReason.FENCE and proposal.site != previous_owner:
             raise _RefusalError(f"{proposal.site} cannot give up the blocks of {previous_owner}")
         stale = [move.block for move in command.moves if not rules.is_movable(campaign, previous_owner, move)]
         if stale:
             raise _RefusalError("blocks were accepted or reassigned meanwhile", stale)
-        if command.reason == MoveReason.FENCE:
-            self.ledger.fenced_sites = tuple(sorted({*self.ledger.fenced_sites, previous_owner}))
+        for owner in sorted({move.owner for move in command.moves} - {previous_owner}):
+            if self.ledger.site_modes.is_disabled(owner):
+                raise _RefusalError(f"site {owner} is drained or fenced, and takes no blocks")
+        if command.reason == MoveReason.FENCE and previous_owner not in self.ledger.site_modes.fenced:
+            self._set_site_modes(previous_owner, silent=True)
         owners = rules.close_downstream(campaign, previous_owner, command.moves)
         records = [
             BlockRecord(block, owners[block], campaign.records[block].epoch + 1) for block in sorted(owners)
@@ -127,11 +155,46 @@ class LedgerMachine:
             event = OwnershipEvent(proposal.time, command.reason, previous_owner, records)
             campaign.append_event(event, self.ledger.sequence)
 
-    def _publish_release(self, time: float, command: Publish) -> None:
+    def _rejoin_site(self, proposal: Proposal) -> None:
+        if proposal.site in self.ledger.site_modes.silent:
+            self._set_site_modes(proposal.site, silent=False)
+            self._record_event(proposal, control.Rejoined())
+
+    def _commit_action(self, command: CommitAction) -> None:
+        campaign, record = self._get_campaign(command.campaign), command.record
+        is_repeated = any(record in each.actions for each in self.ledger.campaigns.values())
+        if is_repeated or (campaign.is_cancelled and record.action == control.Cancel()):
+            return
+        if refusal := actions.find_refusal(self.ledger, campaign, record):
+            raise _RefusalError(refusal)
+        campaign.append_action(record, self.ledger.sequence)
+        match record.action:
+            case control.Cancel():
+                self._revoke_campaign(campaign)
+            case control.DrainSite(site):
+                self._set_site_modes(site, drained=True)
+            case control.FenceSite(site):
+                self._set_site_modes(site, fenced=True)
+            case control.ResumeSite(site) if site == record.site:
+                self._set_site_modes(site, fenced=False, drained=False)
+            case control.ResumeSite(site):
+                self._set_site_modes(site, fenced=False)
+
+    def _revoke_campaign(self, campaign: Campaign) -> None:
+        """Raise every epoch, so that registries drop the rows and stores delete the files (R8)."""
+        job_counts = {site: campaign.totals[site].accepted_job_count for site in sorted(campaign.totals)}
+        campaign.header = replace(
+            campaign.header, cancelled_job_counts={site: count for site, count in job_counts.items() if count}
+        )
+        for block, record in sorted(campaign.records.items()):
+            campaign.put_record(BlockRecord(block, record.owner, record.epoch + 1), self.ledger.sequence)
+
+    def _publish_release(self, proposal: Proposal, command: Publish) -> None:
         campaign = self._get_campaign(command.campaign)
         if reasons := rules.list_unaccepted_work(campaign):
             raise _RefusalError("; ".join(reasons))
         if (release := campaign.header.release) is None:
-            campaign.header = replace(campaign.header, release=command.release, published_at=time)
+            campaign.header = replace(campaign.header, release=command.release, published_at=proposal.time)
+            self._record_event(proposal, control.Published(command.release.root_digest))
         elif release != command.release:
             raise _RefusalError(f"campaign {campaign.name!r} is published as {release.root_digest.hex()}")

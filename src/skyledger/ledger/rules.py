@@ -103,6 +103,8 @@ def describe_retention(campaign: Campaign, record: BlockRecord) -> Retention:
 
 def list_unaccepted_work(campaign: Campaign) -> list[str]:
     """R10: describe the jobs that prevent a release."""
+    if campaign.is_cancelled:
+        return [f"campaign {campaign.name!r} is cancelled"]
     return [
         f"{totals.job_count - totals.accepted_job_count} of {site}'s {totals.job_count} jobs are not accepted"
         for site, totals in sorted(campaign.totals.items())

@@ -5,6 +5,7 @@ import asyncio
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.control import CommitAction, SiteAction
 from skyledger.protocol.ledger import (
     PROPOSE_COMMAND,
     READ_SEQUENCE,
@@ -43,15 +44,20 @@ class LedgerServer:
             raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} cannot propose as site {proposal.site}")
         match proposal.command:
             case CreateCampaign(owners=owners):
-                self._check_owners(owners)
+                self._check_sites(owners)
             case Reassign(moves=moves):
-                self._check_owners([move.owner for move in moves])
+                self._check_sites([move.owner for move in moves])
+            case CommitAction(record=record):
+                if record.site != caller.site:
+                    raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} cannot act as {record.site}")
+                if isinstance(record.action, SiteAction):
+                    self._check_sites([record.action.site])
         return await self._group.propose(PROPOSAL_CODEC.encode(proposal))
 
     async def _read_sequence(self, _caller: Identity, _request: None) -> int:
         await self._group.confirm_leadership()
         return self._machine.ledger.sequence
 
-    def _check_owners(self, owners: list[str]) -> None:
-        if unknown_sites := sorted(set(owners) - set(self._cluster.sites)):
-            raise RpcError(ErrorCode.INVALID, f"owners {unknown_sites} are not sites of this cluster")
+    def _check_sites(self, sites: list[str]) -> None:
+        if unknown_sites := sorted(set(sites) - set(self._cluster.sites)):
+            raise RpcError(ErrorCode.INVALID, f"{unknown_sites} are not sites of this cluster")

@@ -5,8 +5,12 @@ import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
+from pyroaring import BitMap
+
+from skyledger.protocol import control
+from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.ledger import CampaignDelta, CampaignHeader, LedgerDelta
+from skyledger.protocol.ledger import CampaignDelta, CampaignHeader, LedgerDelta, SiteModes
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
 
 
@@ -36,13 +40,28 @@ class Campaign:
         self.header = CampaignHeader()
         self.records: dict[int, BlockRecord] = {}
         self.history: list[OwnershipEvent] = []
+        self.actions: list[AuditRecord] = []
+        self.is_paused = False
+        self.is_cancelled = False
+        self.pipeline = spec.pipeline  # The version for jobs that are not yet done.
+        self.pipelines = [spec.pipeline]
+        self.exclusions: dict[int, list[tuple[BitMap, str]]] = {}  # By block: disjoint jobs, and the reason.
         self.totals: defaultdict[str, SiteTotals] = defaultdict(SiteTotals)
         self.moved_job_counts: Counter[MoveReason] = Counter()
+        # By site: the accepted blocks that would have fewer than two holders without it.
+        self.dependent_block_counts: Counter[str] = Counter()
         self.output_row_count = 0
         self.catalog_row_count = 0
         self._creation_sequence = sequence
         self._block_sequences: dict[int, int] = {}  # In ascending order of sequence.
         self._history_sequences: list[int] = []
+        self._action_sequences: list[int] = []
+        self._unaccepted_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self._shards: defaultdict[str, BitMap] = defaultdict(BitMap)
+
+    @property
+    def is_closed(self) -> bool:
+        return self.is_cancelled or self.header.release is not None
 
     @property
     def is_complete(self) -> bool:
@@ -64,11 +83,10 @@ class Campaign:
         return [self.spec.plan, *(release.documents.values() if release else ())]
 
     def list_shards(self, site: str) -> list[int]:
-        return [shard for shard in range(self.graph.shard_count) if self.records[shard].owner == site]
+        return list(self._shards[site])
 
     def list_unaccepted_blocks(self, site: str) -> list[int]:
-        records = self.records.values()
-        return sorted(record.block for record in records if record.owner == site and record.seal is None)
+        return list(self._unaccepted_blocks[site])
 
     def list_changed_records(self, base_sequence: int) -> list[BlockRecord]:
         changes = reversed(self._block_sequences.items())
@@ -78,8 +96,14 @@ class Campaign:
     def put_record(self, record: BlockRecord, sequence: int) -> None:
         if (previous := self.records.get(record.block)) is not None:
             self._add_to_totals(previous, -1)
+            self._unaccepted_blocks[previous.owner].discard(record.block)
+            self._shards[previous.owner].discard(record.block)
             del self._block_sequences[record.block]
         self._add_to_totals(record, 1)
+        if record.seal is None:
+            self._unaccepted_blocks[record.owner].add(record.block)
+        if self.graph.is_patch_block(record.block):
+            self._shards[record.owner].add(record.block)
         self.records[record.block] = record
         self._block_sequences[record.block] = sequence
 
@@ -88,11 +112,37 @@ class Campaign:
         self._history_sequences.append(sequence)
         self.moved_job_counts[event.reason] += sum(self.graph.job_counts[item.block] for item in event.blocks)
 
+    def append_action(self, record: AuditRecord, sequence: int) -> None:
+        self.actions.append(record)
+        self._action_sequences.append(sequence)
+        match record.action:
+            case control.Pause():
+                self.is_paused = True
+            case control.Resume():
+                self.is_paused = False
+            case control.Cancel():
+                self.is_cancelled = True
+            case control.UpdatePipeline(pipeline):
+                self.pipeline = pipeline
+                if pipeline not in self.pipelines:
+                    self.pipelines.append(pipeline)
+            case control.ExcludeJobs(job_sets):
+                for job_set in job_sets:
+                    self._add_exclusion(job_set, record.reason)
+
     def build_delta(self, base_sequence: int) -> CampaignDelta:
-        offset = bisect.bisect_right(self._history_sequences, base_sequence)
-        spec = self.spec if self._creation_sequence > base_sequence else None
-        records = self.list_changed_records(base_sequence)
-        return CampaignDelta(self.name, spec, self.header, records, offset, self.history[offset:])
+        history_offset = bisect.bisect_right(self._history_sequences, base_sequence)
+        actions_offset = bisect.bisect_right(self._action_sequences, base_sequence)
+        return CampaignDelta(
+            name=self.name,
+            spec=self.spec if self._creation_sequence > base_sequence else None,
+            header=self.header,
+            blocks=self.list_changed_records(base_sequence),
+            history_offset=history_offset,
+            history=self.history[history_offset:],
+            actions_offset=actions_offset,
+            actions=self.actions[actions_offset:],
+        )
 
     def apply_delta(self, delta: CampaignDelta, sequence: int) -> None:
         self.header = delta.header
@@ -100,6 +150,16 @@ class Campaign:
             self.put_record(record, sequence)
         for event in delta.history[len(self.history) - delta.history_offset :]:
             self.append_event(event, sequence)
+        for action in delta.actions[len(self.actions) - delta.actions_offset :]:
+            self.append_action(action, sequence)
+
+    def _add_exclusion(self, job_set: control.JobSet, reason: str) -> None:
+        """A job keeps the reason of its first exclusion."""
+        jobs = BitMap.deserialize(job_set.jobs)
+        for excluded_jobs, _ in self.exclusions.get(job_set.block, ()):
+            jobs -= excluded_jobs
+        if jobs:
+            self.exclusions.setdefault(job_set.block, []).append((jobs, reason))
 
     def _add_to_totals(self, record: BlockRecord, sign: int) -> None:
         totals = self.totals[record.owner]
@@ -114,6 +174,9 @@ class Campaign:
         if record.seal:
             self.output_row_count += sign * record.seal.output_row_count
             self.catalog_row_count += sign * record.seal.catalog_row_count
+        if len(record.holders) <= 2:
+            for site in record.holders:
+                self.dependent_block_counts[site] += sign
 
 
 class Ledger:
@@ -121,24 +184,30 @@ class Ledger:
 
     def __init__(self) -> None:
         self.sequence = 0
-        self.fenced_sites: tuple[str, ...] = ()
+        self.site_modes = SiteModes()
         self.campaigns: dict[str, Campaign] = {}
 
     @property
+    def fenced_sites(self) -> tuple[str, ...]:
+        """The sites whose copies do not count towards R6, so that the others restore them."""
+        modes = self.site_modes
+        return tuple(sorted({*modes.silent, *modes.fenced, *modes.drained}))
+
+    @property
     def latest_campaign(self) -> Campaign | None:
-        """The only campaign that can be unpublished."""
+        """The only campaign that can be neither published nor cancelled."""
         return next(reversed(self.campaigns.values()), None)
 
     def build_delta(self, base_sequence: int) -> LedgerDelta:
         campaigns = [campaign.build_delta(base_sequence) for campaign in self.campaigns.values()]
-        return LedgerDelta(base_sequence, self.sequence, self.fenced_sites, campaigns)
+        return LedgerDelta(base_sequence, self.sequence, self.site_modes, campaigns)
 
     def can_apply(self, delta: LedgerDelta) -> bool:
         return delta.base_sequence <= self.sequence < delta.sequence
 
     def apply_delta(self, delta: LedgerDelta) -> None:
         self.sequence = delta.sequence
-        self.fenced_sites = delta.fenced_sites
+        self.site_modes = delta.site_modes
         for change in delta.campaigns:
             if change.spec is not None and change.name not in self.campaigns:
                 self.campaigns[change.name] = Campaign(change.spec, delta.sequence)

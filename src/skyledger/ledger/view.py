@@ -96,10 +96,12 @@ def _classify_campaign(
 ) -> CampaignState:
     if campaign is None:
         return "none"
-    if campaign.header.release is not None:
-        return "published"
+    if campaign.is_closed:
+        return "cancelled" if campaign.is_cancelled else "published"
     if campaign.is_complete:
         return "complete"
+    if campaign.is_paused:
+        return "paused"
     unfinished = [
         reports[site]
         for site, totals in campaign.totals.items()

@@ -2,6 +2,7 @@
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
+from skyledger.protocol.control import AuditRecord, CommitAction
 from skyledger.protocol.files import Message, Seal
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent, Release
 
@@ -58,7 +59,7 @@ class Publish(Message, frozen=True, tag="publish"):
     release: Release
 
 
-Command = CreateCampaign | Checkpoint | AddHolder | Reassign | Rejoin | Publish
+Command = CreateCampaign | Checkpoint | AddHolder | Reassign | Rejoin | Publish | CommitAction
 
 
 class Proposal(Message, frozen=True):
@@ -80,6 +81,7 @@ class CampaignHeader(Message, frozen=True):
     refused_checkpoint_count: int = 0
     release: Release | None = None
     published_at: float | None = None
+    cancelled_job_counts: dict[str, int] = {}  # Each site's accepted jobs when the campaign was cancelled.
 
 
 class CampaignDelta(Message, frozen=True):
@@ -89,6 +91,20 @@ class CampaignDelta(Message, frozen=True):
     blocks: list[BlockRecord]
     history_offset: int
     history: list[OwnershipEvent]
+    actions_offset: int
+    actions: list[AuditRecord]
+
+
+class SiteModes(Message, frozen=True):
+    """The sites that are out of service, by cause. These facts outlast a campaign."""
+
+    silent: tuple[str, ...] = ()  # Fenced by another site, until it rejoins.
+    fenced: tuple[str, ...] = ()  # Fenced by an operator, until an operator resumes it.
+    drained: tuple[str, ...] = ()
+
+    def is_disabled(self, site: str) -> bool:
+        """Return whether an operator has barred `site` from taking blocks."""
+        return site in self.fenced or site in self.drained
 
 
 class LedgerDelta(Message, frozen=True, tag="ledger"):
@@ -96,7 +112,7 @@ class LedgerDelta(Message, frozen=True, tag="ledger"):
 
     base_sequence: int
     sequence: int
-    fenced_sites: tuple[str, ...]
+    site_modes: SiteModes
     campaigns: list[CampaignDelta]
 
 

@@ -6,11 +6,12 @@ import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
+from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.files import Message
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
 
 # "blocked": nothing more can run, and `Status.problems` prevent the release.
-CampaignState = Literal["none", "running", "blocked", "complete", "published"]
+CampaignState = Literal["none", "running", "paused", "blocked", "complete", "published", "cancelled"]
 
 
 class SubmitRequest(Message, frozen=True):
@@ -46,6 +47,8 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     stale: bool
     age_s: float
     fenced: bool
+    drain: Literal["draining", "drained"] | None = None  # "drained": it may be switched off.
+    drain_blockers: tuple[str, ...] = ()  # What a draining site waits for.
     owned_job_count: int
     accepted_job_count: int
     done_job_count: int
@@ -103,6 +106,8 @@ class CampaignRecords(Message, frozen=True):
     history: list[OwnershipEvent]
     release: Release | None
     published_at: float | None
+    actions: list[AuditRecord] = []  # Those before the publication, so a release's audit log never changes.
+    later_actions: list[AuditRecord] = []  # The publication, and what followed it.
 
 
 class PublishRequest(Message, frozen=True):

@@ -17,19 +17,21 @@ class CampaignSpec(Message, frozen=True):
     pipeline: PipelineSpec
     policy: Policy
     shares: dict[str, float]
+    submitted_by: str = ""
 
 
 class BlockRecord(Message, frozen=True):
     block: int
     owner: str
     epoch: int  # From 1.
-    seal: Seal | None = None  # Set once the block is accepted, for ever.
+    seal: Seal | None = None  # Set once the block is accepted. Only a cancellation clears it.
     holders: tuple[str, ...] = ()  # Sites that have stored its still needed files.
 
 
 class MoveReason(enum.StrEnum):
-    FENCE = "fence"  # The owner was silent.
+    FENCE = "fence"  # The owner was silent, or an operator fenced it.
     REBALANCE = "rebalance"  # The owner gave up blocks that had no done job.
+    DRAIN = "drain"  # Likewise, because its operator drained it.
     STALL = "stall"  # The owner had no workers, or too few stores, for a long time.
     LOSS = "loss"  # Every copy of an unaccepted pack was lost.
 

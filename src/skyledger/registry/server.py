@@ -9,7 +9,7 @@ import msgspec
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
-from skyledger.protocol import operator, sites, storage, work
+from skyledger.protocol import control, operator, sites, storage, work
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
@@ -54,6 +54,7 @@ class RegistryServer:
         self._route_to_leader(sites.CONFIRM_FILES, lambda duties: duties.publisher.confirm_files)
         self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda duties: duties.publisher.submit_campaign)
         self._route_to_leader(operator.PUBLISH_RELEASE, lambda duties: duties.publisher.publish_release)
+        self._route_to_leader(control.COMMIT_ACTION, lambda duties: duties.controller.commit_action)
         self._route_to_leader(operator.GET_STATUS, lambda duties: duties.queries.get_status)
         self._route_to_leader(operator.GET_RECORDS, lambda duties: duties.queries.get_records)
 

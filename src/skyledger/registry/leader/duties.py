@@ -6,6 +6,7 @@ from skyledger.ledger.machine import LedgerMachine
 from skyledger.registry.leader import relocation
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.control import Controller
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.holding import Holder
 from skyledger.registry.leader.ledger_link import LedgerLink
@@ -36,6 +37,7 @@ class Duties:
         self.reporter = Reporter(context, peers, self.monitor, holder, self.dispatcher, self.receiver)
         self.queries = QueryHandler(context, link, self.reporter)
         self.publisher = Publisher(context, link, peers, holder, self.queries)
+        self.controller = Controller(link)
         self.sealer = Sealer(context)
         self.pusher = BorderPusher(context, peers)
         self.checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)

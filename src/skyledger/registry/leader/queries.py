@@ -1,9 +1,11 @@
 """Answers operators' queries about the whole campaign (R9)."""
 
+import itertools
 import time
 
 from skyledger.ledger import view
 from skyledger.net.rpc import Identity
+from skyledger.protocol.control import Published
 from skyledger.protocol.operator import CampaignQuery, CampaignRecords, Status
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ViewFrozen
@@ -32,8 +34,17 @@ class QueryHandler:
         await self._context.group.confirm_leadership()
         campaign = self._context.get_campaign(query.campaign).ledger
         records = [campaign.records[block] for block in range(campaign.graph.block_count)]
-        header = campaign.header
-        return CampaignRecords(campaign.spec, records, campaign.history, header.release, header.published_at)
+        header, actions = campaign.header, campaign.actions
+        earlier = list(itertools.takewhile(lambda record: not isinstance(record.action, Published), actions))
+        return CampaignRecords(
+            campaign.spec,
+            records,
+            campaign.history,
+            header.release,
+            header.published_at,
+            earlier,
+            actions[len(earlier) :],
+        )
 
     async def build_status(self, campaign: SiteCampaign | None) -> Status:
         ledger, reports = self._context.machine.ledger, self._reporter.collect_reports()

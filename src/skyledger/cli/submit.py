@@ -1,0 +1,44 @@
+"""`skyledger submit`."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+    run_coroutine,
+)
+from skyledger.config.campaign import load_campaign
+from skyledger.plan.builder import build_plan
+
+app = typer.Typer()
+
+
+@app.command("submit")
+def submit_campaign(
+    campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml")],
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Plan a campaign and start it on a running cluster. Safe to repeat."""
+    config = load_campaign(campaign_path)
+
+    async def submit_plan() -> int:
+        async with open_operator(cluster_path, site) as client:
+            plan = await asyncio.to_thread(build_plan, config)
+            await client.submit_campaign(config, plan)
+            return sum(plan.graph.job_counts)
+
+    job_count = run_coroutine(submit_plan())
+    if as_json:
+        print_json({"campaign": config.name, "total_job_count": job_count})
+    else:
+        print(f"submitted campaign {config.name} with {job_count:,} jobs")

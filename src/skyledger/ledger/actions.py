@@ -1,0 +1,82 @@
+"""The conditions under which the ledger accepts an operator's action."""
+
+from collections.abc import Sequence
+
+from pyroaring import BitMap
+
+from skyledger.config.pipeline import PipelineSpec
+from skyledger.ledger.state import Campaign, Ledger
+from skyledger.protocol import control
+from skyledger.protocol.control import AuditRecord, JobSet, SiteAction
+
+MAX_TEXT_LENGTH = 1000
+
+
+def find_refusal(ledger: Ledger, campaign: Campaign, record: AuditRecord) -> str | None:
+    """Return why `record` cannot be applied, or None if it can."""
+    for name, text in (("reason", record.reason), ("operator", record.operator)):
+        if len(text) > MAX_TEXT_LENGTH:
+            return f"{name} has {len(text)} characters; expected at most {MAX_TEXT_LENGTH}"
+    action = record.action
+    if isinstance(action, control.LedgerEvent):
+        return f"{type(action).__name__} is not an operator's action"
+    if isinstance(action, SiteAction):
+        return _find_site_refusal(ledger, record.site, action)
+    return _find_campaign_refusal(campaign, record)
+
+
+def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | None:
+    if campaign.is_closed:
+        return f"campaign {campaign.name!r} is {'cancelled' if campaign.is_cancelled else 'published'}"
+    match record.action:
+        case control.ExcludeJobs() if not record.reason.strip():
+            return "reason is empty; an exclusion needs one"
+        case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
+            return _find_invalid_jobs(campaign, job_sets)
+        case control.UpdatePipeline(pipeline):
+            return _find_pipeline_conflict(campaign, pipeline)
+    return None
+
+
+def _find_site_refusal(ledger: Ledger, caller_site: str, action: SiteAction) -> str | None:
+    """Any operator may fence a site, which may be unreachable. Only its own operator controls a drain."""
+    site, modes = action.site, ledger.site_modes
+    if caller_site == site:
+        return None
+    if isinstance(action, control.DrainSite):
+        return f"only an operator of {site} may drain it; the caller is an operator of {caller_site}"
+    if isinstance(action, control.ResumeSite) and site in modes.drained and site not in modes.fenced:
+        return f"only an operator of {site} may end its drain; the caller is an operator of {caller_site}"
+    return None
+
+
+def _find_invalid_jobs(campaign: Campaign, job_sets: Sequence[JobSet]) -> str | None:
+    for job_set in job_sets:
+        if job_set.block not in campaign.records:
+            return f"campaign {campaign.name!r} has no block {job_set.block}"
+        try:
+            jobs = BitMap.deserialize(job_set.jobs)
+        except (ValueError, IndexError):
+            return f"the jobs of block {job_set.block} are not a serialized bitmap"
+        if jobs and jobs.max() >= campaign.graph.job_counts[job_set.block]:
+            return f"block {job_set.block} has no job {jobs.max()}"
+    return None
+
+
+def _find_pipeline_conflict(campaign: Campaign, pipeline: PipelineSpec) -> str | None:
+    expected_names = _collect_output_names(campaign.spec.pipeline)
+    for key, names in _collect_output_names(pipeline).items():
+        if names != expected_names[key]:
+            return f"pipeline.{key} = {list(names)}, but the plan fixes it as {list(expected_names[key])}"
+    if any(known.version == pipeline.version and known != pipeline for known in campaign.pipelines):
+        return f"pipeline.version = {pipeline.version!r} already names other code or settings"
+    return None
+
+
+def _collect_output_names(pipeline: PipelineSpec) -> dict[str, tuple[str, ...]]:
+    return {
+        "image.outputs": pipeline.image.outputs,
+        "patch.inputs": pipeline.patch.inputs,
+        "patch.outputs": pipeline.patch.outputs,
+        "patch.publish": pipeline.patch.publish,
+    }

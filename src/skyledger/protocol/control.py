@@ -1,0 +1,89 @@
+"""Operators' actions. Each is a ledger fact, so it reaches every site and survives every failover."""
+
+from skyledger.config.cluster import Role
+from skyledger.config.pipeline import PipelineSpec
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import Message
+
+
+class JobSet(Message, frozen=True):
+    block: int
+    jobs: bytes  # A serialized `BitMap`.
+
+
+class Pause(Message, frozen=True, tag="pause"):
+    """No site starts a job until `Resume`."""
+
+
+class Resume(Message, frozen=True, tag="resume"):
+    """Ends a `Pause`."""
+
+
+class Cancel(Message, frozen=True, tag="cancel"):
+    """Revokes every block, so that the campaign can never be published and its files are deleted (R8)."""
+
+
+class ExcludeJobs(Message, frozen=True, tag="exclude"):
+    """Holds in all later epochs, and never changes a job that is done."""
+
+    jobs: list[JobSet]
+
+
+class RetryJobs(Message, frozen=True, tag="retry"):
+    jobs: list[JobSet]
+
+
+class UpdatePipeline(Message, frozen=True, tag="update_pipeline"):
+    pipeline: PipelineSpec
+
+
+class DrainSite(Message, frozen=True, tag="drain_site"):
+    """`site` finishes what it has started, gives away the rest, and takes nothing until `ResumeSite`."""
+
+    site: str
+
+
+class FenceSite(Message, frozen=True, tag="fence_site"):
+    """The other sites take the unaccepted blocks of `site`, which takes nothing until `ResumeSite`."""
+
+    site: str
+
+
+class ResumeSite(Message, frozen=True, tag="resume_site"):
+    site: str
+
+
+class Submitted(Message, frozen=True, tag="submit"):
+    """The campaign was created."""
+
+
+class Rejoined(Message, frozen=True, tag="rejoin"):
+    """A site that was fenced for its silence has caught up with the ledger."""
+
+
+class Published(Message, frozen=True, tag="publish"):
+    root_digest: bytes
+
+
+SiteAction = DrainSite | FenceSite | ResumeSite
+Action = Pause | Resume | Cancel | ExcludeJobs | RetryJobs | UpdatePipeline | SiteAction
+# The ledger writes these records itself, when it applies the corresponding command.
+LedgerEvent = Submitted | Rejoined | Published
+
+
+class AuditRecord(Message, frozen=True):
+    """The ledger applies equal records once, so a request that is sent again has no second effect."""
+
+    time: float
+    site: str  # Proven by the caller's certificate.
+    operator: str  # As stated by the caller. Empty if unknown.
+    reason: str
+    action: Action | LedgerEvent
+
+
+class CommitAction(Message, frozen=True, tag="action"):
+    campaign: str | None  # None: the latest.
+    record: AuditRecord
+
+
+COMMIT_ACTION = Method("campaign.commit_action", CommitAction, type(None), (Role.OPERATOR,))
