@@ -120,7 +120,7 @@ MUTATIONS = {
     "no_r8_readers": {f"{_RULES}.describe_retention": _drop_inputs_of_unaccepted_readers},
     "no_r8_timeout": {f"{_RULES}.describe_retention": _treat_unaccepted_as_revoked},
     "no_r9_epochs": {
-        "skyledger.ledger.view.iterate_done_blocks": lambda campaign, report: [
+        "skyledger.ledger.state.Campaign.iterate_done_blocks": lambda campaign, report: [
             (block, job_count)
             for block, _, job_count in report.done_blocks
             if not campaign.records[block].seal

@@ -22,7 +22,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.operator import SiteStatus, Status, Transfer
-from skyledger.system.errors import SkyledgerError
+from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
 
 WATCH_INTERVAL_S = 1.0
 
@@ -36,7 +36,10 @@ def show_status(
     site: SiteOption = None,
     campaign: CampaignOption = None,
     watch: Annotated[
-        bool, typer.Option("--watch", help="Repeat every second while the campaign runs.")
+        bool,
+        typer.Option(
+            "--watch", help="Repeat every second. Exit with code 3 if the campaign is blocked or cancelled."
+        ),
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -47,7 +50,9 @@ def show_status(
             while True:
                 status = await _get_explained_status(client, campaign)
                 (print_json if as_json else _print_status)(status)
-                if not watch or status.state not in ("none", "running"):
+                if watch and status.state in ("blocked", "cancelled"):
+                    raise typer.Exit(ReleaseRefusedError.exit_code)
+                if not watch or status.state in ("complete", "published"):
                     return
                 await asyncio.sleep(WATCH_INTERVAL_S)
 
@@ -117,17 +122,20 @@ def _print_status(status: Status) -> None:
             site.failed_job_count,
             site.slot_count,
         )
-        table.add_row(name, _describe_site_state(site), *(f"{count:,}" for count in counts))
+        table.add_row(name, describe_site_state(site), *(f"{count:,}" for count in counts))
     console.print(table)
+    for name, site in status.sites.items():
+        if site.drain_blockers:
+            print(f"draining {name}: {'; '.join(site.drain_blockers)}")
     for problem in status.problems:
         print(f"problem: {problem}")
     if status.release:
         print(f"release: {status.release}")
 
 
-def _describe_site_state(site: SiteStatus) -> str:
+def describe_site_state(site: SiteStatus) -> str:
     contact = f"stale {site.age_s:.0f} s" if site.stale else "live"
-    return f"fenced, {contact}" if site.fenced else contact
+    return ", ".join(filter(None, (site.drain, "fenced" * site.fenced, "paused" * site.paused, contact)))
 
 
 def _print_transfers(links: dict[str, dict[str, int]], stragglers: list[Transfer]) -> None:

@@ -33,6 +33,11 @@ class _RefusalError(Exception):
         self.blocks = tuple(blocks)
 
 
+def _refuse_if_cancelled(campaign: Campaign) -> None:
+    if campaign.is_cancelled:
+        raise _RefusalError(f"campaign {campaign.name!r} is cancelled")
+
+
 class LedgerMachine:
     def __init__(self) -> None:
         self.ledger = Ledger()
@@ -81,12 +86,6 @@ class LedgerMachine:
             raise _RefusalError(f"campaign {name!r} does not exist" if name else "no campaign exists yet")
         return campaign
 
-    def _get_uncancelled_campaign(self, name: str) -> Campaign:
-        campaign = self._get_campaign(name)
-        if campaign.is_cancelled:
-            raise _RefusalError(f"campaign {name!r} is cancelled")
-        return campaign
-
     def _record_event(self, proposal: Proposal, event: control.LedgerEvent, operator: str = "") -> None:
         record = AuditRecord(proposal.time, proposal.site, operator, "", event)
         self._get_campaign(None).append_action(record, self.ledger.sequence)
@@ -114,7 +113,8 @@ class LedgerMachine:
         self._record_event(proposal, control.Submitted(), spec.submitted_by)
 
     def _accept_checkpoint(self, site: str, command: Checkpoint) -> None:
-        campaign = self._get_uncancelled_campaign(command.campaign)
+        campaign = self._get_campaign(command.campaign)
+        _refuse_if_cancelled(campaign)
         checkpoint = {item.seal.manifest.block: item for item in command.blocks}
         if offending_blocks := rules.find_offending_blocks(campaign, site, checkpoint):
             refused_count = campaign.header.refused_checkpoint_count + 1
@@ -134,7 +134,9 @@ class LedgerMachine:
                 campaign.put_record(replace(held, holders=(*held.holders, site)), self.ledger.sequence)
 
     def _reassign_blocks(self, proposal: Proposal, command: Reassign) -> None:
-        campaign, previous_owner = self._get_uncancelled_campaign(command.campaign), command.previous_owner
+        campaign, previous_owner = self._get_campaign(command.campaign), command.previous_owner
+        if command.moves:  # A fence without moves also protects the copies of earlier releases.
+            _refuse_if_cancelled(campaign)
         if command.reason != MoveReason.FENCE and proposal.site != previous_owner:
             raise _RefusalError(f"{proposal.site} cannot give up the blocks of {previous_owner}")
         stale = [move.block for move in command.moves if not rules.is_movable(campaign, previous_owner, move)]

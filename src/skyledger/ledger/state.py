@@ -3,6 +3,7 @@
 import bisect
 import itertools
 from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from pyroaring import BitMap
@@ -12,6 +13,7 @@ from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.ledger import CampaignDelta, CampaignHeader, LedgerDelta, SiteModes
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
+from skyledger.protocol.sites import SiteReport
 
 
 @dataclass(slots=True)
@@ -88,6 +90,17 @@ class Campaign:
     def list_unaccepted_blocks(self, site: str) -> list[int]:
         return list(self._unaccepted_blocks[site])
 
+    def count_jobs(self, blocks: Iterable[int]) -> int:
+        return sum(map(self.graph.job_counts.__getitem__, blocks))
+
+    def iterate_done_blocks(self, report: SiteReport) -> Iterator[tuple[int, int]]:
+        """Yield (block, done job count) for the site's unaccepted blocks whose reported epoch is current."""
+        if report.campaign == self.name:
+            for block, epoch, job_count in report.done_blocks:
+                record = self.records[block]
+                if record.seal is None and (record.owner, record.epoch) == (report.site, epoch):
+                    yield block, job_count
+
     def list_changed_records(self, base_sequence: int) -> list[BlockRecord]:
         changes = reversed(self._block_sequences.items())
         recent = itertools.takewhile(lambda change: change[1] > base_sequence, changes)
@@ -110,7 +123,7 @@ class Campaign:
     def append_event(self, event: OwnershipEvent, sequence: int) -> None:
         self.history.append(event)
         self._history_sequences.append(sequence)
-        self.moved_job_counts[event.reason] += sum(self.graph.job_counts[item.block] for item in event.blocks)
+        self.moved_job_counts[event.reason] += self.count_jobs(item.block for item in event.blocks)
 
     def append_action(self, record: AuditRecord, sequence: int) -> None:
         self.actions.append(record)

@@ -1,23 +1,15 @@
 """The global view (R9): ledger facts, with the sites' own reports beside them as provisional."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
+from skyledger.ledger import outages
 from skyledger.ledger.state import Campaign, Ledger, SiteTotals
 from skyledger.protocol.ledger import CampaignHeader
 from skyledger.protocol.operator import CampaignState, SiteStatus, SlotUsage, Status
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.sites import AgedReport, SiteReport
+from skyledger.protocol.sites import AgedReport
 
 STALE_AFTER_S = 2.0
-
-
-def iterate_done_blocks(campaign: Campaign, report: SiteReport) -> Iterator[tuple[int, int]]:
-    """Yield (block, done job count) for the unaccepted blocks that the site owns at the reported epoch."""
-    if report.campaign == campaign.name:
-        for block, epoch, job_count in report.done_blocks:
-            record = campaign.records[block]
-            if record.seal is None and (record.owner, record.epoch) == (report.site, epoch):
-                yield block, job_count
 
 
 def build_status(
@@ -29,6 +21,11 @@ def build_status(
     moved_job_counts = dict(campaign.moved_job_counts) if campaign else {}
     rebalanced_job_count = moved_job_counts.pop(MoveReason.REBALANCE, 0)
     problems = list(dict.fromkeys(problem for aged in reports.values() for problem in aged.report.problems))
+    if campaign and not campaign.is_closed:
+        problems += outages.describe_unrunnable_jobs(campaign, sites)
+    for name in ledger.site_modes.drained:
+        blockers = tuple(outages.describe_drain_blockers(ledger, reports[name].report, sites))
+        sites[name].drain, sites[name].drain_blockers = "draining" if blockers else "drained", blockers
     return Status(
         time=time,
         observer=observer,
@@ -71,14 +68,20 @@ def set_done_counts(status: Status, job_counts: Mapping[str, int]) -> None:
 def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:
     report = aged.report
     totals = campaign.totals[report.site] if campaign else SiteTotals()
-    unaccepted_count = sum(count for _, count in iterate_done_blocks(campaign, report)) if campaign else 0
+    unaccepted_count = sum(count for _, count in campaign.iterate_done_blocks(report)) if campaign else 0
+    accepted_count = totals.accepted_job_count
+    if campaign and campaign.is_cancelled:  # R9: the count does not fall when the blocks are revoked.
+        accepted_count = campaign.header.cancelled_job_counts.get(report.site, 0)
+    modes = ledger.site_modes
     return SiteStatus(
         stale=aged.age_s > STALE_AFTER_S or report.version == (0, 0),
         age_s=round(aged.age_s, 3),
-        fenced=report.site in ledger.fenced_sites,
+        fenced=report.site in modes.silent or report.site in modes.fenced,
+        paused=report.is_paused,
+        drain="draining" if report.site in modes.drained else None,
         owned_job_count=totals.job_count,
-        accepted_job_count=totals.accepted_job_count,
-        done_job_count=totals.accepted_job_count + unaccepted_count,
+        accepted_job_count=accepted_count,
+        done_job_count=accepted_count + unaccepted_count,
         refused_job_count=report.refused_job_count,
         refused_file_count=report.refused_file_count,
         failed_job_count=report.failed_job_count,

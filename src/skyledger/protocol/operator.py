@@ -6,7 +6,7 @@ import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
-from skyledger.protocol.control import AuditRecord
+from skyledger.protocol.control import AuditRecord, FenceSite
 from skyledger.protocol.files import Message
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
 
@@ -47,6 +47,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     stale: bool
     age_s: float
     fenced: bool
+    paused: bool = False  # By `pause --local`.
     drain: Literal["draining", "drained"] | None = None  # "drained": it may be switched off.
     drain_blockers: tuple[str, ...] = ()  # What a draining site waits for.
     owned_job_count: int
@@ -84,6 +85,15 @@ class Status(msgspec.Struct, kw_only=True):
     release: str | None
     problems: list[str]
     sites: dict[str, SiteStatus]
+
+
+class FenceCost(msgspec.Struct):
+    block_count: int
+    moved_job_count: int
+    lost_job_count: int  # Done and not accepted, as of the site's last report.
+    lost_slot_hours: float
+    unrunnable_job_count: int  # They stay with the site, because no site in service can take them.
+    report_age_s: float
 
 
 class GroupStatus(msgspec.Struct):
@@ -125,5 +135,6 @@ SUBMIT_CAMPAIGN = Method("campaign.submit", SubmitRequest, type(None), _OPERATOR
 GET_STATUS = Method("campaign.status", CampaignQuery, Status, _OPERATOR, _OPERATOR)
 GET_RECORDS = Method("campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR)
 PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERATOR)
+PREVIEW_FENCE = Method("site.preview_fence", FenceSite, FenceCost, _OPERATOR)
 # Every registry node answers this one, leader or not.
 GET_NODE_STATUS = Method("node.status", type(None), NodeStatus, _OPERATOR, _OPERATOR)

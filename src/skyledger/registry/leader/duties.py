@@ -37,7 +37,7 @@ class Duties:
         self.reporter = Reporter(context, peers, self.monitor, holder, self.dispatcher, self.receiver)
         self.queries = QueryHandler(context, link, self.reporter)
         self.publisher = Publisher(context, link, peers, holder, self.queries)
-        self.controller = Controller(link)
+        self.controller = Controller(context, link, peers, self.receiver, self.publisher)
         self.sealer = Sealer(context)
         self.pusher = BorderPusher(context, peers)
         self.checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)

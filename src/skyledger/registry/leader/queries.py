@@ -4,9 +4,10 @@ import itertools
 import time
 
 from skyledger.ledger import view
-from skyledger.net.rpc import Identity
-from skyledger.protocol.control import Published
-from skyledger.protocol.operator import CampaignQuery, CampaignRecords, Status
+from skyledger.ledger.outages import estimate_fence_cost
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.control import FenceSite, Published
+from skyledger.protocol.operator import CampaignQuery, CampaignRecords, FenceCost, Status
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.leader.context import LeaderContext, repeat_step
@@ -45,6 +46,14 @@ class QueryHandler:
             earlier,
             actions[len(earlier) :],
         )
+
+    async def preview_fence(self, _caller: Identity, fence: FenceSite) -> FenceCost:
+        if fence.site not in (sites := self._context.cluster.sites):
+            raise RpcError(ErrorCode.INVALID, f"site {fence.site!r} is not one of {', '.join(sites)}")
+        campaign = self._context.get_campaign(None)
+        status = await self.build_status(campaign)
+        report = self._reporter.collect_reports()[fence.site].report
+        return estimate_fence_cost(campaign.ledger, report, status.sites)
 
     async def build_status(self, campaign: SiteCampaign | None) -> Status:
         ledger, reports = self._context.machine.ledger, self._reporter.collect_reports()

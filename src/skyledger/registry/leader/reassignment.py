@@ -1,4 +1,4 @@
-"""Proposes every change of ownership: fencing, rejoining, rebalancing and giving up."""
+"""Proposes every change of ownership: fencing, rejoining, rebalancing, draining and giving up."""
 
 import logging
 
@@ -12,6 +12,7 @@ from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import POLL_INTERVAL_S, Peers
 from skyledger.registry.leader.reporting import Reporter
+from skyledger.registry.scheduling import draining
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.system.clock import get_time
@@ -45,31 +46,56 @@ class Reassigner:
 
     async def _review_ownership(self) -> None:
         campaign, site = self._context.machine.latest_campaign, self._context.site
+        modes, live_sites = self._context.machine.ledger.site_modes, self._peers.list_live_sites()
         aged_reports = self._reporter.collect_reports()
-        reports = {name: aged_reports[name].report for name in sorted([site, *self._peers.list_live_sites()])}
-        if campaign is None or campaign.ledger.is_complete or reports[site].capacity.can_work:
+        recipients = [name for name in live_sites if not modes.is_disabled(name)]
+        reports = {name: aged_reports[name].report for name in sorted([site, *recipients])}
+        is_over = campaign is None or campaign.ledger.is_cancelled or campaign.ledger.is_complete
+        if is_over or reports[site].capacity.can_work:
             self._could_work_at = get_time()
-        if campaign is None or not self._link.is_fresh or len(reports) == 1:
+        if scheduler := self._dispatcher.scheduler:
+            scheduler.queue.withheld_blocks = self._find_withheld_blocks(scheduler.campaign, reports[site])
+        if campaign is None or not self._link.is_fresh or not live_sites:
             return
-        if site in self._context.machine.ledger.fenced_sites:
+        if site in modes.silent:
             logger.info("rejoining; %d results were refused", campaign.facts.refused_job_count)
             await self._link.propose_command(Rejoin())
         elif command := self._plan_fence(campaign, reports) or self._plan_surrender(campaign, reports):
             await self._propose_moves(command)
-        else:
-            await self._donate_shards(campaign, reports)
+        elif scheduler and not is_over:
+            await self._donate_blocks(scheduler, reports)
+
+    def _find_withheld_blocks(self, campaign: SiteCampaign, report: SiteReport) -> set[int]:
+        """Return the blocks that this site must not start, because an operator has fenced or drained it."""
+        modes = self._context.machine.ledger.site_modes
+        if campaign.site in modes.fenced:
+            return set(campaign.ledger.list_unaccepted_blocks(campaign.site))
+        if campaign.site not in modes.drained:
+            return set()
+        started = draining.find_started_blocks(campaign, self._dispatcher.leases)
+        is_paused = campaign.ledger.is_paused or report.is_paused
+        is_working = report.capacity.can_work and not (report.is_quiescent or is_paused)
+        return draining.find_surplus_blocks(campaign, started, is_working=is_working)
 
     def _plan_fence(self, campaign: SiteCampaign, reports: dict[str, SiteReport]) -> Reassign | None:
+        modes = self._context.machine.ledger.site_modes
         for site in self._context.other_sites:
-            if self._peers.measure_silence(site) > campaign.policy.fence_after_s:
-                balancer, totals = Balancer(campaign, reports), campaign.ledger.totals[site]
-                plan_moves = (
-                    balancer.plan_takeover if campaign.policy.reassign == "all" else balancer.plan_demand
-                )
-                moves = plan_moves(site) if totals.accepted_job_count < totals.job_count else []
-                if moves or site not in self._context.machine.ledger.fenced_sites:
+            if site in modes.fenced or self._peers.measure_silence(site) > campaign.policy.fence_after_s:
+                moves = self._plan_takeover(campaign, reports, site)
+                if moves or site not in (*modes.silent, *modes.fenced):
                     return Reassign(campaign.name, MoveReason.FENCE, site, moves)
         return None
+
+    def _plan_takeover(
+        self, campaign: SiteCampaign, reports: dict[str, SiteReport], owner: str
+    ) -> list[Move]:
+        modes, totals = self._context.machine.ledger.site_modes, campaign.ledger.totals[owner]
+        has_work = totals.accepted_job_count < totals.job_count and not campaign.ledger.is_cancelled
+        if not has_work or modes.is_disabled(campaign.site):
+            return []
+        balancer = Balancer(campaign, reports)
+        takes_all = campaign.policy.reassign == "all" or owner in modes.fenced
+        return balancer.plan_takeover(owner) if takes_all else balancer.plan_demand(owner)
 
     def _plan_surrender(self, campaign: SiteCampaign, reports: dict[str, SiteReport]) -> Reassign | None:
         """Give up everything if this site has long been unable to work, since nobody will fence it."""
@@ -81,7 +107,18 @@ class Reassigner:
         moves = Balancer(campaign, reports).plan_takeover(campaign.site)
         return Reassign(campaign.name, MoveReason.STALL, campaign.site, moves) if moves else None
 
-    def _plan_donation(self, scheduler: Scheduler, reports: dict[str, SiteReport]) -> list[Move]:
+    def _plan_drain(self, scheduler: Scheduler, reports: dict[str, SiteReport]) -> list[Move]:
+        campaign, surplus = scheduler.campaign, scheduler.queue.withheld_blocks
+        if not (surplus and self._dispatcher.knows_all_leases):
+            return []
+        balancer = Balancer(campaign, reports)
+        started = draining.find_started_blocks(campaign, self._dispatcher.leases)
+        blocks = draining.select_departing_blocks(
+            campaign, surplus, started, balancer.list_recipients(campaign.site)
+        )
+        return balancer.divide_blocks(campaign.site, blocks)
+
+    def _plan_rebalance(self, scheduler: Scheduler, reports: dict[str, SiteReport]) -> list[Move]:
         campaign = scheduler.campaign
         sequence = campaign.ledger.ownership_sequence
         if not all(item.capacity.is_known and item.ledger_sequence >= sequence for item in reports.values()):
@@ -102,16 +139,23 @@ class Reassigner:
 
         return balancer.plan_donation(recipient, list(scheduler.queue.ranks), is_untouched)
 
-    async def _donate_shards(self, campaign: SiteCampaign, reports: dict[str, SiteReport]) -> None:
-        scheduler = self._dispatcher.scheduler
-        if scheduler and not campaign.list_donations() and (moves := self._plan_donation(scheduler, reports)):
-            scheduler.queue.withheld_blocks = {move.block for move in moves}
-            try:
-                await self._context.commit_entry(Donation(campaign.name, moves))
-            finally:
-                scheduler.queue.withheld_blocks.clear()
-        if moves := campaign.list_donations():
-            await self._propose_moves(Reassign(campaign.name, MoveReason.REBALANCE, campaign.site, moves))
+    async def _donate_blocks(self, scheduler: Scheduler, reports: dict[str, SiteReport]) -> None:
+        campaign, modes = scheduler.campaign, self._context.machine.ledger.site_modes
+        if campaign.site in modes.fenced:
+            return
+        is_drained = campaign.site in modes.drained
+        plan_moves = self._plan_drain if is_drained else self._plan_rebalance
+        if not campaign.list_donations() and (moves := plan_moves(scheduler, reports)):
+            scheduler.queue.withheld_blocks.update(move.block for move in moves)  # Until the next review.
+            await self._context.commit_entry(Donation(campaign.name, moves))
+        # Only a new epoch ends a donation, so a block whose recipient has left service moves to this site.
+        moves = [
+            campaign.describe_move(move.block, campaign.site) if modes.is_disabled(move.owner) else move
+            for move in campaign.list_donations()
+        ]
+        if moves:
+            reason = MoveReason.DRAIN if is_drained else MoveReason.REBALANCE
+            await self._propose_moves(Reassign(campaign.name, reason, campaign.site, moves))
 
     async def _propose_moves(self, command: Reassign) -> None:
         decision = await self._link.propose_command(command)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
-from skyledger.ledger.view import iterate_done_blocks
+from skyledger.ledger.mobility import can_move, select_movable_blocks
 from skyledger.plan.regions import order_by_affinity
 from skyledger.protocol.ledger import Move
 from skyledger.protocol.sites import SiteReport
@@ -45,12 +45,21 @@ class Balancer:
         self._backlogs = {site: self._estimate_backlog(report) for site, report in reports.items()}
 
     def plan_takeover(self, owner: str) -> list[Move]:
-        """Divide all of `owner`'s unaccepted blocks so that the other sites finish together."""
-        others = [site for site in self._backlogs if site != owner]
-        recipients = [site for site in others if self._backlogs[site].work_per_s] or others[:1]
+        """Move all of `owner`'s unaccepted blocks that another site can run."""
         blocks = self._ledger.list_unaccepted_blocks(owner)
-        if len(recipients) == 1:
-            return [self._campaign.describe_move(block, recipients[0]) for block in blocks]
+        return self.divide_blocks(
+            owner, select_movable_blocks(self._ledger, blocks, self.list_recipients(owner))
+        )
+
+    def list_recipients(self, owner: str) -> list[str]:
+        others = [site for site in self._backlogs if site != owner]
+        return [site for site in others if self._backlogs[site].work_per_s] or others[:1]
+
+    def divide_blocks(self, owner: str, blocks: Sequence[int]) -> list[Move]:
+        """Divide `blocks`, each of which some recipient can run, so that the recipients finish together."""
+        recipients = self.list_recipients(owner)
+        if len(recipients) < 2 or not blocks:
+            return [self._campaign.describe_move(block, site) for site in recipients for block in blocks]
         first, second = (self._backlogs[site] for site in recipients)
         total_work = first.work + second.work + self._measure_work(blocks)
         quota = total_work * first.work_per_s / (first.work_per_s + second.work_per_s) - first.work
@@ -59,6 +68,10 @@ class Balancer:
         taken = self._take_shards(shards, set(blocks), quota) | self._select_awaited_blocks(
             blocks, recipients[0]
         )
+        first_movable, second_movable = (
+            set(select_movable_blocks(self._ledger, blocks, [site])) for site in recipients
+        )
+        taken = (taken | (first_movable - second_movable)) - (second_movable - first_movable)
         return [self._campaign.describe_move(block, recipients[block not in taken]) for block in blocks]
 
     def plan_demand(self, owner: str) -> list[Move]:
@@ -67,13 +80,18 @@ class Balancer:
         capacity = self._reports[site].capacity
         if capacity.has_runnable_jobs or not capacity.can_work:
             return []
-        blocks = self._ledger.list_unaccepted_blocks(owner)
+        unaccepted = self._ledger.list_unaccepted_blocks(owner)
+        if not (blocks := select_movable_blocks(self._ledger, unaccepted, [site])):
+            return []
         taken = self._select_awaited_blocks(blocks, site)
+        for other in sorted(self._reports.keys() - {site}):  # It may wait for inputs that it cannot run.
+            unrunnable = [block for block in blocks if not self._graph.can_run(block, other)]
+            taken |= self._select_awaited_blocks(unrunnable, other)
         quota = max(capacity.slot_count, ON_DEMAND_SHARE * self._measure_work(blocks)) - self._measure_work(
             taken
         )
         # The silent site sweeps towards its borders, so the nearest shards are the last in its schedule.
-        shards = list(filter(self._graph.is_patch_block, blocks))
+        shards = list(filter(self._graph.is_patch_block, unaccepted))
         shards = order_by_affinity(self._graph, shards, self._ledger.list_shards(site))
         taken |= self._take_shards(shards, set(blocks), quota)
         return [self._campaign.describe_move(block, site) for block in sorted(taken)]
@@ -103,8 +121,12 @@ class Balancer:
         min_gain_s = MIN_GAIN_S + self._estimate_link_delay(recipient)
         moved: dict[int, None] = {}
         moved_work = 0.0
+
+        def is_donatable(block: int) -> bool:
+            return is_untouched(block) and self._graph.can_run(block, recipient)
+
         for shard in self._list_donatable_shards(schedule, recipient, is_untouched):
-            blocks = [shard, *filter(is_untouched, self._list_departing_inputs(shard, moved))]
+            blocks = [shard, *filter(is_donatable, self._list_departing_inputs(shard, moved))]
             work = self._measure_work(blocks)
             own_s = Backlog(own.work - moved_work, own.work_per_s).duration_s
             other_s = Backlog(other.work + moved_work + work, other.work_per_s).duration_s
@@ -113,7 +135,7 @@ class Balancer:
             moved |= dict.fromkeys(blocks)
             moved_work += work
         # The new border crosses the link whichever side runs it, so it makes up the last fraction of a shard.
-        for block in self._list_new_border(moved, is_untouched):
+        for block in self._list_new_border(moved, is_donatable):
             if moved_work + self._graph.job_counts[block] <= quota:
                 moved[block] = None
                 moved_work += self._graph.job_counts[block]
@@ -132,6 +154,7 @@ class Balancer:
             shard
             for shard in filter(graph.is_patch_block, schedule)
             if is_untouched(shard)
+            and can_move(self._ledger, shard, recipient)
             and all(is_untouched(block) for block in graph.inputs[shard] if len(graph.readers[block]) == 1)
         ]
         nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient))
@@ -158,12 +181,12 @@ class Balancer:
         return {block for block in blocks if any(records[reader].owner == site for reader in readers[block])}
 
     def _take_shards(self, shards: Sequence[int], available: set[int], quota: float) -> set[int]:
-        """Return the first `shards`, with their `available` inputs, that add up to `quota`."""
+        """Return the `available` blocks among the first `shards` and their inputs, up to `quota`."""
         taken: set[int] = set()
         for shard in shards:
             if quota <= 0:
                 break
-            blocks = {shard, *available.intersection(self._graph.inputs[shard])} - taken
+            blocks = available.intersection((shard, *self._graph.inputs[shard])) - taken
             quota -= self._measure_work(blocks)
             taken |= blocks
         return taken
@@ -178,7 +201,7 @@ class Balancer:
         totals, capacity = self._ledger.totals[report.site], report.capacity
         work = float(totals.image_job_count - totals.accepted_image_job_count)
         work += (totals.patch_job_count - totals.accepted_patch_job_count) * self._patch_work
-        for block, job_count in iterate_done_blocks(self._ledger, report):
+        for block, job_count in self._ledger.iterate_done_blocks(report):
             work -= job_count * self._get_work_per_job(block)
         image_s = capacity.image_seconds or self._image_s
         if 1 / SPEED_NOISE_RATIO < image_s / self._image_s < SPEED_NOISE_RATIO:

@@ -1,0 +1,147 @@
+"""`skyledger pause`, `resume`, `cancel` and `audit`."""
+
+import datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    CampaignOption,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+    run_coroutine,
+)
+from skyledger.ledger.audit_log import AuditEntry, build_audit_log
+from skyledger.protocol.control import Cancel, Pause, Resume
+from skyledger.protocol.jobs import PAUSE_SITE, SitePause
+from skyledger.protocol.operator import CampaignRecords, Status
+from skyledger.system.errors import InputError
+
+ReasonOption = Annotated[str, typer.Option("--reason", help="Recorded in the audit log.")]
+LocalOption = Annotated[
+    bool, typer.Option("--local", help="Only the operator's own site. Works while that site is cut off.")
+]
+
+app = typer.Typer()
+
+
+@app.command("pause")
+def pause_campaign(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    is_local: LocalOption = False,
+    reason: ReasonOption = "",
+    as_json: JsonOption = False,
+) -> None:
+    """Lease no further job until `resume`. Leased jobs finish, and their results are accepted."""
+    status = run_coroutine(
+        _set_pause(cluster_path, site, campaign, reason, is_local=is_local, is_paused=True)
+    )
+    _print_state(status, as_json=as_json)
+
+
+@app.command("resume")
+def resume_campaign(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    is_local: LocalOption = False,
+    reason: ReasonOption = "",
+    as_json: JsonOption = False,
+) -> None:
+    """End a `pause`, or with --local a `pause --local`."""
+    status = run_coroutine(
+        _set_pause(cluster_path, site, campaign, reason, is_local=is_local, is_paused=False)
+    )
+    _print_state(status, as_json=as_json)
+
+
+@app.command("cancel")
+def cancel_campaign(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes", help="Cancel the latest campaign without naming it.")
+    ] = False,
+    reason: ReasonOption = "",
+    as_json: JsonOption = False,
+) -> None:
+    """End an unpublished campaign permanently and delete its results. Needs --campaign or --yes."""
+
+    async def commit_cancel() -> Status:
+        async with open_operator(cluster_path, site) as client:
+            status = await client.get_status(campaign)
+            if not (campaign or is_confirmed or status.state in ("none", "cancelled", "published")):
+                raise InputError(
+                    f"cancelling deletes the results of {status.done_job_count:,} done jobs; "
+                    f"confirm with --campaign {status.campaign} or --yes"
+                )
+            await client.commit_action(status.campaign, Cancel(), reason)
+            return await client.get_status(status.campaign)
+
+    _print_state(run_coroutine(commit_cancel()), as_json=as_json)
+
+
+@app.command("audit")
+def show_audit_log(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List the submission, operators' actions, reassignments, rejoins and the publication."""
+
+    async def get_records() -> CampaignRecords:
+        async with open_operator(cluster_path, site) as client:
+            return await client.get_records(campaign)
+
+    records = run_coroutine(get_records())
+    entries = build_audit_log(records.spec.graph, records.actions + records.later_actions, records.history)
+    if as_json:
+        print_json({"campaign": records.spec.name, "entries": entries})
+    else:
+        print("\n".join(map(_format_entry, entries)))
+
+
+async def _set_pause(
+    cluster_path: Path,
+    site: str | None,
+    campaign: str | None,
+    reason: str,
+    *,
+    is_local: bool,
+    is_paused: bool,
+) -> Status:
+    if is_local and (campaign or reason):
+        raise InputError("--local takes neither --campaign nor --reason: it is not recorded in the ledger")
+    async with open_operator(cluster_path, site) as client:
+        if is_local:
+            await client.call_leader(PAUSE_SITE, SitePause(is_paused))
+        else:
+            await client.commit_action(campaign, Pause() if is_paused else Resume(), reason)
+        return await client.get_status(campaign)
+
+
+def _print_state(status: Status, *, as_json: bool) -> None:
+    paused_sites = [name for name, site in status.sites.items() if site.paused]
+    if as_json:
+        print_json({"campaign": status.campaign, "state": status.state, "paused_sites": paused_sites})
+        return
+    print(f"campaign {status.campaign}: {status.state}" if status.campaign else "no campaign")
+    for name in paused_sites:
+        print(f"site {name} is paused until its operator runs `skyledger resume --local`")
+
+
+def _format_entry(entry: AuditEntry) -> str:
+    """`repr` keeps an operator's text on one line, and escapes its control characters."""
+    time = datetime.datetime.fromtimestamp(entry.time, datetime.UTC)
+    fields = {**entry.details, "operator": entry.operator, "reason": entry.reason}
+    text = " ".join(f"{key}={value!r}" for key, value in fields.items() if value != "")
+    return f"{time:%Y-%m-%d %H:%M:%S}Z  {entry.site:<10} {entry.action:<15} {text}".rstrip()

@@ -1,0 +1,143 @@
+"""`skyledger site drain`, `fence` and `resume`."""
+
+import asyncio
+import sys
+from typing import Annotated
+
+import msgspec
+import typer
+
+from skyledger.cli.campaign import WATCH_INTERVAL_S, describe_site_state
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+    run_coroutine,
+)
+from skyledger.cli.control import ReasonOption
+from skyledger.client.operator import OperatorClient
+from skyledger.ledger.view import STALE_AFTER_S
+from skyledger.protocol.control import DrainSite, FenceSite, ResumeSite
+from skyledger.protocol.operator import PREVIEW_FENCE, FenceCost, SiteStatus
+from skyledger.system.errors import SkyledgerError
+
+TargetArgument = Annotated[str, typer.Argument(metavar="SITE")]
+
+app = typer.Typer(name="site", help="Take a site out of service, or return it.", no_args_is_help=True)
+
+
+@app.command("drain")
+def drain_site(
+    target: TargetArgument,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    reason: ReasonOption = "",
+    wait: Annotated[bool, typer.Option(help="Return only when SITE may be switched off.")] = True,
+    as_json: JsonOption = False,
+) -> None:
+    """Have SITE finish what it has started and give away the rest. Needs the operator key of SITE."""
+
+    async def commit_drain() -> SiteStatus:
+        async with open_operator(cluster_path, site or target) as client:
+            await client.commit_action(None, DrainSite(target), reason)
+            return await _wait_until_drained(client) if wait else (await client.get_status()).sites[target]
+
+    _print_site(target, run_coroutine(commit_drain()), as_json=as_json)
+
+
+@app.command("fence")
+def fence_site(
+    target: TargetArgument,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    reason: ReasonOption = "",
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes/--dry-run", help="Fence SITE, or only show the cost.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the cost of revoking SITE's unaccepted work. With --yes, fence SITE until `site resume`."""
+
+    async def commit_fence() -> FenceCost:
+        async with open_operator(cluster_path, site) as client:
+            cost = await client.call_leader(PREVIEW_FENCE, FenceSite(target))
+            if is_confirmed:
+                await client.commit_action(None, FenceSite(target), reason)
+            return cost
+
+    cost = run_coroutine(commit_fence())
+    if as_json:
+        print_json({"site": target, "dry_run": not is_confirmed, **msgspec.structs.asdict(cost)})
+        return
+    _print_cost(target, cost)
+    print(
+        f"{target} is fenced until `skyledger site resume {target}`"
+        if is_confirmed
+        else "dry run: nothing has changed; repeat with --yes to fence"
+    )
+
+
+@app.command("resume")
+def resume_site(
+    target: TargetArgument,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    reason: ReasonOption = "",
+    as_json: JsonOption = False,
+) -> None:
+    """End an operator's fence of SITE, or its drain. Ending a drain needs the operator key of SITE."""
+
+    async def select_operator_site() -> str:
+        async with open_operator(cluster_path, None) as client:
+            status = (await client.get_status()).sites.get(target)
+            return target if status and status.drain else client.site
+
+    async def commit_resume() -> SiteStatus:
+        async with open_operator(cluster_path, site or await select_operator_site()) as client:
+            await client.commit_action(None, ResumeSite(target), reason)
+            return (await client.get_status()).sites[target]
+
+    _print_site(target, run_coroutine(commit_resume()), as_json=as_json)
+
+
+async def _wait_until_drained(client: OperatorClient) -> SiteStatus:
+    reported_blockers: tuple[str, ...] = ()
+    while True:
+        status = await client.get_status()
+        site = status.sites[client.site]
+        if site.drain is None:
+            raise SkyledgerError(f"an operator resumed {client.site} before it was drained")
+        if site.drain == "drained":
+            return site
+        if status.state == "blocked" and site.failed_job_count:
+            raise SkyledgerError(
+                f"{client.site} is still draining: {site.failed_job_count:,} failed job(s) prevent the "
+                "acceptance of their blocks; retry or exclude them (see `skyledger jobs failed`)"
+            )
+        if site.drain_blockers != reported_blockers:
+            reported_blockers = site.drain_blockers
+            print(f"draining {client.site}: {'; '.join(reported_blockers)}", file=sys.stderr)
+        await asyncio.sleep(WATCH_INTERVAL_S)
+
+
+def _print_site(name: str, site: SiteStatus, *, as_json: bool) -> None:
+    if as_json:
+        print_json(
+            {"site": name, "fenced": site.fenced, "drain": site.drain, "drain_blockers": site.drain_blockers}
+        )
+        return
+    print(f"site {name}: {describe_site_state(site)}")
+    if site.drain == "drained":
+        print(f"it is safe to switch off {name}; `skyledger site resume {name}` returns it to service")
+
+
+def _print_cost(name: str, cost: FenceCost) -> None:
+    print(f"fencing {name} moves {cost.block_count:,} blocks with {cost.moved_job_count:,} jobs")
+    print(f"it revokes {cost.lost_job_count:,} done jobs, about {cost.lost_slot_hours:,.2f} slot-hours")
+    if cost.report_age_s > STALE_AFTER_S:
+        print(f"{name} last reported {cost.report_age_s:,.0f} s ago; what it has done since is revoked too")
+    if cost.unrunnable_job_count:
+        print(f"{cost.unrunnable_job_count:,} jobs can run at no other site in service, and wait for {name}")

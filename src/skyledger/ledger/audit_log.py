@@ -1,0 +1,54 @@
+"""A campaign's audit log: operators' actions and the ledger's own events, merged with the reassignments."""
+
+import heapq
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+from pyroaring import BitMap
+
+from skyledger.plan.graph import BlockGraph
+from skyledger.protocol import control
+from skyledger.protocol.control import AuditRecord
+from skyledger.protocol.records import OwnershipEvent
+
+
+class AuditEntry(msgspec.Struct):
+    time: float
+    site: str  # Where the action was issued, or which site lost the blocks of a reassignment.
+    operator: str
+    action: str
+    reason: str
+    details: dict[str, Any]
+
+
+def build_audit_log(
+    graph: BlockGraph, actions: Sequence[AuditRecord], history: Sequence[OwnershipEvent]
+) -> list[AuditEntry]:
+    """Interleave `actions` and `history` by time. Each keeps the ledger's order despite clock skew."""
+    reassignments = (_describe_reassignment(graph, event) for event in history)
+    return list(heapq.merge(map(_describe_record, actions), reassignments, key=lambda entry: entry.time))
+
+
+def _describe_record(record: AuditRecord) -> AuditEntry:
+    details: dict[str, Any]
+    match action := record.action:
+        case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
+            details = {"job_count": sum(len(BitMap.deserialize(job_set.jobs)) for job_set in job_sets)}
+        case control.UpdatePipeline(pipeline):
+            details = {"version": pipeline.version}
+        case control.Published(root_digest):
+            details = {"root_digest": root_digest.hex()}
+        case _:
+            details = msgspec.structs.asdict(action)
+    name = str(action.__struct_config__.tag)
+    return AuditEntry(record.time, record.site, record.operator, name, record.reason, details)
+
+
+def _describe_reassignment(graph: BlockGraph, event: OwnershipEvent) -> AuditEntry:
+    job_counts: Counter[str] = Counter()
+    for record in event.blocks:
+        job_counts[record.owner] += graph.job_counts[record.block]
+    details = {"block_count": len(event.blocks), "job_counts": dict(job_counts)}
+    return AuditEntry(event.time, event.previous_owner, "", "reassign", event.reason.value, details)

@@ -1,0 +1,70 @@
+"""What the absence of a site means for the campaign: the cost of a fence, and the progress of a drain."""
+
+from collections.abc import Iterator, Mapping
+
+from skyledger.ledger.mobility import split_unaccepted_blocks
+from skyledger.ledger.state import Campaign, Ledger
+from skyledger.protocol.operator import FenceCost, SiteStatus
+from skyledger.protocol.sites import SiteReport
+
+Sites = Mapping[str, SiteStatus]
+
+
+def list_available_sites(sites: Sites) -> list[str]:
+    return [name for name, site in sites.items() if not (site.stale or site.fenced or site.drain)]
+
+
+def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[str]:
+    """Yield a problem for each unavailable site that owns jobs which no available site can take."""
+    available = list_available_sites(sites)
+    for site in sites:
+        if site not in available and (blocks := split_unaccepted_blocks(campaign, site, available)[1]):
+            cause = "can read their raw images" if available else "remains"
+            yield f"{campaign.count_jobs(blocks):,} job(s) wait for {site}: no site in service {cause}"
+
+
+def describe_drain_blockers(ledger: Ledger, report: SiteReport, sites: Sites) -> Iterator[str]:
+    """Yield each reason why switching off `report.site` now would lose work, a copy or the quorum."""
+    site, campaign = report.site, ledger.latest_campaign
+    if campaign and not campaign.is_closed:
+        movable, immovable = split_unaccepted_blocks(campaign, site, sites)
+        if done_job_count := sum(count for _, count in campaign.iterate_done_blocks(report)):
+            yield f"{done_job_count:,} done job(s) are not yet accepted"
+        if movable:
+            yield f"{len(movable):,} block(s) are neither accepted nor given away"
+        if done_job_count and report.failed_job_count:
+            yield f"{report.failed_job_count:,} failed job(s) must be retried or excluded"
+        if done_job_count and (campaign.is_paused or report.is_paused):
+            yield "started blocks cannot finish during a pause"
+        has_no_workers = report.capacity.is_known and not report.capacity.worker_count
+        if immovable and not (report.is_quiescent or has_no_workers):
+            yield "jobs that only this site can run may still be running"
+    if block_count := sum(each.dependent_block_counts[site] for each in ledger.campaigns.values()):
+        yield f"{block_count:,} accepted block(s) are not yet at both other sites"
+    if not sites[site].stale:
+        for other in sorted(sites.keys() - {site, *list_available_sites(sites)}):
+            yield f"{other} is out of service, and the ledger needs two sites"
+
+
+def estimate_fence_cost(campaign: Campaign, report: SiteReport, sites: Sites) -> FenceCost:
+    """Return what fencing `report.site` would move and revoke, according to its last report."""
+    site, graph, capacity = report.site, campaign.graph, report.capacity
+    movable, immovable = (
+        ([], [])
+        if campaign.is_closed
+        else split_unaccepted_blocks(campaign, site, list_available_sites(sites))
+    )
+    revoked = set(movable).union(*(graph.readers[block] for block in movable))  # R7
+    lost = [(block, count) for block, count in campaign.iterate_done_blocks(report) if block in revoked]
+    slot_seconds = sum(
+        count * ((capacity.patch_seconds if graph.is_patch_block(block) else capacity.image_seconds) or 0.0)
+        for block, count in lost
+    )
+    return FenceCost(
+        block_count=len(movable),
+        moved_job_count=campaign.count_jobs(movable),
+        lost_job_count=sum(count for _, count in lost),
+        lost_slot_hours=slot_seconds / 3600,
+        unrunnable_job_count=campaign.count_jobs(immovable),
+        report_age_s=sites[site].age_s,
+    )

@@ -1,0 +1,38 @@
+"""Which blocks a drained site finishes itself, and which it gives away."""
+
+from collections.abc import Collection
+
+from skyledger.ledger.mobility import select_movable_blocks
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.scheduling.leases import LeaseTable
+
+
+def find_started_blocks(campaign: SiteCampaign, leases: LeaseTable) -> set[int]:
+    """Return the blocks that cannot move without revoking a done or running job."""
+    done = {block for block, progress in campaign.progress.items() if progress.done}
+    return done.union(filter(leases.is_leased, campaign.ledger.list_unaccepted_blocks(campaign.site)))
+
+
+def find_surplus_blocks(campaign: SiteCampaign, started: set[int], *, is_working: bool) -> set[int]:
+    """Return the blocks that the site must not start.
+
+    While `is_working`, it also completes each shard whose interior is `started`, so that those images need
+    not cross a link.
+    """
+    graph, retained = campaign.graph, set(started)
+    for block in started if is_working else ():
+        if len(readers := graph.readers[block]) == 1:
+            retained.update(readers, graph.inputs[readers[0]])
+    return set(filter(campaign.is_assigned, campaign.ledger.list_unaccepted_blocks(campaign.site))) - retained
+
+
+def select_departing_blocks(
+    campaign: SiteCampaign, surplus: set[int], started: set[int], sites: Collection[str]
+) -> list[int]:
+    """Return the `surplus` blocks to give to `sites`.
+
+    A reader of a `started` block always goes, because an image block is accepted only together with a
+    reader or after a handoff to one.
+    """
+    readers = {reader for block in started for reader in campaign.graph.readers[block]}
+    return sorted((readers & surplus).union(select_movable_blocks(campaign.ledger, surplus, sites)))
