@@ -6,6 +6,7 @@ from skyledger.config.campaign import Policy
 from skyledger.config.pipeline import PipelineSpec, StageConfig
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.control import AuditRecord, CommitAction
 from skyledger.protocol.files import FileKind, FileRef, Seal, describe_document, hash_manifests
 from skyledger.protocol.ledger import (
     Checkpoint,
@@ -54,6 +55,11 @@ class LedgerHarness:
         return self.machine.apply(
             self.machine.ledger.sequence + 1, PROPOSAL_CODEC.encode(Proposal(site, 0.0, command))
         )
+
+    def commit_action(self, action, site=LYRA, reason=""):
+        """Return the refusal, if any."""
+        record = AuditRecord(float(self.machine.ledger.sequence), site, "vera", reason, action)
+        return self.apply_command(site, CommitAction(CAMPAIGN, record)).refusal
 
     def accept_blocks(self, site, *seals, has_inputs=True):
         holder = LYRA if site != LYRA else WESTHAVEN

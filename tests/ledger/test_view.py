@@ -1,7 +1,10 @@
 from msgspec.structs import replace
 
 from skyledger.ledger import view
-from skyledger.protocol.sites import AgedReport, SiteReport
+from skyledger.ledger.outages import estimate_fence_cost
+from skyledger.protocol.control import Cancel
+from skyledger.protocol.operator import FenceCost
+from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, SITES, LedgerHarness, build_seal
 
 
@@ -34,3 +37,24 @@ def test_campaign_is_blocked_only_if_nothing_can_change():
     assert build_status(ledger, **blocked).state == "blocked"
     for change in ({"is_quiescent": False}, {"problems": ()}, {"ledger_sequence": 0}, {"age_s": 9.0}):
         assert build_status(ledger, **blocked | change).state == "running"
+
+
+def test_fence_preview_counts_the_done_jobs_that_are_not_accepted():
+    ledger = LedgerHarness()
+    ledger.accept_blocks(NORTHMOOR, build_seal(I0))
+    report = SiteReport(
+        NORTHMOOR,
+        campaign=CAMPAIGN,
+        done_blocks=((I0, 1, 100), (I1, 1, 60)),
+        capacity=Capacity(image_seconds=120.0),
+    )
+    cost = estimate_fence_cost(ledger.campaign, report, build_status(ledger, age_s=9.0).sites)
+    assert cost == FenceCost(4, 128, 60, 2.0, unrunnable_job_count=0, report_age_s=9.0)
+
+
+def test_accepted_count_does_not_fall_at_a_cancellation():
+    ledger = LedgerHarness()
+    ledger.accept_blocks(NORTHMOOR, build_seal(I0))
+    ledger.commit_action(Cancel())
+    status = build_status(ledger)
+    assert (status.state, status.accepted_job_count) == ("cancelled", 100)

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from skyledger.plan.partition import assign_blocks
 from skyledger.protocol.operator import Transfer
@@ -12,8 +13,8 @@ SHARD_OWNERS = [LYRA] * 40 + [NORTHMOOR] * 25 + [WESTHAVEN] * 35
 OWNERS = SHARD_OWNERS + [SHARD_OWNERS[readers[-1]] for readers in GRAPH.readers[100:]]
 
 
-def build_balancer(has_runnable_jobs=True, slow_transfers=(), **slot_counts):
-    site = SiteHarness(LedgerHarness(OWNERS, GRAPH), LYRA)
+def build_balancer(has_runnable_jobs=True, slow_transfers=(), graph=GRAPH, **slot_counts):
+    site = SiteHarness(LedgerHarness(OWNERS, graph), LYRA)
     reports = {
         name: SiteReport(
             name,
@@ -82,3 +83,20 @@ def test_border_blocks_make_up_a_fraction_of_a_shard():
     moves = balancer.plan_donation(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA)
     assert list_shards(moves, NORTHMOOR) == list(range(31, 40))
     assert GRAPH.readers.index((30, 31)) in [move.block for move in moves]
+
+
+def test_no_move_goes_to_a_site_that_cannot_read_the_raw_images():
+    site_sets = [(NORTHMOOR,), (LYRA, NORTHMOOR), (WESTHAVEN, NORTHMOOR), (LYRA,)]
+    indexes = [
+        3 if OWNERS[block] == LYRA and block % 2 else block % 3 for block in range(100, GRAPH.block_count)
+    ]
+    graph = replace(GRAPH, site_sets=site_sets, site_set_indexes=indexes)
+    survivor, _ = build_balancer(has_runnable_jobs=False, graph=graph, lyra=40, westhaven=35)
+    donor, schedule = build_balancer(graph=graph, lyra=30, westhaven=35, northmoor=35)
+    for moves in (
+        survivor.plan_takeover(NORTHMOOR),
+        survivor.plan_demand(NORTHMOOR),
+        donor.plan_donation(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA),
+    ):
+        assert moves and all(graph.can_run(move.block, move.owner) for move in moves)
+        assert all(graph.can_run(100 + move.block, move.owner) for move in moves if move.block < 100)

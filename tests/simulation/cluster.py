@@ -35,6 +35,7 @@ from tests.simulation.settings import (
     Settings,
     build_shared_expander,
     build_small_plan,
+    restrict_plan,
 )
 
 logger = logging.getLogger(__name__)
@@ -50,7 +51,7 @@ class SimulatedCluster:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self.config = settings.build_cluster_config()
-        self.plan = build_small_plan(settings.plan_seed)
+        self.plan = restrict_plan(build_small_plan(settings.plan_seed), settings.site_sets)
         self.monitor = Monitor(self.config)
         self.pipeline = PipelineBehavior(Random(f"pipeline-{settings.seed}"), **settings.pipeline)
         self.fabric = SimulatedFabric(self.config, Random(f"network-{settings.seed}"))

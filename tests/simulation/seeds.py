@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+import itertools
 from random import Random
 
 from skyledger.config.campaign import Policy
@@ -9,11 +10,15 @@ from skyledger.protocol.records import MoveReason
 from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.invariants.violations import check_rule
+from tests.simulation.operations import RandomOperator
 from tests.simulation.settings import SITES, Settings
 
 PLAN_COUNT = 8
 CAMPAIGN_WINDOW_S = 8.0
 PUBLICATION_WINDOW_S = 1.2
+# By `seed % 16`: the seeds in which operators act during the faults, with two variants.
+OPERATED_SEEDS = (11, 13, 14, 15)
+CANCELLING_SEED, RESTRICTED_SEED = 13, 14
 
 
 class Profile(enum.Enum):
@@ -45,6 +50,8 @@ def draw_settings(seed: int) -> Settings:
             checkpoint_interval_s=random.choice((0.0, 0.4, 2.0)),
             push_borders_early=random.random() < 0.7,
         ),
+        # Every image stays readable after the loss of any one site.
+        site_sets=tuple(itertools.combinations(SITES, 2)) if seed % 16 == RESTRICTED_SEED else (),
         pipeline={
             "job_seconds": random.choice((0.1, 0.3, 0.5)),
             "image_bytes": random.choice((16, 16, 16, 24_000)),
@@ -108,7 +115,12 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
         await asyncio.gather(injector.inject_faults(fault_count, window_s), *losses)
 
     async def operate_campaign() -> None:
+        operator, variant = RandomOperator(cluster), cluster.settings.seed % 16
+        if variant == CANCELLING_SEED:
+            await operator.submit_and_cancel(CAMPAIGN_WINDOW_S / 2)
         await cluster.submit_campaign(site=random.choice(SITES))
+        if variant in OPERATED_SEEDS:
+            await operator.run_operations(CAMPAIGN_WINDOW_S)
         await cluster.wait_for_acceptance()
         if not is_publication_deferred:
             await asyncio.gather(

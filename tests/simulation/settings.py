@@ -1,9 +1,10 @@
 """The parameters of one simulation, and the cluster, campaign and plan that they describe."""
 
 import functools
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from skyledger.config.campaign import CampaignConfig, ExposuresConfig, Policy, SkyConfig, SyntheticExposures
@@ -50,6 +51,7 @@ class Settings:
     liveness_timeout_s: float = 180.0
     policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0, reassign="all"))
     shares: tuple[float, ...] = (40, 35, 25)
+    site_sets: tuple[tuple[str, ...], ...] = ()  # Image blocks take turns at being readable only there.
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
 
     def build_cluster_config(self) -> ClusterConfig:
@@ -85,6 +87,15 @@ def build_small_plan(plan_seed: int) -> Plan:
     return assemble_plan(
         exposures, Camera("pair", ("0", "1"), corners), SKY, resolve_pipeline(pipeline.PIPELINE)
     )
+
+
+@functools.cache
+def restrict_plan(plan: Plan, site_sets: tuple[tuple[str, ...], ...]) -> Plan:
+    if not site_sets:
+        return plan
+    indexes = [block % len(site_sets) for block in range(plan.graph.shard_count, plan.graph.block_count)]
+    graph = msgspec.structs.replace(plan.graph, site_sets=list(site_sets), site_set_indexes=indexes)
+    return replace(plan, graph=graph)
 
 
 @functools.cache

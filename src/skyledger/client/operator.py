@@ -11,6 +11,7 @@ from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, Network, ReplyT, RequestT, RpcError
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import operator
 from skyledger.protocol.control import COMMIT_ACTION, Action, AuditRecord, CommitAction
 from skyledger.protocol.files import describe_document
@@ -33,6 +34,16 @@ def get_operator_name() -> str:
         return os.environ.get("SKYLEDGER_OPERATOR") or getpass.getuser()
     except (KeyError, OSError):  # A container's user may have no name.
         return f"uid {os.getuid()}"
+
+
+def _select_shares(shares: dict[str, float], graph: BlockGraph, status: Status) -> dict[str, float]:
+    """Leave out the sites that are drained or fenced, unless some job can run nowhere else."""
+    selected = {
+        name: share
+        for name, share in shares.items()
+        if share and not (status.sites[name].drain or status.sites[name].fenced)
+    }
+    return selected if selected and not any(map(selected.keys().isdisjoint, graph.site_sets)) else shares
 
 
 class OperatorClient:
@@ -76,8 +87,9 @@ class OperatorClient:
         for site in config.shares:
             if site not in self.cluster.sites:
                 raise InputError(f"shares.{site}: the cluster's sites are {', '.join(self.cluster.sites)}")
+        shares = _select_shares(config.shares, plan.graph, await self.get_status())
         contents, owners = await asyncio.gather(
-            asyncio.to_thread(encode_plan, plan), asyncio.to_thread(assign_blocks, plan.graph, config.shares)
+            asyncio.to_thread(encode_plan, plan), asyncio.to_thread(assign_blocks, plan.graph, shares)
         )
         file = describe_document(config.name, contents)
         await self.stores.put_files([(file, contents)])

@@ -6,7 +6,7 @@ from skyledger.ledger.state import Campaign
 
 
 def can_move(campaign: Campaign, block: int, site: str) -> bool:
-    """A patch block stays with its shard's interior, because all those images would otherwise cross a link."""
+    """A patch block stays with its shard's interior, whose images would otherwise all cross a link."""
     graph, records = campaign.graph, campaign.records
     if not graph.site_sets:
         return True

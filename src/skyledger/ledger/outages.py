@@ -34,7 +34,7 @@ def describe_drain_blockers(ledger: Ledger, report: SiteReport, sites: Sites) ->
             yield f"{len(movable):,} block(s) are neither accepted nor given away"
         if done_job_count and report.failed_job_count:
             yield f"{report.failed_job_count:,} failed job(s) must be retried or excluded"
-        if done_job_count and (campaign.is_paused or report.is_paused):
+        if done_job_count and (campaign.is_paused or report.capacity.is_paused):
             yield "started blocks cannot finish during a pause"
         has_no_workers = report.capacity.is_known and not report.capacity.worker_count
         if immovable and not (report.is_quiescent or has_no_workers):

@@ -77,7 +77,7 @@ def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) 
         stale=aged.age_s > STALE_AFTER_S or report.version == (0, 0),
         age_s=round(aged.age_s, 3),
         fenced=report.site in modes.silent or report.site in modes.fenced,
-        paused=report.is_paused,
+        paused=report.capacity.is_paused,
         drain="draining" if report.site in modes.drained else None,
         owned_job_count=totals.job_count,
         accepted_job_count=accepted_count,

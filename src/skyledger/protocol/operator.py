@@ -47,7 +47,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     stale: bool
     age_s: float
     fenced: bool
-    paused: bool = False  # By `pause --local`.
+    paused: bool = False  # By its own operator.
     drain: Literal["draining", "drained"] | None = None  # "drained": it may be switched off.
     drain_blockers: tuple[str, ...] = ()  # What a draining site waits for.
     owned_job_count: int

@@ -21,6 +21,7 @@ class Capacity(Message, frozen=True):
     has_runnable_jobs: bool = False
     image_seconds: float | None = None  # Mean slot-seconds per job, once observed.
     patch_seconds: float | None = None
+    is_paused: bool = False  # By its own operator. It cannot work, but keeps what it has started.
 
 
 class SiteReport(Message, frozen=True):

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from skyledger.ledger.state import Ledger
+from skyledger.protocol.control import AuditRecord, Cancel, CommitAction, Pause, Resume
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.ledger import Checkpoint, Decision, Proposal, Reassign
 from skyledger.protocol.records import BlockRecord, CampaignSpec, Release
@@ -14,6 +15,7 @@ class CampaignFacts(NamedTuple):
     spec: CampaignSpec
     records: dict[int, BlockRecord]
     release: Release | None
+    actions: tuple[AuditRecord, ...]
 
     def get_manifest(self, block: int) -> FileRef | None:
         seal = self.records[block].seal
@@ -29,13 +31,24 @@ class CampaignFacts(NamedTuple):
     def is_complete(self) -> bool:
         return all(map(self.get_manifest, self.records))
 
+    @property
+    def is_cancelled(self) -> bool:
+        return any(isinstance(record.action, Cancel) for record in self.actions)
+
+    @property
+    def is_paused(self) -> bool:
+        changes = [record.action for record in self.actions if isinstance(record.action, Pause | Resume)]
+        return changes[-1:] == [Pause()]
+
 
 LedgerFacts = dict[str, CampaignFacts]
 
 
 def copy_facts(ledger: Ledger) -> LedgerFacts:
     return {
-        name: CampaignFacts(campaign.spec, dict(campaign.records), campaign.header.release)
+        name: CampaignFacts(
+            campaign.spec, dict(campaign.records), campaign.header.release, tuple(campaign.actions)
+        )
         for name, campaign in ledger.campaigns.items()
     }
 
@@ -89,6 +102,11 @@ class LedgerChecker:
                 continue
             check_rule("R1", before.spec == after.spec, "the specification of campaign %s changed", name)
             check_rule("R5", before == after or not decision.refusal, "refused %s had an effect", proposal)
+            is_appended = after.actions[: len(before.actions)] == before.actions
+            check_rule("audit", is_appended, "%s rewrote the audit log", proposal)
+            if after.is_cancelled:
+                self._check_cancellation(proposal, before, after)
+                continue
             for block, record in after.records.items():
                 if record != before.records[block]:
                     self._check_record(proposal, before, after, block)
@@ -98,6 +116,19 @@ class LedgerChecker:
             for item in command.blocks:
                 record = facts[command.campaign].records[item.seal.manifest.block]
                 check_rule("R5", record.seal == item.seal, "an applied checkpoint left %s", record)
+
+    def _check_cancellation(self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts) -> None:
+        """An operator's cancellation revokes every block once, and no block changes after it."""
+        check_rule(
+            "P4", before.release is after.release is None, "%s is cancelled and published", after.spec.name
+        )
+        expected = before.records
+        if not before.is_cancelled:
+            check_rule("P2", isinstance(proposal.command, CommitAction), "%s cancelled a campaign", proposal)
+            expected = {
+                block: BlockRecord(block, old.owner, old.epoch + 1) for block, old in expected.items()
+            }
+        check_rule("R7", after.records == expected, "a cancelled campaign has the records %s", after.records)
 
     def _check_record(
         self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts, block: int

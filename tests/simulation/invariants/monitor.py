@@ -7,6 +7,7 @@ from collections import Counter
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.node.registry import LEDGER_GROUP, REGISTRY_GROUP
+from skyledger.protocol.control import COMMIT_ACTION, CommitAction
 from skyledger.protocol.ledger import Decision, Reassign
 from skyledger.protocol.operator import GET_STATUS, PUBLISH_RELEASE
 from skyledger.protocol.records import MoveReason
@@ -14,6 +15,7 @@ from skyledger.protocol.work import POLL_WORK, REPORT_WORK, Verdict
 from skyledger.registry.entries import ENTRY_CODEC
 from skyledger.registry.machine import RegistryMachine
 from tests.simulation.invariants.consensus import GroupChecker
+from tests.simulation.invariants.control import ControlChecker
 from tests.simulation.invariants.files import FileIndex, RegistryDisk, get_site
 from tests.simulation.invariants.ledger import LedgerChecker, LedgerFacts, copy_facts
 from tests.simulation.invariants.registry import RegistryChecker, summarize_registry
@@ -37,6 +39,7 @@ class Monitor:
         self.ledger = LedgerChecker(self.files)
         self.registry = RegistryChecker(self.files, self.ledger, pack_copies=3 if store_count >= 5 else 2)
         self.view = ViewChecker(self.ledger, self.registry)
+        self.control = ControlChecker(self.files, self.ledger, self.registry)
         # LOSS is legitimate only after a fault beyond the budget.
         self.allowed_moves = {MoveReason.REBALANCE, MoveReason.FENCE, MoveReason.STALL}
         self.event_counts: Counter[str] = self.registry.entry_counts
@@ -47,7 +50,10 @@ class Monitor:
         self, node: str, machine: LedgerMachine, data: bytes, decision: Decision
     ) -> None:
         previous, facts = self.ledger.facts, copy_facts(machine.ledger)
-        if self.ledger_group.check_entry(node, decision.sequence, data, (facts, machine.ledger.fenced_sites)):
+        if self.ledger_group.check_entry(node, decision.sequence, data, (facts, machine.ledger.site_modes)):
+            self.control.modes = machine.ledger.site_modes
+            if self.control.modes.drained:
+                self.allowed_moves.add(MoveReason.DRAIN)
             proposal = PROPOSAL_CODEC.decode(data)
             starts = (
                 start
@@ -61,6 +67,8 @@ class Monitor:
                 self.event_counts[f"refused {type(proposal.command).__name__}"] += 1
             elif isinstance(proposal.command, Reassign):
                 self._check_move(proposal.command, previous)
+            elif isinstance(proposal.command, CommitAction):
+                self.event_counts[type(proposal.command.record.action).__name__] += 1
 
     def observe_registry_entry(self, node: str, index: int, data: bytes, verdict: Verdict | None) -> None:
         machine = self.machines[node]
@@ -70,6 +78,8 @@ class Monitor:
     def observe_network_event(self, event: NetworkEvent) -> None:
         if event.method is PUBLISH_RELEASE:
             self._observe_publication(event)
+        elif event.method is COMMIT_ACTION and event.kind == "reply" and event.error is None:
+            self.control.check_acknowledgement(event.request)
         elif event.reply is None:
             return
         elif event.method is REPORT_WORK:
@@ -80,17 +90,21 @@ class Monitor:
             for lease in event.reply.leases:
                 view = self.ledger.history[machine.ledger.sequence][event.request.campaign]
                 self.registry.check_inputs(machine.site, view, lease.block, lease.inputs)
+                check_rule("pause", not (view.is_paused or view.is_cancelled), "%s was granted", lease)
         elif event.method is GET_STATUS:
-            self.view.check_status(event.reply, self.machines[event.target].ledger.sequence)
+            sequence = self.machines[event.target].ledger.sequence
+            self.view.check_status(event.reply, sequence)
+            self.control.check_status(event.reply, sequence)
 
     def _check_move(self, command: Reassign, previous: LedgerFacts) -> None:
         self.event_counts[f"{command.reason} move"] += bool(command.moves)
         check_rule("P1", command.reason in self.allowed_moves, "the faults do not justify %s", command)
-        if command.reason == MoveReason.REBALANCE:
+        self.control.check_recipients(command)
+        if command.reason in (MoveReason.REBALANCE, MoveReason.DRAIN):
             for block, record in previous[command.campaign].records.items():
                 if self.ledger.facts[command.campaign].records[block] != record:
                     done = self.registry.outcomes[command.campaign, block, record.epoch]
-                    check_rule("P1", not done, "rebalancing voided the jobs %s of %s", list(done), record)
+                    check_rule("P1", not done, "%s voided jobs %s of %s", command.reason, list(done), record)
 
     def _observe_publication(self, event: NetworkEvent) -> None:
         if event.kind == "request":

@@ -31,11 +31,13 @@ class ViewChecker:
         accepted, previous = status.accepted_job_count, self._accepted_counts[status.observer, name]
         check_rule("R9", accepted >= previous, "accepted_job_count fell from %d to %d", previous, accepted)
         self._accepted_counts[status.observer, name] = accepted
+        # A cancelled campaign shows the counts from just before its cancellation.
+        is_frozen = status.stale or status.state == "cancelled"
         is_justified = any(
             accepted == facts[name].count_accepted_jobs()
             and status.done_job_count <= self._registry.count_done_jobs(facts[name])
             and (status.release is None) == (facts[name].release is None)
             for index, facts in reversed(self._ledger.history.items())
-            if name in facts and (index == sequence or (status.stale and index < sequence))
+            if name in facts and (index == sequence or (is_frozen and index < sequence))
         )
         check_rule("R9", is_justified, "no ledger prefix up to %d justifies %s", sequence, status)

@@ -51,7 +51,9 @@ class Reassigner:
         recipients = [name for name in live_sites if not modes.is_disabled(name)]
         reports = {name: aged_reports[name].report for name in sorted([site, *recipients])}
         is_over = campaign is None or campaign.ledger.is_cancelled or campaign.ledger.is_complete
-        if is_over or reports[site].capacity.can_work:
+        capacity = reports[site].capacity
+        is_paused = capacity.is_paused or (campaign is not None and campaign.ledger.is_paused)
+        if is_over or is_paused or capacity.can_work:  # Workers may leave during a pause, which is no stall.
             self._could_work_at = get_time()
         if scheduler := self._dispatcher.scheduler:
             scheduler.queue.withheld_blocks = self._find_withheld_blocks(scheduler.campaign, reports[site])
@@ -73,8 +75,7 @@ class Reassigner:
         if campaign.site not in modes.drained:
             return set()
         started = draining.find_started_blocks(campaign, self._dispatcher.leases)
-        is_paused = campaign.ledger.is_paused or report.is_paused
-        is_working = report.capacity.can_work and not (report.is_quiescent or is_paused)
+        is_working = report.capacity.can_work and not (report.is_quiescent or campaign.ledger.is_paused)
         return draining.find_surplus_blocks(campaign, started, is_working=is_working)
 
     def _plan_fence(self, campaign: SiteCampaign, reports: dict[str, SiteReport]) -> Reassign | None:

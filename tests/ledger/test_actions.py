@@ -1,0 +1,129 @@
+import itertools
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.ledger.audit_log import build_audit_log
+from skyledger.ledger.machine import LedgerMachine
+from skyledger.ledger.rules import describe_retention
+from skyledger.ledger.state import Ledger
+from skyledger.protocol import control
+from skyledger.protocol.control import CommitAction, JobSet
+from skyledger.protocol.ledger import CreateCampaign, Publish, Rejoin, SiteModes
+from skyledger.protocol.records import Release
+from tests.ledger.fixtures import (
+    CAMPAIGN,
+    GRAPH,
+    I0,
+    I1,
+    LYRA,
+    NORTHMOOR,
+    PIPELINE,
+    WESTHAVEN,
+    LedgerHarness,
+    build_seal,
+    build_spec,
+)
+
+
+def build_exclusion(block, *jobs):
+    return control.ExcludeJobs([JobSet(block, BitMap(jobs).serialize())])
+
+
+def test_a_request_that_is_delivered_again_has_no_effect():
+    ledger = LedgerHarness()
+    ledger.commit_action(control.Pause())
+    pause = CommitAction(CAMPAIGN, ledger.campaign.actions[-1])
+    ledger.commit_action(control.Resume())
+    assert ledger.apply_command(LYRA, pause).refusal is None
+    assert not ledger.campaign.is_paused and len(ledger.campaign.actions) == 3
+
+
+def test_overlapping_deltas_and_snapshots_give_the_same_facts():
+    ledger, copy, restored = LedgerHarness(), Ledger(), LedgerMachine()
+    update = replace(PIPELINE, version="2")
+    for action, reason in (
+        (build_exclusion(I0, 1, 2), "trail"),
+        (build_exclusion(I0, 2, 3), "cloud"),
+        (control.UpdatePipeline(update), ""),
+        (control.UpdatePipeline(PIPELINE), "rollback"),
+        (control.Pause(), ""),
+        (control.DrainSite(LYRA), ""),
+    ):
+        assert ledger.commit_action(action, reason=reason) is None
+        copy.apply_delta(ledger.machine.ledger.build_delta(max(0, copy.sequence - 2)))
+    restored.restore(ledger.machine.take_snapshot())
+    for facts in (copy, restored.ledger):
+        campaign = facts.campaigns[CAMPAIGN]
+        assert campaign.actions == ledger.campaign.actions and campaign.is_paused
+        assert campaign.exclusions == {I0: [(BitMap([1, 2]), "trail"), (BitMap([3]), "cloud")]}
+        assert (campaign.pipeline, campaign.pipelines) == (PIPELINE, [PIPELINE, update])
+        assert facts.site_modes == SiteModes(drained=(LYRA,))
+
+
+@pytest.mark.parametrize(
+    ("action", "reason", "message"),
+    [
+        (build_exclusion(I0, 1), " ", "reason is empty"),
+        (build_exclusion(I0, 100), "trail", "has no job 100"),
+        (build_exclusion(-1, 0), "trail", "has no block -1"),
+        (control.RetryJobs([JobSet(I0, b"text")]), "", "not a serialized bitmap"),
+        (control.RetryJobs([JobSet(I0, b"")]), "", "not a serialized bitmap"),
+        (control.Pause(), "x" * 1001, "reason has 1001 characters"),
+        (control.Published(b""), "", "not an operator's action"),
+        (control.DrainSite(NORTHMOOR), "", "only an operator of northmoor"),
+        (control.UpdatePipeline(replace(PIPELINE, parameters={"gain": 2})), "", "already names"),
+        (control.UpdatePipeline(replace(PIPELINE, version="2", patch=PIPELINE.image)), "", "patch.inputs"),
+    ],
+    ids=itertools.count(),
+)
+def test_invalid_action_is_refused_and_not_recorded(action, reason, message):
+    ledger = LedgerHarness()
+    assert message in ledger.commit_action(action, reason=reason)
+    assert len(ledger.campaign.actions) == 1
+
+
+def test_cancellation_revokes_accepted_blocks_and_admits_the_next_campaign():
+    ledger = LedgerHarness()
+    ledger.accept_blocks(NORTHMOOR, build_seal(I0))
+    assert ledger.commit_action(control.Cancel()) is ledger.commit_action(control.Cancel()) is None
+    assert {describe_retention(ledger.campaign, item).epoch for item in ledger.campaign.records.values()} == {
+        2
+    }
+    for refusal in (
+        ledger.commit_action(control.Resume()),
+        ledger.accept_blocks(NORTHMOOR, build_seal(I1, epoch=2)).refusal,
+        ledger.move_blocks(NORTHMOOR, LYRA, I1, epoch=2).refusal,
+        ledger.apply_command(LYRA, Publish(CAMPAIGN, Release(b"", {}))).refusal,
+        ledger.apply_command(LYRA, CreateCampaign(build_spec(), [LYRA] * 5)).refusal,
+    ):
+        assert "is cancelled" in refusal
+    assert ledger.apply_command(LYRA, CreateCampaign(build_spec(name="dr2"), [LYRA] * 5)).refusal is None
+
+
+def test_rejoining_does_not_end_an_operators_fence():
+    ledger = LedgerHarness()
+    ledger.move_blocks(NORTHMOOR, LYRA, I0)
+    ledger.commit_action(control.FenceSite(NORTHMOOR), reason="bad disks")
+    ledger.apply_command(NORTHMOOR, Rejoin())
+    assert "takes no blocks" in ledger.move_blocks(LYRA, NORTHMOOR, I0, epoch=2).refusal
+    ledger.commit_action(control.ResumeSite(NORTHMOOR), WESTHAVEN)
+    assert ledger.machine.ledger.fenced_sites == ()
+    entries = build_audit_log(GRAPH, ledger.campaign.actions, ledger.campaign.history)
+    assert [(entry.site, entry.action, entry.reason) for entry in entries] == [
+        (LYRA, "submit", ""),
+        (NORTHMOOR, "reassign", "fence"),
+        (LYRA, "fence_site", "bad disks"),
+        (NORTHMOOR, "rejoin", ""),
+        (WESTHAVEN, "resume_site", ""),
+    ]
+
+
+def test_another_site_cannot_end_a_drain_even_by_fencing_first():
+    ledger = LedgerHarness()
+    ledger.commit_action(control.DrainSite(NORTHMOOR), NORTHMOOR)
+    ledger.commit_action(control.FenceSite(NORTHMOOR))
+    assert ledger.commit_action(control.ResumeSite(NORTHMOOR)) is None
+    assert "may end its drain" in ledger.commit_action(control.ResumeSite(NORTHMOOR))
+    assert ledger.machine.ledger.site_modes == SiteModes(drained=(NORTHMOOR,))

@@ -1,0 +1,47 @@
+"""What operators' actions promise, checked on ledger transitions, leases and statuses."""
+
+from skyledger.protocol.control import CommitAction
+from skyledger.protocol.ledger import Reassign, SiteModes
+from skyledger.protocol.operator import Status
+from tests.simulation.invariants.files import FileIndex, is_at_two_sites
+from tests.simulation.invariants.ledger import LedgerChecker
+from tests.simulation.invariants.registry import RegistryChecker
+from tests.simulation.invariants.violations import check_rule
+
+
+class ControlChecker:
+    def __init__(self, files: FileIndex, ledger: LedgerChecker, registry: RegistryChecker) -> None:
+        self.modes = SiteModes()
+        self._files = files
+        self._ledger = ledger
+        self._registry = registry
+
+    def check_recipients(self, command: Reassign) -> None:
+        graph = self._ledger.facts[command.campaign].spec.graph
+        for move in command.moves:
+            check_rule("readable_at", graph.can_run(move.block, move.owner), "%s cannot run", move)
+            is_barred = move.owner in (*self.modes.drained, *self.modes.fenced)
+            is_allowed = move.owner == command.previous_owner or not is_barred
+            check_rule("drain", is_allowed, "%s was applied under %s", move, self.modes)
+
+    def check_acknowledgement(self, request: CommitAction) -> None:
+        campaigns = self._ledger.facts
+        count = sum(campaign.actions.count(request.record) for campaign in campaigns.values())
+        is_repeated_cancel = not count and request.campaign and campaigns[request.campaign].is_cancelled
+        check_rule("audit", count == 1 or is_repeated_cancel, "%s is recorded %d times", request, count)
+
+    def check_status(self, status: Status, sequence: int) -> None:
+        """A site that calls itself drained has no unaccepted result, and no copy that the others lack."""
+        site = status.observer
+        if status.sites[site].drain != "drained":
+            return
+        self._registry.entry_counts["drained status"] += 1
+        for view in self._ledger.history[sequence].values():
+            for block, record in view.records.items():
+                if record.owner == site and record.seal is None:
+                    done = self._registry.outcomes[view.spec.name, block, record.epoch]
+                    check_rule("drain", not done, "drained %s has done jobs in %s", site, record)
+                for file in self._ledger.list_needed_files(view, block):
+                    copies = self._files.count_synced_copies(file)
+                    del copies[site]
+                    check_rule("drain", is_at_two_sites(copies), "%s depends on drained %s", file, site)

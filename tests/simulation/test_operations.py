@@ -1,0 +1,86 @@
+"""Pausing, cancelling, draining and fencing."""
+
+import asyncio
+
+import pytest
+
+from skyledger.config.campaign import Policy
+from skyledger.protocol.control import Cancel, DrainSite, FenceSite, ResumeSite
+from skyledger.protocol.operator import PREVIEW_FENCE
+from skyledger.protocol.records import MoveReason
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import InputError, ReleaseRefusedError
+from tests.simulation.cluster import CAMPAIGN, POLL_INTERVAL_S, SimulatedCluster
+from tests.simulation.invariants.outcome import check_accepted_manifests
+from tests.simulation.scripting import count_done_jobs, list_move_reasons, simulate_cluster, start_campaign
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+
+NO_AUTOMATIC_FENCE = Policy(fence_after_s=3600)
+
+
+async def drain_site(cluster: SimulatedCluster, site: str) -> None:
+    await cluster.operators[site].commit_action(None, DrainSite(site))
+    async with asyncio.timeout(cluster.settings.liveness_timeout_s):
+        while (await cluster.operators[site].get_status()).sites[site].drain != "drained":
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+
+@simulate_cluster(policy=NO_AUTOMATIC_FENCE, pipeline={"job_seconds": 0.3})
+async def test_a_drained_site_can_be_switched_off_and_no_job_runs_twice(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster, done_job_count=1)
+    await drain_site(cluster, LYRA)
+    assert count_done_jobs(cluster, LYRA) > 0 and MoveReason.DRAIN in list_move_reasons(cluster)
+    cluster.destroy_site(LYRA)
+    await cluster.finish_campaign()
+    assert set(cluster.pipeline.start_counts.values()) == {1}
+    await cluster.submit_campaign("dr2", WESTHAVEN)
+    assert {record.owner for record in cluster.campaign.records.values()} == {WESTHAVEN, NORTHMOOR}
+
+
+@simulate_cluster(
+    policy=NO_AUTOMATIC_FENCE,
+    pipeline={"job_seconds": 0.3},
+    site_sets=((NORTHMOOR,), (NORTHMOOR, LYRA), (NORTHMOOR, WESTHAVEN)),
+    shares=(1, 1, 6),
+)
+async def test_an_operators_fence_lasts_until_the_site_is_resumed(cluster: SimulatedCluster) -> None:
+    operator = cluster.operators[LYRA]
+    await start_campaign(cluster)
+    cluster.isolate_site(NORTHMOOR)
+    cost = await operator.call_leader(PREVIEW_FENCE, FenceSite(NORTHMOOR))
+    await operator.commit_action(None, FenceSite(NORTHMOOR))
+    await asyncio.sleep(2)
+    cluster.heal_site(NORTHMOOR)
+    status = await operator.get_status()
+    assert status.reassigned_job_count >= cost.moved_job_count > 0
+    (problem,) = status.problems
+    assert "wait for northmoor: no site in service can read their raw images" in problem
+    await asyncio.sleep(4)
+    site = (await operator.get_status()).sites[NORTHMOOR]
+    assert site.fenced and not site.stale and not cluster.campaign.is_complete
+    await operator.commit_action(None, ResumeSite(NORTHMOOR))
+    await cluster.wait_for_acceptance()
+
+
+@simulate_cluster(policy=NO_AUTOMATIC_FENCE, pipeline={"job_seconds": 0.1})
+async def test_a_cancellation_deletes_only_that_campaigns_files(cluster: SimulatedCluster) -> None:
+    operator = cluster.operators[LYRA]
+    await cluster.submit_campaign()
+    first_release = await cluster.finish_campaign()
+    with pytest.raises(InputError, match="is published"):
+        await operator.commit_action(CAMPAIGN, Cancel())
+    await cluster.submit_campaign("dr2")
+    await cluster.wait_until(lambda: cluster.campaign.count_accepted_jobs(), "a block is accepted")
+    await operator.commit_action("dr2", Cancel())
+    with pytest.raises(ReleaseRefusedError, match="is cancelled") as refusal:
+        await publish_release(operator, "dr2")
+    assert refusal.value.is_permanent
+    await cluster.submit_campaign("dr3")
+    await cluster.finish_campaign()
+    files = cluster.monitor.files
+    remaining = [
+        file for file in files.containers if file.campaign == "dr2" and files.list_intact_stores(file)
+    ]
+    assert remaining == [cluster.monitor.ledger.facts["dr2"].spec.plan]
+    assert await publish_release(operator, CAMPAIGN) == first_release
+    check_accepted_manifests(files, cluster.monitor.ledger.facts[CAMPAIGN], cluster.plan)
