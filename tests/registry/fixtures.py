@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import hash_manifests
-from skyledger.protocol.work import Completion, DurationSample, Failure, HeldLease
+from skyledger.protocol.work import Completion, DurationSample, Failure, HeldLease, PollRequest
 from skyledger.registry.entries import ENTRY_CODEC, BlockSealed
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.scheduling.leases import LeaseTable
@@ -57,10 +57,10 @@ class SiteHarness:
             Completion(CAMPAIGN, block, epoch, BitMap(jobs).serialize(), digest, len(jobs), [], b"")
         )
 
-    def fail_jobs(self, block, jobs, attempt):
+    def fail_jobs(self, block, jobs, attempt, message="OSError: bad\ntrace", **fields):
         labels = [f"job {job}" for job in jobs]
         self.apply_entry(
-            Failure(CAMPAIGN, block, 1, BitMap(jobs).serialize(), attempt, 1.0, "OSError: bad\ntrace", labels)
+            Failure(CAMPAIGN, block, 1, BitMap(jobs).serialize(), attempt, 1.0, message, labels, **fields)
         )
 
     def seal_block(self, block, **arguments):
@@ -77,8 +77,10 @@ class SiteHarness:
     def observe_duration(self, block, slot_seconds):
         self.scheduler.durations.add_sample(DurationSample(block, slot_seconds, 100))
 
-    def poll_work(self, name, slot_count, held=(), now=0.0):
-        worker = self.leases.update_worker(name, next(self._counter), slot_count, now)
+    def poll_work(self, name, slot_count, held=(), now=0.0, samples=(), **fields):
+        request = PollRequest(name, next(self._counter), slot_count, CAMPAIGN, [], [], [], **fields)
+        worker = self.leases.update_worker(request, now)
+        self.scheduler.record_samples(worker, samples, now)
         empty = BitMap().serialize()
         self.scheduler.update_leases(
             worker,

@@ -3,7 +3,7 @@ from pyroaring import BitMap
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.work import Completion
 from skyledger.registry.entries import BlockSealed, Donation, Relocation
-from skyledger.registry.leader.reporting import describe_failed_jobs
+from skyledger.registry.failure_queries import describe_failed_jobs
 from skyledger.registry.machine import RegistryMachine
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, LedgerHarness, build_seal
 from tests.registry.fixtures import SiteHarness

@@ -89,9 +89,9 @@ def test_image_block_whose_readers_are_all_donated_is_still_leased():
 
 def test_block_is_not_leased_while_its_donation_is_being_committed():
     site = SiteHarness()
-    site.scheduler.queue.withheld_blocks = {I0}
+    site.scheduler.queue.withhold_blocks({I0})
     assert {lease.block for lease in site.poll_work("a", 1000)} == {I1, BORDER}
-    site.scheduler.queue.withheld_blocks.clear()
+    site.scheduler.queue.withhold_blocks(set())
     assert {lease.block for lease in site.poll_work("b", 1000)} == {I0}
 
 

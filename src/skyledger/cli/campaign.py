@@ -127,6 +127,8 @@ def _print_status(status: Status) -> None:
     for name, site in status.sites.items():
         if site.drain_blockers:
             print(f"draining {name}: {'; '.join(site.drain_blockers)}")
+        for item in site.refused_workers:
+            print(f"{item.worker_count} worker(s) at {name} ({', '.join(item.workers)}): {item.problem}")
     for problem in status.problems:
         print(f"problem: {problem}")
     if status.release:

@@ -84,6 +84,7 @@ def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) 
         done_job_count=accepted_count + unaccepted_count,
         refused_job_count=report.refused_job_count,
         refused_file_count=report.refused_file_count,
+        refused_workers=report.refused_workers,
         failed_job_count=report.failed_job_count,
         worker_count=report.capacity.worker_count,
         slot_count=report.capacity.slot_count,

@@ -1,8 +1,35 @@
-"""Between an operator and the registry leader of any site, about that site's jobs."""
+"""Between an operator and a registry leader, about individual jobs."""
+
+from collections.abc import Mapping
+from typing import Literal
+
+from pyroaring import BitMap
 
 from skyledger.config.cluster import Role
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
-from skyledger.protocol.files import Message
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.control import JobSet
+from skyledger.protocol.files import FileRef, Message
+from skyledger.protocol.operator import CampaignQuery
+from skyledger.protocol.work import Failure
+
+MAX_QUERY_BLOCKS = 256
+
+JobState = Literal[
+    "accepted",
+    "sealed",
+    "done",
+    "running",
+    "queued",
+    "waiting",  # For inputs, or for the plan.
+    "paused",
+    "exhausted",
+    "moving",  # To another site.
+    "cancelled",
+    "unknown",  # Its owner did not answer.
+]
+DONE_STATES = ("accepted", "sealed", "done")
 
 
 class SitePause(Message, frozen=True, tag="pause"):
@@ -11,5 +38,61 @@ class SitePause(Message, frozen=True, tag="pause"):
     is_paused: bool
 
 
+class CampaignSummary(Message, frozen=True):
+    name: str
+    plan: FileRef
+    pipeline: PipelineSpec  # The current version.
+
+
+class JobQuery(Message, frozen=True):
+    campaign: str
+    jobs: list[JobSet]  # At most MAX_QUERY_BLOCKS.
+
+
+class FailureGroup(Message, frozen=True):
+    """One site's jobs that have no outcome, are not excluded, and last failed with `cause`."""
+
+    cause: str
+    message: str  # The first line of the latest failure.
+    retrying: list[JobSet]
+    exhausted: list[JobSet]
+    examples: list[str]
+    workers: list[str]
+    versions: list[str]
+
+
+class FailureReport(Message, frozen=True):
+    failure: Failure
+    is_substitute: bool  # No report of the requested jobs was kept; this one has the same cause.
+
+
+class MissingInput(Message, frozen=True):
+    block: int
+    job_count: int
+    transfer: str | None  # Set if only the transfer or repair of its files is outstanding.
+
+
+class JobGroup(Message, frozen=True):
+    """Jobs of one block that are in the same state for the same reason."""
+
+    block: int
+    jobs: bytes
+    owner: str
+    epoch: int
+    state: JobState
+    detail: str
+    exclusion_reason: str | None  # An operator's; it has no effect on a job that was done first.
+    missing_inputs: list[MissingInput]
+
+
+def encode_job_sets(jobs: Mapping[int, BitMap]) -> list[JobSet]:
+    return [JobSet(block, serialize_jobs(jobs[block])) for block in sorted(jobs)]
+
+
 _OPERATOR = (Role.OPERATOR,)
 PAUSE_SITE = Method("site.pause", SitePause, type(None), _OPERATOR)  # Only for the site's own operators.
+GET_CAMPAIGN_SUMMARY = Method("jobs.campaign", CampaignQuery, CampaignSummary, _OPERATOR, _OPERATOR)
+LIST_FAILURES = Method("jobs.failures", CampaignQuery, list[FailureGroup], _OPERATOR, _OPERATOR)
+LIST_FAILURE_REPORTS = Method("jobs.reports", JobQuery, list[FailureReport], _OPERATOR, _OPERATOR)
+# A leader forwards an operator's query to the jobs' owners, to which it already has connections.
+EXPLAIN_JOBS = Method("jobs.explain", JobQuery, list[JobGroup], _OPERATOR, (Role.OPERATOR, Role.REGISTRY))

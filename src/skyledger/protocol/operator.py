@@ -43,6 +43,14 @@ class Transfer(msgspec.Struct, frozen=True, order=True):
     size: int
 
 
+class RefusedWorkers(msgspec.Struct, frozen=True):
+    """Workers that get no jobs, or only probes, for the same reason."""
+
+    problem: str
+    worker_count: int
+    workers: tuple[str, ...]  # The first few.
+
+
 class SiteStatus(msgspec.Struct, kw_only=True):
     stale: bool
     age_s: float
@@ -62,6 +70,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     slot_seconds: SlotUsage
     inbound_links: dict[str, dict[str, int]]  # `LinkCounters` fields, by source site.
     slow_transfers: tuple[Transfer, ...] = ()  # The worst few inbound ones.
+    refused_workers: tuple[RefusedWorkers, ...] = ()
 
 
 class Status(msgspec.Struct, kw_only=True):

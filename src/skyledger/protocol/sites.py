@@ -6,7 +6,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.ledger import Receipt
-from skyledger.protocol.operator import SlotUsage, Transfer
+from skyledger.protocol.operator import RefusedWorkers, SlotUsage, Transfer
 from skyledger.protocol.storage import Availability
 
 OFFER_HOLD_S = 3.0
@@ -35,6 +35,7 @@ class SiteReport(Message, frozen=True):
     capacity: Capacity = Capacity()
     is_quiescent: bool = False  # Nothing is running or can be started, sealed, fetched or proposed.
     problems: tuple[str, ...] = ()
+    refused_workers: tuple[RefusedWorkers, ...] = ()
     refused_job_count: int = 0
     refused_file_count: int = 0
     failed_job_count: int = 0

@@ -7,12 +7,14 @@ from pyroaring import BitMap
 
 from skyledger.ledger.state import Campaign
 from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.control import Action, LedgerEvent, RetryJobs, UpdatePipeline
 from skyledger.protocol.files import FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.operator import SlotUsage
 from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.work import Completion, Failure, Verdict
 from skyledger.registry.entries import ViewFrozen
+from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
 
 
@@ -25,6 +27,7 @@ class SiteFacts(msgspec.Struct, array_like=True):
     refused_job_count: int = 0
     slot_seconds: SlotUsage = msgspec.field(default_factory=SlotUsage)
     frozen_view: ViewFrozen | None = None
+    failures: FailureTable = msgspec.field(default_factory=FailureTable)  # Of the blocks in `progress`.
 
 
 class SiteCampaign:
@@ -46,6 +49,30 @@ class SiteCampaign:
             and epoch in (None, record.epoch)
             and (progress is None or progress.donated_to is None)
         )
+
+    def select_needed_jobs(self, block: int, epoch: int, jobs: BitMap) -> BitMap:
+        """Return those of `jobs` for which the site would accept an outcome under `epoch`."""
+        if not self.is_assigned(block, epoch):
+            return BitMap()
+        progress = self.progress.get(block)
+        return jobs - progress.done if progress else jobs
+
+    def select_runnable_jobs(self, block: int, jobs: BitMap) -> BitMap:
+        """Return those of `jobs` that are not done, out of attempts or excluded."""
+        progress = self.progress.get(block)
+        return self.remove_excluded_jobs(
+            block, jobs - progress.done - progress.exhausted if progress else jobs
+        )
+
+    def remove_excluded_jobs(self, block: int, jobs: BitMap) -> BitMap:
+        for excluded, _ in self.ledger.exclusions.get(block, ()):
+            jobs = jobs - excluded
+        return jobs
+
+    def is_current_failure(self, failure: Failure) -> bool:
+        """An attempt with a replaced version of the pipeline says nothing about the current one."""
+        is_current_version = failure.pipeline_version in ("", self.ledger.pipeline.version)
+        return is_current_version and self.is_assigned(failure.block, failure.epoch)
 
     def get_local_seal(self, block: int) -> Seal | None:
         """Return the seal of a block that is sealed here and not yet accepted."""
@@ -145,8 +172,21 @@ class SiteCampaign:
 
     def record_failure(self, failure: Failure) -> None:
         self.facts.slot_seconds.redone += failure.slot_seconds
-        if self.is_assigned(failure.block, failure.epoch):
-            self._open_block(failure.block).record_failure(failure, self.policy.max_attempts)
+        if self.is_current_failure(failure):
+            progress, jobs = self._open_block(failure.block), BitMap.deserialize(failure.jobs)
+            if counted := progress.record_failure(jobs, failure.attempt, self.policy.max_attempts):
+                self.facts.failures.add_failure(failure, counted, self.progress)
+
+    def record_action(self, action: Action | LedgerEvent) -> None:
+        """Follow an operator's action that has just entered the site's copy of the ledger."""
+        match action:
+            case RetryJobs(job_sets):
+                for item in job_sets:
+                    if progress := self.progress.get(item.block):
+                        progress.reset_attempts(BitMap.deserialize(item.jobs))
+            case UpdatePipeline():
+                for progress in self.progress.values():
+                    progress.reset_attempts(progress.find_failed_jobs())
 
     def record_seal(self, seal: Seal) -> None:
         block = seal.manifest.block
@@ -182,6 +222,8 @@ class SiteCampaign:
                 self.facts.slot_seconds.redone += progress.slot_seconds
         elif record.seal is not None:
             self.progress.pop(record.block, None)
+        if self.facts.failures.groups and record.block not in self.progress:
+            self.facts.failures.remove_block(record.block)
 
     def _open_block(self, block: int) -> BlockProgress:
         if block not in self.progress:

@@ -2,6 +2,7 @@
 
 from skyledger.protocol.codec import Codec
 from skyledger.protocol.files import Message, Seal
+from skyledger.protocol.jobs import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Move, Receipt
 from skyledger.protocol.work import Completion, Failure
 
@@ -68,6 +69,7 @@ Entry = (
     | StoresAudited
     | ViewFrozen
     | Relocation
+    | SitePause
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, version=1)
 

@@ -6,6 +6,7 @@ import msgspec
 
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.codec import Codec
+from skyledger.protocol.jobs import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.work import Completion, Failure, Verdict
 from skyledger.registry import entries
@@ -19,6 +20,7 @@ class _Snapshot(msgspec.Struct, array_like=True):
     campaigns: dict[str, SiteFacts]
     workers: list[str]
     audited_tokens: dict[str, int]
+    is_paused: bool
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, version=1)
@@ -31,6 +33,7 @@ class RegistryMachine:
         self.campaigns: dict[str, SiteCampaign] = {}
         self.workers: set[str] = set()
         self.audited_tokens: dict[str, int] = {}
+        self.is_paused = False  # By the site's own operator, for every campaign.
         self.observers: list[Callable[[Entry], None]] = []
 
     @property
@@ -76,13 +79,17 @@ class RegistryMachine:
                 self.campaigns[entry.campaign].facts.frozen_view = entry
             case entries.Relocation(previous_index, completion):
                 self.campaigns[completion.campaign].relocate_rows(completion.block, previous_index, index)
+            case SitePause(is_paused):
+                self.is_paused = is_paused
         for observer in self.observers:
             observer(entry)
         return verdict
 
     def take_snapshot(self) -> bytes:
         facts = {name: campaign.facts for name, campaign in self.campaigns.items()}
-        snapshot = _Snapshot(self.ledger.build_delta(0), facts, sorted(self.workers), self.audited_tokens)
+        snapshot = _Snapshot(
+            self.ledger.build_delta(0), facts, sorted(self.workers), self.audited_tokens, self.is_paused
+        )
         return _SNAPSHOT_CODEC.encode(snapshot)
 
     def restore(self, snapshot: bytes) -> None:
@@ -95,13 +102,17 @@ class RegistryMachine:
         }
         self.workers = set(state.workers)
         self.audited_tokens = state.audited_tokens
+        self.is_paused = state.is_paused
 
     def _copy_ledger(self, delta: LedgerDelta) -> None:
         for change in delta.campaigns:
             if campaign := self.campaigns.get(change.name):
                 for record in change.blocks:
                     campaign.close_block(record)
+        action_counts = {name: len(records.actions) for name, records in self.ledger.campaigns.items()}
         self.ledger.apply_delta(delta)
         for name, records in self.ledger.campaigns.items():
             if name not in self.campaigns:
                 self.campaigns[name] = SiteCampaign(self.site, records, SiteFacts())
+            for audit_record in records.actions[action_counts.get(name, 0) :]:
+                self.campaigns[name].record_action(audit_record.action)

@@ -9,7 +9,7 @@ import msgspec
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
-from skyledger.protocol import control, operator, sites, storage, work
+from skyledger.protocol import control, jobs, operator, sites, storage, work
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
@@ -48,6 +48,11 @@ class RegistryServer:
         self._route_to_leader(storage.SEND_HEARTBEAT, lambda duties: duties.monitor.receive_heartbeat)
         self._route_to_leader(work.POLL_WORK, lambda duties: duties.dispatcher.poll_work)
         self._route_to_leader(work.REPORT_WORK, lambda duties: duties.recorder.report_work)
+        self._route_to_leader(jobs.PAUSE_SITE, lambda duties: duties.triage.pause_site)
+        self._route_to_leader(jobs.GET_CAMPAIGN_SUMMARY, lambda duties: duties.triage.get_summary)
+        self._route_to_leader(jobs.LIST_FAILURES, lambda duties: duties.triage.list_failures)
+        self._route_to_leader(jobs.LIST_FAILURE_REPORTS, lambda duties: duties.triage.list_reports)
+        self._route_to_leader(jobs.EXPLAIN_JOBS, lambda duties: duties.triage.explain_jobs)
         self._route_to_leader(sites.GET_REPORTS, lambda duties: duties.reporter.get_reports)
         self._route_to_leader(sites.OFFER_BLOCK, lambda duties: duties.controller.receive_offer)
         self._route_to_leader(sites.PREFETCH_PACKS, lambda duties: duties.receiver.prefetch_packs)

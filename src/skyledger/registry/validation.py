@@ -7,6 +7,7 @@ from pyroaring import BitMap
 from skyledger.formats.rows_header import validate_completion
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.jobs import MAX_QUERY_BLOCKS, JobQuery
 from skyledger.protocol.operator import SubmitRequest
 from skyledger.protocol.records import CampaignSpec
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, Completion, Failure, PollRequest
@@ -58,6 +59,15 @@ def validate_poll(request: PollRequest, graph: BlockGraph | None) -> None:
             _check_block(graph, block)
     except (ValueError, IndexError) as error:
         raise RpcError(ErrorCode.INVALID, f"invalid poll from {request.worker}: {error}") from error
+
+
+def decode_job_query(query: JobQuery, graph: BlockGraph) -> dict[int, BitMap]:
+    try:
+        if len(query.jobs) > MAX_QUERY_BLOCKS:
+            raise ValueError(f"it names {len(query.jobs)} blocks; the limit is {MAX_QUERY_BLOCKS}")
+        return {item.block: _decode_jobs(graph, item.block, item.jobs) for item in query.jobs}
+    except (ValueError, IndexError) as error:
+        raise RpcError(ErrorCode.INVALID, f"invalid job query: {error}") from error
 
 
 def _check_block(graph: BlockGraph, block: int) -> None:

@@ -1,12 +1,13 @@
-"""Answers workers' polls."""
+"""Answers workers' polls. A poll is held while there is nothing to lease, and woken only to be answered."""
 
+import asyncio
 import itertools
+from dataclasses import dataclass
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.files import FileRef
-from skyledger.protocol.ledger import LedgerDelta, Receipt
-from skyledger.protocol.work import POLL_INTERVAL_S, Lease, PollReply, PollRequest
-from skyledger.registry.entries import BlockSealed, Entry, PlanHeld, SlotsUsed, WorkerChange
+from skyledger.protocol.ledger import LedgerDelta
+from skyledger.protocol.work import POLL_INTERVAL_S, Completion, Lease, PollReply, PollRequest
+from skyledger.registry.entries import Entry, PlanHeld, SlotsUsed, WorkerChange
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
@@ -17,6 +18,16 @@ from skyledger.system.clock import get_time, wait_for_event
 WORKER_TIMEOUT_S = 5.0
 TICK_INTERVAL_S = 0.25
 USAGE_INTERVAL_S = 0.5
+MAX_BUSY_HOLD_S = 0.5
+POLLS_PER_ITERATION = 32  # Of the event loop, which must also send Raft's heartbeats.
+
+
+@dataclass(slots=True)
+class _HeldPoll:
+    worker: WorkerState
+    request: PollRequest
+    is_answered: asyncio.Event
+    leases: list[Lease] | None = None
 
 
 class Dispatcher:
@@ -27,19 +38,28 @@ class Dispatcher:
         self._lease_ids = itertools.count(context.term << 32)
         self.leases = LeaseTable()
         self.scheduler: Scheduler | None = None
+        self._held_polls: dict[str, _HeldPoll] = {}  # By worker, oldest first.
+        self._may_have_work = asyncio.Event()
+        self._must_offer_all = False  # Something has changed that concerns every held poll.
         # Nothing is leased until these workers have said what they are running, or have timed out (R3).
         self._awaited_workers = set(context.machine.workers)
         for name in sorted(self._awaited_workers):
             self.leases.workers[name] = WorkerState(name, polled_at=get_time())
         self._follow_campaign()
         context.machine.observers.append(self._observe_entry)
-        self._work_available = context.watch_entries(BlockSealed, Receipt, LedgerDelta, PlanHeld)
+        context.start_task(repeat_step, self._answer_held_polls, self._may_have_work)
         context.start_task(repeat_step, self._review_leases, None, TICK_INTERVAL_S)
         context.start_task(repeat_step, self._record_waiting_slots, None, USAGE_INTERVAL_S)
 
     @property
     def knows_all_leases(self) -> bool:
         return not self._awaited_workers
+
+    @property
+    def is_paused(self) -> bool:
+        return self._context.machine.is_paused or bool(
+            self.scheduler and self.scheduler.campaign.ledger.is_paused
+        )
 
     def get_input_priority(self, block: int) -> float:
         return self.scheduler.queue.compute_input_priority(block) if self.scheduler else 0.0
@@ -48,53 +68,105 @@ class Dispatcher:
         if request.worker not in self._context.machine.workers:
             await self._context.commit_entry(WorkerChange(request.worker, is_present=True))
         worker = self._record_poll(request)
-        deadline = get_time() + POLL_INTERVAL_S
-        granted: list[Lease] = []
-        while self.leases.workers.get(worker.name) is worker and worker.sequence == request.sequence:
-            if scheduler := self.scheduler:
-                if request.campaign != scheduler.campaign.name:
-                    return PollReply(self._get_plan(), [], [lease.lease_id for lease in request.leases])
-                if self.knows_all_leases:
-                    granted = scheduler.grant_leases(worker, get_time())
-                    if granted or scheduler.queue.find_next_block() is not None:
-                        break
-            if get_time() >= deadline:
-                break
-            await wait_for_event(self._work_available, deadline - get_time())
-        if self.scheduler is None:
-            return PollReply(None, [], [lease.lease_id for lease in request.leases])
-        return PollReply(self._get_plan(), granted, self.scheduler.cancel_leases(worker))
+        granted = self._grant_leases(worker, request)
+        self._announce_work()
+        if granted is None:
+            granted = await self._hold_poll(_HeldPoll(worker, request, asyncio.Event()))
+        elif not granted and worker.slot_count and (scheduler := self._get_scheduler(request)):
+            # The worker is full. Delaying the reply avoids the polls that it would send until it needs more.
+            surplus_s = scheduler.compute_budget(worker).surplus_s
+            if surplus_s > 0:
+                await asyncio.sleep(min(surplus_s / 2, MAX_BUSY_HOLD_S))
+        return self._build_reply(worker, request, granted)
 
-    def _get_plan(self) -> FileRef | None:
-        return self.scheduler.campaign.ledger.spec.plan if self.scheduler else None
+    def _get_scheduler(self, request: PollRequest) -> Scheduler | None:
+        """Return the scheduler if the worker has loaded its campaign."""
+        return self.scheduler if self.scheduler and self.scheduler.campaign.name == request.campaign else None
 
     def _record_poll(self, request: PollRequest) -> WorkerState:
-        scheduler = (
-            self.scheduler if self.scheduler and self.scheduler.campaign.name == request.campaign else None
-        )
+        scheduler, now = self._get_scheduler(request), get_time()
         validate_poll(request, scheduler.campaign.graph if scheduler else None)
-        worker = self.leases.update_worker(request.worker, request.sequence, request.slot_count, get_time())
-        if worker is None:
+        if (worker := self.leases.update_worker(request, now)) is None:
             raise RpcError(ErrorCode.UNAVAILABLE, f"poll {request.sequence} of {request.worker} is outdated")
+        self._release_poll(worker.name)
         if scheduler:
             self._suspect_blocks.update(request.unreadable_blocks)
-            for sample in request.samples:
-                scheduler.durations.add_sample(sample)
-            scheduler.update_leases(worker, request.leases, get_time())
-            if scheduler.queue.has_jobs:
-                self._work_available.set()
+            scheduler.record_samples(worker, request.samples, now)
+            scheduler.update_leases(worker, request.leases, now)
         self._awaited_workers.discard(worker.name)
         return worker
+
+    def _grant_leases(self, worker: WorkerState, request: PollRequest) -> list[Lease] | None:
+        """Return None if the poll should be held."""
+        if (scheduler := self._get_scheduler(request)) is None:
+            return [] if self.scheduler else None
+        if self.is_paused or not self.knows_all_leases:
+            return None
+        granted = scheduler.grant_leases(worker, get_time())
+        return granted if granted or scheduler.queue.can_lease() else None
+
+    def _build_reply(self, worker: WorkerState, request: PollRequest, granted: list[Lease]) -> PollReply:
+        if self.scheduler is None:
+            return PollReply(None, [], [lease.lease_id for lease in request.leases])
+        ledger = self.scheduler.campaign.ledger
+        if request.campaign != ledger.name:
+            return PollReply(
+                ledger.spec.plan, [], [lease.lease_id for lease in request.leases], ledger.pipeline
+            )
+        pipeline = None if request.pipeline_version == ledger.pipeline.version else ledger.pipeline
+        return PollReply(ledger.spec.plan, granted, self.scheduler.cancel_leases(worker), pipeline)
+
+    async def _hold_poll(self, poll: _HeldPoll) -> list[Lease]:
+        self._held_polls[poll.worker.name] = poll
+        try:
+            await wait_for_event(poll.is_answered, POLL_INTERVAL_S)
+        finally:
+            if self._held_polls.get(poll.worker.name) is poll:
+                del self._held_polls[poll.worker.name]
+        return poll.leases or []
+
+    def _release_poll(self, worker: str) -> None:
+        if poll := self._held_polls.pop(worker, None):
+            poll.is_answered.set()
+
+    def _can_lease(self) -> bool:
+        return bool(
+            self.scheduler
+            and self.knows_all_leases
+            and not self.is_paused
+            and self.scheduler.queue.can_lease()
+        )
+
+    def _announce_work(self) -> None:
+        if self._held_polls and (self._must_offer_all or self._can_lease()):
+            self._may_have_work.set()
+
+    async def _answer_held_polls(self) -> None:
+        """Offer work to the oldest polls until it runs out."""
+        must_offer_all, self._must_offer_all = self._must_offer_all, False
+        for count, name in enumerate(list(self._held_polls), 1):
+            if not (must_offer_all or self._can_lease()):
+                return
+            if poll := self._held_polls.get(name):
+                poll.leases = self._grant_leases(poll.worker, poll.request)
+                if poll.leases is not None:
+                    self._release_poll(name)
+            if count % POLLS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
 
     def _observe_entry(self, entry: Entry) -> None:
         if isinstance(entry, PlanHeld | LedgerDelta):
             self._follow_campaign()
         if self.scheduler:
             self.scheduler.observe_entry(entry)
+        if not isinstance(entry, Completion):
+            self._announce_work()
 
     def _follow_campaign(self) -> None:
         campaign = self._context.machine.latest_campaign
-        if campaign and (not campaign.facts.has_plan or campaign.ledger.is_complete):
+        if campaign and (
+            not campaign.facts.has_plan or campaign.ledger.is_complete or campaign.ledger.is_cancelled
+        ):
             campaign = None
         if campaign is not (self.scheduler.campaign if self.scheduler else None):
             for lease in list(self.leases):
@@ -103,6 +175,7 @@ class Dispatcher:
             self.scheduler = (
                 Scheduler(campaign, self.leases, self._lease_ids, self._suspect_blocks) if campaign else None
             )
+            self._must_offer_all = True
 
     async def _review_leases(self) -> None:
         now, scheduler = get_time(), self.scheduler
@@ -110,21 +183,24 @@ class Dispatcher:
             worker for worker in self.leases.workers.values() if now - worker.polled_at > WORKER_TIMEOUT_S
         ]
         for worker in silent:
+            self._release_poll(worker.name)
             if scheduler:
-                scheduler.update_leases(worker, [], now)
+                scheduler.remove_worker(worker, now)
             self.leases.remove_worker(worker)
             self._awaited_workers.discard(worker.name)
         if scheduler:
             scheduler.queue.is_throttled = (
                 self._link.is_fresh and scheduler.campaign.exceeds_unaccepted_limit()
             )
-            if scheduler.detect_stragglers() or scheduler.queue.has_jobs:
-                self._work_available.set()
-        for name in sorted(self._context.machine.workers - self.leases.workers.keys()):
-            await self._context.commit_entry(WorkerChange(name, is_present=False))
+            self._must_offer_all |= scheduler.detect_stragglers()
+            self._announce_work()
+        departed = sorted(self._context.machine.workers - self.leases.workers.keys())
+        await asyncio.gather(
+            *(self._context.commit_entry(WorkerChange(name, is_present=False)) for name in departed)
+        )
 
     async def _record_waiting_slots(self) -> None:
-        if self.scheduler and self.scheduler.queue.is_waiting_for_inputs():
+        if self.scheduler and not self.is_paused and self.scheduler.queue.is_waiting_for_inputs():
             slot_seconds = self.leases.count_idle_slots() * USAGE_INTERVAL_S
             await self._context.commit_entry(
                 SlotsUsed(self.scheduler.campaign.name, waiting_for_inputs=slot_seconds)

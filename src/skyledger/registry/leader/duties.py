@@ -8,6 +8,7 @@ from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.control import Controller
 from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.explaining import JobExplainer
 from skyledger.registry.leader.holding import Holder
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.outcomes import OutcomeRecorder
@@ -21,6 +22,7 @@ from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.leader.sealing import Sealer
 from skyledger.registry.leader.stores import StoreMonitor
+from skyledger.registry.leader.triage import TriageHandler
 
 
 class Duties:
@@ -38,6 +40,7 @@ class Duties:
         self.queries = QueryHandler(context, link, self.reporter)
         self.publisher = Publisher(context, link, peers, holder, self.queries)
         self.controller = Controller(context, link, peers, self.receiver, self.publisher)
+        self.triage = TriageHandler(context, peers, JobExplainer(link, self.dispatcher, self.reporter))
         self.sealer = Sealer(context)
         self.pusher = BorderPusher(context, peers)
         self.checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)

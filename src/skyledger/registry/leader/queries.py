@@ -27,6 +27,7 @@ class QueryHandler:
     async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
         context = self._context
         await context.group.confirm_leadership()
+        self._reporter.refresh_report()
         return await self.build_status(
             context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
         )

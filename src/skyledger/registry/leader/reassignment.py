@@ -56,7 +56,7 @@ class Reassigner:
         if is_over or is_paused or capacity.can_work:  # Workers may leave during a pause, which is no stall.
             self._could_work_at = get_time()
         if scheduler := self._dispatcher.scheduler:
-            scheduler.queue.withheld_blocks = self._find_withheld_blocks(scheduler.campaign, reports[site])
+            scheduler.queue.withhold_blocks(self._find_withheld_blocks(scheduler.campaign, reports[site]))
         if campaign is None or not self._link.is_fresh or not live_sites:
             return
         if site in modes.silent:
@@ -147,7 +147,8 @@ class Reassigner:
         is_drained = campaign.site in modes.drained
         plan_moves = self._plan_drain if is_drained else self._plan_rebalance
         if not campaign.list_donations() and (moves := plan_moves(scheduler, reports)):
-            scheduler.queue.withheld_blocks.update(move.block for move in moves)  # Until the next review.
+            blocks = scheduler.queue.withheld_blocks.union(move.block for move in moves)
+            scheduler.queue.withhold_blocks(blocks)  # Until the next review.
             await self._context.commit_entry(Donation(campaign.name, moves))
         # Only a new epoch ends a donation, so a block whose recipient has left service moves to this site.
         moves = [

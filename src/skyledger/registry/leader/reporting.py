@@ -1,37 +1,23 @@
 """Describes this site to the other sites."""
 
 import itertools
-from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
 from skyledger.net.rpc import Identity
 from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.failure_queries import describe_failed_jobs
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.holding import Holder, describe_loss
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.stores import StoreMonitor
-from skyledger.registry.progress import MAX_EXAMPLES
+from skyledger.system.clock import get_time
 
 MAX_PROBLEMS = 100
-
-
-def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[str]]:
-    """Return the number of jobs that have exhausted their attempts, and one line for each cause."""
-    job_counts: Counter[str] = Counter()
-    labels: defaultdict[str, list[str]] = defaultdict(list)
-    for progress in campaign.progress.values():
-        for cause, group in progress.exhausted_by_cause.items():
-            job_counts[cause] += group.jobs.difference_cardinality(progress.done)
-            labels[cause] += [label for job, label in group.labels.items() if job not in progress.done]
-    return job_counts.total(), [
-        f"{job_count} job(s) at {campaign.site} failed {campaign.policy.max_attempts} times "
-        f"({', '.join(labels[cause][:MAX_EXAMPLES])}{', ...' if job_count > MAX_EXAMPLES else ''}): {cause}"
-        for cause, job_count in (+job_counts).most_common()
-    ]
+MAX_REPORT_AGE_S = 0.2  # Below the peers' poll interval, so that each poll gets a new version.
 
 
 class Reporter:
@@ -51,9 +37,19 @@ class Reporter:
         self._dispatcher = dispatcher
         self._receiver = receiver
         self._versions = itertools.count(1)
+        self._report = SiteReport(context.site)
+        self._built_at = float("-inf")
+
+    def refresh_report(self) -> None:
+        """Make the next reports count every job that is done now."""
+        self._report, self._built_at = self._build_report(), get_time()
 
     def collect_reports(self) -> dict[str, AgedReport]:
-        reports = self._peers.get_reports() | {self._context.site: AgedReport(self._build_report(), 0.0)}
+        campaign = self._context.machine.latest_campaign
+        has_new_owners = campaign and campaign.ledger.ownership_sequence > self._report.ledger_sequence
+        if has_new_owners or get_time() - self._built_at > MAX_REPORT_AGE_S:
+            self.refresh_report()
+        reports = self._peers.get_reports() | {self._context.site: AgedReport(self._report, 0.0)}
         return {site: reports[site] for site in self._context.cluster.sites}
 
     async def get_reports(self, caller: Identity, _request: None) -> list[AgedReport]:
@@ -76,7 +72,7 @@ class Reporter:
         problems += map(describe_loss, self._holder.list_losses(campaign))
         if len(problems) > MAX_PROBLEMS:
             problems[MAX_PROBLEMS:] = [f"{len(problems) - MAX_PROBLEMS} more problems at {context.site}"]
-        records = campaign.ledger.records
+        records, scheduler = campaign.ledger.records, self._dispatcher.scheduler
         return replace(
             report,
             campaign=campaign.name,
@@ -85,6 +81,7 @@ class Reporter:
             ),
             is_quiescent=self._is_quiescent(campaign),
             problems=tuple(problems),
+            refused_workers=scheduler.list_refused_workers() if scheduler else (),
             refused_job_count=campaign.facts.refused_job_count,
             failed_job_count=failed_job_count,
             slot_seconds=replace(campaign.facts.slot_seconds),
@@ -98,11 +95,12 @@ class Reporter:
             worker_count=len(leases.workers),
             slot_count=leases.slot_count,
             store_count=store_count,
-            can_work=has_stores and leases.slot_count > 0,
+            can_work=has_stores and leases.slot_count > 0 and not self._context.machine.is_paused,
             is_known=self._dispatcher.knows_all_leases,
             has_runnable_jobs=scheduler is None or scheduler.queue.has_jobs,
             image_seconds=scheduler.durations.image_seconds if scheduler else None,
             patch_seconds=scheduler.durations.patch_seconds if scheduler else None,
+            is_paused=self._context.machine.is_paused,
         )
 
     def _is_quiescent(self, campaign: SiteCampaign) -> bool:

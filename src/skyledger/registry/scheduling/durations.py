@@ -1,5 +1,6 @@
 """Estimates of job durations, from what workers have recently observed."""
 
+import functools
 from collections import deque
 from typing import NamedTuple
 
@@ -40,8 +41,8 @@ class _StageDurations:
 
 class DurationModel:
     def __init__(self, graph: BlockGraph) -> None:
-        self._graph = graph
-        self._depths = [compute_depth(graph, shard) for shard in range(graph.shard_count)]
+        self.graph = graph
+        self._get_depth = functools.cache(functools.partial(compute_depth, graph))
         self._images = _StageDurations()
         self._patches = _StageDurations()
         self._shard_totals: dict[int, tuple[float, int]] = {}
@@ -56,16 +57,16 @@ class DurationModel:
 
     def add_sample(self, sample: DurationSample) -> None:
         block, seconds, job_count = sample.block, max(sample.slot_seconds, MIN_DURATION_S), sample.job_count
-        if not self._graph.is_patch_block(block):
+        if not self.graph.is_patch_block(block):
             self._images.add_sample(seconds, 1.0, job_count)
             return
-        self._patches.add_sample(seconds, self._depths[block], job_count)
+        self._patches.add_sample(seconds, self._get_depth(block), job_count)
         total_seconds, total_count = self._shard_totals.get(block, (0.0, 0))
         self._shard_totals[block] = (total_seconds + seconds * job_count, total_count + job_count)
 
     def estimate_duration(self, block: int) -> Estimate | None:
         """Return None until a job of the block's stage has finished."""
-        if not self._graph.is_patch_block(block):
+        if not self.graph.is_patch_block(block):
             return self._images.estimate
         if (stage := self._patches.estimate) is None:
             return None
@@ -73,6 +74,6 @@ class DurationModel:
             total_seconds, job_count = self._shard_totals[block]
             scale = total_seconds / job_count / stage.mean_s
         else:
-            scale = max(1.0, self._depths[block] / self._patches.mean_depth)
+            scale = max(1.0, self._get_depth(block) / self._patches.mean_depth)
         # A shard's first jobs to finish are its fastest, so they never lower the percentile.
         return Estimate(stage.mean_s * scale, stage.p90_s * max(1.0, scale))

@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from skyledger.protocol.work import PollRequest
+
 
 @dataclass(slots=True, eq=False)
 class ActiveLease:
@@ -19,6 +21,7 @@ class ActiveLease:
     queue_s: float = 0.0  # The expected time from the grant until its last job starts.
     generation: int = 0  # 1 for a speculative copy, 2 for a copy of that.
     is_cancelled: bool = False
+    is_exclusion: bool = False
 
 
 @dataclass(slots=True)
@@ -27,30 +30,38 @@ class WorkerState:
     sequence: int = -1
     slot_count: int = 0
     polled_at: float = 0.0
+    pipeline_version: str | None = None
+    problem: str | None = None  # Why it cannot load the current version.
     leases: dict[int, ActiveLease] = field(default_factory=dict)
 
 
 class LeaseTable:
     def __init__(self) -> None:
         self.workers: dict[str, WorkerState] = {}
-        self.slot_count = 0
+        self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
+        self.slot_count = 0  # Of usable workers.
         self._by_block: dict[int, dict[int, ActiveLease]] = {}
 
     def __iter__(self) -> Iterator[ActiveLease]:
         return (lease for leases in self._by_block.values() for lease in leases.values())
 
-    def update_worker(self, name: str, sequence: int, slot_count: int, now: float) -> WorkerState | None:
+    def update_worker(self, request: PollRequest, now: float) -> WorkerState | None:
         """Record a poll. Return None if a later one has already arrived."""
-        worker = self.workers.setdefault(name, WorkerState(name))
-        if sequence <= worker.sequence:
+        worker = self.workers.setdefault(request.worker, WorkerState(request.worker))
+        if request.sequence <= worker.sequence:
             return None
-        self.slot_count += slot_count - worker.slot_count
-        worker.sequence, worker.slot_count, worker.polled_at = sequence, slot_count, now
+        worker.sequence, worker.slot_count, worker.polled_at = request.sequence, request.slot_count, now
+        worker.pipeline_version, worker.problem = request.pipeline_version, request.problem
+        self.slot_count -= self.usable_workers.pop(worker.name, 0)
+        if worker.slot_count and worker.problem is None:
+            self.usable_workers[worker.name] = worker.slot_count
+            self.slot_count += worker.slot_count
         return worker
 
     def remove_worker(self, worker: WorkerState) -> None:
         """Forget a worker that has no leases."""
-        self.slot_count -= self.workers.pop(worker.name).slot_count
+        del self.workers[worker.name]
+        self.slot_count -= self.usable_workers.pop(worker.name, 0)
 
     def add_lease(self, lease: ActiveLease) -> None:
         self.workers[lease.worker].leases[lease.lease_id] = lease
@@ -65,9 +76,14 @@ class LeaseTable:
     def is_leased(self, block: int) -> bool:
         return block in self._by_block
 
-    def find_leased_jobs(self, block: int, epoch: int) -> BitMap:
-        leases = self._by_block.get(block, {}).values()
-        return BitMap.union(BitMap(), *(lease.jobs for lease in leases if lease.epoch == epoch))
+    def list_leases(self, block: int, epoch: int) -> list[ActiveLease]:
+        return [lease for lease in self._by_block.get(block, {}).values() if lease.epoch == epoch]
+
+    def find_leased_jobs(self, block: int, epoch: int, *, only_exclusions: bool = False) -> BitMap:
+        leases = self.list_leases(block, epoch)
+        return BitMap.union(
+            BitMap(), *(item.jobs for item in leases if item.is_exclusion or not only_exclusions)
+        )
 
     def find_uncopied_jobs(self, lease: ActiveLease) -> BitMap:
         """Return the unfinished jobs of `lease` that no later lease holds. A copy may fail or be lost."""

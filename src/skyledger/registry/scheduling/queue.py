@@ -1,34 +1,17 @@
 """The jobs that a site can start, in the order in which it should."""
 
+import bisect
 from collections import deque
 
 from pyroaring import BitMap
 
-from skyledger.plan.regions import order_for_sweep
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.leases import LeaseTable
-
-
-def order_blocks(campaign: SiteCampaign) -> list[int]:
-    """Return the site's blocks: those that other sites wait for, then shard by shard."""
-    graph, ledger = campaign.graph, campaign.ledger
-    assigned = [
-        block for block in ledger.list_unaccepted_blocks(campaign.site) if campaign.is_assigned(block)
-    ]
-    other_regions = [ledger.list_shards(site) for site in sorted(ledger.totals) if site != campaign.site]
-    shards = order_for_sweep(graph, list(filter(graph.is_patch_block, assigned)), other_regions)
-    # Finish the shards whose interior has been started, since they can no longer move.
-    started = {graph.readers[block][0] for block in campaign.progress if len(graph.readers[block]) == 1}
-    shards.sort(key=lambda shard: shard not in started)
-    exports = [block for block in assigned if campaign.list_reader_sites(block)]
-    exports.sort(key=graph.readers.__getitem__)
-    sweep = (block for shard in shards for block in (*graph.inputs[shard], shard))
-    # The sweep omits an image block whose readers are all donated, until the ledger has moved them.
-    return list(dict.fromkeys([*exports, *filter(campaign.is_assigned, sweep), *assigned]))
+from skyledger.registry.scheduling.ordering import order_blocks
 
 
 class RunQueue:
-    """An image block has no state until its turn comes, and a patch block none until its inputs are here.
+    """A block has no state until its turn comes, and a patch block none until its inputs are here.
 
     Released jobs keep their block's rank, so retries first serve the blocks that are nearest to sealing.
     """
@@ -36,77 +19,129 @@ class RunQueue:
     def __init__(self, campaign: SiteCampaign, leases: LeaseTable, suspect_blocks: set[int]) -> None:
         """`suspect_blocks` are being repaired, so their readers cannot run."""
         self._campaign = campaign
+        self._graph = campaign.graph
         self._leases = leases
+        self.suspect_blocks = suspect_blocks
         self.ranks: dict[int, int] = {}
         self.unleased: dict[int, BitMap] = {}
-        self.unopened_job_count = 0
-        self._suspect_blocks = suspect_blocks
         self.is_throttled = False
-        self.withheld_blocks: set[int] = set()  # Their donation is being committed.
+        self.withheld_blocks: set[int] = set()
+        self.image_job_count = 0  # Unleased, in open and unopened blocks.
+        self.patch_job_count = 0  # Unleased, in open blocks.
+        self._open: list[int] = []  # The keys of `unleased`, by rank.
         self._unopened: deque[int] = deque()
+        self._excludable: dict[int, None] = {}  # Blocks that may have an exclusion to record.
         self.rebuild()
 
     @property
     def has_jobs(self) -> bool:
-        return bool(self._unopened or self._list_open_blocks())
+        return self.can_lease() or bool(self._unopened)
+
+    def can_lease(self) -> bool:
+        return self.find_next_block() is not None or any(map(self._can_start, self._excludable))
 
     def is_waiting_for_inputs(self) -> bool:
         """Return whether nothing can start, and a patch block lacks an input."""
-        blocks = filter(self._campaign.is_assigned, reversed(self.ranks))
-        return not self.has_jobs and any(self._campaign.get_inputs(block) is None for block in blocks)
+        shards = filter(self._campaign.is_assigned, filter(self._graph.is_patch_block, reversed(self.ranks)))
+        return not self.has_jobs and any(self._campaign.get_inputs(shard) is None for shard in shards)
 
     def compute_input_priority(self, block: int) -> float:
         """Return the number of patch jobs that `block` holds up, discounted by how late their turn comes."""
-        graph = self._campaign.graph
-        readers = [reader for reader in graph.readers[block] if reader in self.ranks]
-        return sum(graph.job_counts[reader] / (1 + self.ranks[reader]) for reader in readers)
+        readers = [reader for reader in self._graph.readers[block] if reader in self.ranks]
+        return sum(self._graph.job_counts[reader] / (1 + self.ranks[reader]) for reader in readers)
+
+    def count_jobs_before(self, block: int, job: int) -> int:
+        """Return the number of runnable jobs that will be leased before `job`."""
+        rank, job_counts = self.ranks[block], self._graph.job_counts
+        return (
+            sum(len(jobs) for other, jobs in self.unleased.items() if self.ranks[other] < rank)
+            + sum(job_counts[other] for other in self._unopened if self.ranks[other] < rank)
+            + (self.unleased[block].range_cardinality(0, job) if block in self.unleased else job)
+        )
 
     def rebuild(self) -> None:
         """Start again from the replicated state, after ownership has changed."""
-        campaign = self._campaign
-        self.ranks = {block: rank for rank, block in enumerate(order_blocks(campaign))}
-        self.unleased.clear()
-        self._unopened.clear()
+        self.ranks = {block: rank for rank, block in enumerate(order_blocks(self._campaign))}
+        self.unleased, self._open, self._unopened, self._excludable = {}, [], deque(), {}
+        self.image_job_count = self.patch_job_count = 0
         for block in self.ranks:
-            if campaign.graph.is_patch_block(block) or block in campaign.progress:
+            if self._graph.is_patch_block(block) or block in self._campaign.progress:
                 self.refresh_block(block)
             else:
                 self._unopened.append(block)
-        self.unopened_job_count = sum(campaign.graph.job_counts[block] for block in self._unopened)
+                self.image_job_count += self._graph.job_counts[block]
+
+    def withhold_blocks(self, blocks: set[int]) -> None:
+        """Replace the set of blocks that must not be leased, because they are about to leave the site."""
+        previous, self.withheld_blocks = self.withheld_blocks, blocks
+        if any(map(self._campaign.is_assigned, previous - blocks)):
+            self.rebuild()
+        for block in sorted(self.unleased.keys() & blocks):
+            self.refresh_block(block)
 
     def refresh_block(self, block: int) -> None:
         """Recompute which jobs of `block` can start."""
         campaign = self._campaign
-        self.unleased.pop(block, None)
-        if not campaign.is_assigned(block) or campaign.get_inputs(block) is None:
+        if block in self.unleased:
+            self.remove_jobs(block, self.unleased[block])
+        if not self._is_runnable(block):
             return
-        jobs = BitMap(range(campaign.graph.job_counts[block]))
+        if block in campaign.ledger.exclusions:
+            self._excludable[block] = None
+        jobs = BitMap(range(self._graph.job_counts[block]))
         jobs -= self._leases.find_leased_jobs(block, campaign.ledger.records[block].epoch)
-        if progress := campaign.progress.get(block):
-            jobs -= progress.find_settled_jobs()
-        if jobs:
+        if jobs := campaign.select_runnable_jobs(block, jobs):
             self.unleased[block] = jobs
+            self._add_job_count(block, len(jobs))
+            bisect.insort(self._open, block, key=self.ranks.__getitem__)
 
     def remove_jobs(self, block: int, jobs: BitMap) -> None:
-        if block in self.unleased:
-            self.unleased[block] = self.unleased[block] - jobs
-            if not self.unleased[block]:
-                del self.unleased[block]
+        if (previous := self.unleased.get(block)) is not None:
+            remaining = self.unleased[block] = previous - jobs
+            self._add_job_count(block, len(remaining) - len(previous))
+            if not remaining:
+                del self.unleased[block], self._open[self._find_open_index(self.ranks[block])]
 
-    def find_next_block(self) -> int | None:
+    def find_next_block(self, min_rank: int = 0) -> int | None:
         """Return the block whose `unleased` jobs should start next."""
         while True:
-            first = min(self._list_open_blocks(), key=self.ranks.__getitem__, default=None)
+            indexes = range(self._find_open_index(min_rank) if min_rank else 0, len(self._open))
+            first = next(filter(self._can_start, map(self._open.__getitem__, indexes)), None)
             if not self._should_open_block(first):
                 return first
             block = self._unopened.popleft()
-            self.unopened_job_count -= self._campaign.graph.job_counts[block]
+            self.image_job_count -= self._graph.job_counts[block]
             self.refresh_block(block)
 
-    def _list_open_blocks(self) -> list[int]:
-        inputs = self._campaign.graph.inputs
-        blocks = self.unleased.keys() - self.withheld_blocks
-        return [block for block in blocks if self._suspect_blocks.isdisjoint(inputs[block])]
+    def pop_excludable_block(self) -> int | None:
+        """Return a block with excluded jobs that may have neither an outcome nor a lease to record one."""
+        while (block := next(filter(self._can_start, self._excludable), None)) is not None:
+            del self._excludable[block]
+            if self._is_runnable(block):
+                return block
+        return None
+
+    def _is_runnable(self, block: int) -> bool:
+        campaign = self._campaign
+        return (
+            block in self.ranks
+            and block not in self.withheld_blocks
+            and campaign.get_local_seal(block) is None
+            and campaign.get_inputs(block) is not None
+            and campaign.is_assigned(block)
+        )
+
+    def _can_start(self, block: int) -> bool:
+        return self.suspect_blocks.isdisjoint(self._graph.inputs[block])
+
+    def _find_open_index(self, rank: int) -> int:
+        return bisect.bisect_left(self._open, rank, key=self.ranks.__getitem__)
+
+    def _add_job_count(self, block: int, job_count: int) -> None:
+        if self._graph.is_patch_block(block):
+            self.patch_job_count += job_count
+        else:
+            self.image_job_count += job_count
 
     def _should_open_block(self, first_open_block: int | None) -> bool:
         if not self._unopened:

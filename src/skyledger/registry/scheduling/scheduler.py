@@ -1,21 +1,34 @@
 """Turns workers' polls into leases, for one campaign and one leader's term."""
 
-from collections.abc import Iterator, Sequence
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 
 from pyroaring import BitMap
 
-from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.control import ExcludeJobs, RetryJobs, UpdatePipeline
 from skyledger.protocol.ledger import LedgerDelta, Receipt
-from skyledger.protocol.work import Completion, HeldLease, Lease
+from skyledger.protocol.operator import RefusedWorkers
+from skyledger.protocol.work import (
+    MAX_FAILURE_MESSAGE_LENGTH,
+    Completion,
+    DurationSample,
+    Failure,
+    HeldLease,
+    Lease,
+)
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Donation, Entry
 from skyledger.registry.scheduling.durations import DurationModel
+from skyledger.registry.scheduling.grants import GrantBuilder
+from skyledger.registry.scheduling.health import StageHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget
 from skyledger.registry.scheduling.stragglers import find_stragglers
 
-MAX_LEASES_PER_REPLY = 256
+MAX_LISTED_PROBLEMS = 8
+MAX_LISTED_WORKERS = 8
 
 
 class Scheduler:
@@ -27,25 +40,40 @@ class Scheduler:
         self.durations = DurationModel(campaign.graph)
         self._leases = leases
         self._lease_ids = lease_ids
+        self.health = self._create_health()
         self._stragglers: list[ActiveLease] = []
         self._ownership_sequence = campaign.ledger.ownership_sequence
+        self._action_count = len(campaign.ledger.actions)
 
     def observe_entry(self, entry: Entry) -> None:
         """Follow an entry that the state machine has just applied."""
+        campaign = self.campaign
         match entry:
-            case Completion() if entry.campaign == self.campaign.name and entry.block in self.queue.unleased:
-                if progress := self.campaign.progress.get(entry.block):
+            case Completion() if entry.campaign == campaign.name and entry.block in self.queue.unleased:
+                if progress := campaign.progress.get(entry.block):
                     self.queue.remove_jobs(entry.block, progress.done)
-            case BlockSealed(seal) | Receipt(seal) if seal.manifest.campaign == self.campaign.name:
-                self._refresh_readers(seal.manifest.block)
-            case Donation():
-                self.queue.rebuild()
-            case LedgerDelta() if self._ownership_sequence != self.campaign.ledger.ownership_sequence:
-                self._ownership_sequence = self.campaign.ledger.ownership_sequence
-                self.queue.rebuild()
+            case Failure() if entry.campaign == campaign.name and campaign.is_current_failure(entry):
+                self.health[campaign.graph.is_patch_block(entry.block)].record_failure(entry.worker)
+            case BlockSealed(seal) | Receipt(seal) if seal.manifest.campaign == campaign.name:
+                self._refresh_blocks(campaign.graph.readers[seal.manifest.block])
+            case Donation(name, moves) if name == campaign.name:
+                self._refresh_blocks(move.block for move in moves if move.block in self.queue.unleased)
             case LedgerDelta():
-                for record in self.campaign.ledger.list_changed_records(entry.base_sequence):
-                    self._refresh_readers(record.block)
+                self._follow_records(entry.base_sequence)
+                self._follow_actions()
+
+    def record_samples(self, worker: WorkerState, samples: Sequence[DurationSample], now: float) -> None:
+        has_success = [False, False]
+        for sample in samples:
+            self.durations.add_sample(sample)
+            has_success[self.campaign.graph.is_patch_block(sample.block)] = True
+        for stage, health in enumerate(self.health):
+            health.record_poll(worker.name, now, has_success=has_success[stage])
+
+    def remove_worker(self, worker: WorkerState, now: float) -> None:
+        self.update_leases(worker, [], now)
+        for health in self.health:
+            health.remove_worker(worker.name)
 
     def update_leases(self, worker: WorkerState, held_leases: Sequence[HeldLease], now: float) -> None:
         """Make the table agree with what `worker` says it holds, and requeue the jobs that it gave up."""
@@ -60,21 +88,23 @@ class Scheduler:
                     held.lease_id, worker.name, held.block, held.epoch, jobs, unfinished, now - held.age_s
                 )
                 lease.queue_s = MAX_WHOLE_BLOCK_S
-                self._add_lease(lease)
+                self._leases.add_lease(lease)
+                if self.campaign.is_assigned(lease.block, lease.epoch):
+                    self.queue.remove_jobs(lease.block, jobs)
         held_ids = {held.lease_id for held in held_leases}
         for lease, jobs in previous:
             if lease.lease_id in held_ids:
                 jobs = jobs - lease.jobs
             else:
                 self._leases.remove_lease(lease)
-            if self._select_needed_jobs(lease, jobs):
+            if jobs and self.campaign.select_needed_jobs(lease.block, lease.epoch, jobs):
                 self.queue.refresh_block(lease.block)
 
     def cancel_leases(self, worker: WorkerState) -> list[int]:
         """Return the worker's leases whose unfinished jobs are all revoked or done elsewhere."""
         for lease in worker.leases.values():
-            lease.is_cancelled = bool(lease.unfinished) and not self._select_needed_jobs(
-                lease, lease.unfinished
+            lease.is_cancelled = bool(lease.unfinished) and not self.campaign.select_needed_jobs(
+                lease.block, lease.epoch, lease.unfinished
             )
         return [lease.lease_id for lease in worker.leases.values() if lease.is_cancelled]
 
@@ -85,78 +115,81 @@ class Scheduler:
         return bool(self._stragglers)
 
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:
-        if worker.slot_count == 0 or not (self._stragglers or self.queue.has_jobs):
+        """A worker that cannot run the current pipeline gets only exclusions."""
+        if worker.slot_count == 0 or not (self._stragglers or self.queue.can_lease()):
             return []
-        budget = WorkerBudget(worker, self.durations, self._estimate_runnable_seconds())
-        granted = self._grant_copies(worker, budget, now)
-        while len(granted) < MAX_LEASES_PER_REPLY and (block := self.queue.find_next_block()) is not None:
-            attempt, jobs = self._select_next_attempt(block, self.queue.unleased[block])
-            if not jobs:  # The last attempt failed on a worker that had timed out.
-                self.queue.refresh_block(block)
-                continue
-            if (job_count := budget.size_lease(block, len(jobs))) == 0:
-                break
-            granted.append(self._create_lease(worker, budget, block, jobs[:job_count], attempt, 0, now))
-        return granted
-
-    def _grant_copies(self, worker: WorkerState, budget: WorkerBudget, now: float) -> list[Lease]:
-        granted: list[Lease] = []
-        for straggler in self._stragglers[:MAX_LEASES_PER_REPLY]:
-            if straggler.worker == worker.name and len(self._leases.workers) > 1:
-                continue  # The machine may be what is slow.
-            block, generation = straggler.block, straggler.generation + 1
-            uncopied = self._select_needed_jobs(straggler, self._leases.find_uncopied_jobs(straggler))
-            attempt, jobs = self._select_next_attempt(block, uncopied)
-            if jobs:
-                if budget.size_lease(block, len(jobs)) == 0:
-                    break
-                attempt = max(attempt, straggler.attempt + 1)
-                granted.append(self._create_lease(worker, budget, block, jobs, attempt, generation, now))
-            self._stragglers.remove(straggler)
-        return granted
-
-    def _select_next_attempt(self, block: int, jobs: BitMap) -> tuple[int, BitMap]:
-        progress = self.campaign.progress.get(block)
-        return progress.select_next_attempt(jobs - progress.find_settled_jobs()) if progress else (1, jobs)
-
-    def _create_lease(
-        self,
-        worker: WorkerState,
-        budget: WorkerBudget,
-        block: int,
-        jobs: BitMap,
-        attempt: int,
-        generation: int,
-        now: float,
-    ) -> Lease:
-        budget.add_jobs(block, len(jobs))
-        lease_id, epoch = next(self._lease_ids), self.campaign.ledger.records[block].epoch
-        self._add_lease(
-            ActiveLease(
-                lease_id, worker.name, block, epoch, jobs, jobs, now, attempt, budget.queue_s, generation
-            )
+        budget = self.compute_budget(worker)
+        grant = GrantBuilder(
+            self.campaign, self.queue, self._leases, self._lease_ids, self.health, worker.name, budget, now
         )
-        inputs = self.campaign.get_inputs(block) or []
-        return Lease(lease_id, block, epoch, serialize_jobs(jobs), attempt, inputs, is_urgent=attempt > 1)
+        if self.can_run_jobs(worker):
+            grant.add_copies(self._stragglers)
+            grant.add_queued_jobs()
+        grant.add_exclusions()
+        return grant.leases
 
-    def _add_lease(self, lease: ActiveLease) -> None:
-        self._leases.add_lease(lease)
-        if self.campaign.is_assigned(lease.block, lease.epoch):
-            self.queue.remove_jobs(lease.block, lease.jobs)
+    def can_run_jobs(self, worker: WorkerState) -> bool:
+        return worker.problem is None and worker.pipeline_version in (
+            None,
+            self.campaign.ledger.pipeline.version,
+        )
 
-    def _select_needed_jobs(self, lease: ActiveLease, jobs: BitMap) -> BitMap:
-        if not self.campaign.is_assigned(lease.block, lease.epoch):
-            return BitMap()
-        progress = self.campaign.progress.get(lease.block)
-        return jobs - progress.done if progress else jobs
+    def list_refused_workers(self) -> tuple[RefusedWorkers, ...]:
+        names: defaultdict[str, list[str]] = defaultdict(list)
+        version = self.campaign.ledger.pipeline.version
+        for worker in itertools.filterfalse(self.can_run_jobs, self._leases.workers.values()):
+            problem = worker.problem or f"has pipeline version {worker.pipeline_version}; expected {version}"
+            names[problem[:MAX_FAILURE_MESSAGE_LENGTH]].append(worker.name)
+        for stage, health in zip(("image", "patch"), self.health, strict=True):
+            if quarantined := health.list_quarantined_workers():
+                names[f"quarantined until one of its {stage} jobs succeeds"] = quarantined
+        groups = sorted(names.items(), key=lambda item: -len(item[1]))[:MAX_LISTED_PROBLEMS]
+        return tuple(
+            RefusedWorkers(text, len(items), tuple(items[:MAX_LISTED_WORKERS])) for text, items in groups
+        )
 
-    def _estimate_runnable_seconds(self) -> float:
-        slot_seconds = self.queue.unopened_job_count * (self.durations.image_seconds or 0.0)
-        for block, jobs in self.queue.unleased.items():
-            if estimate := self.durations.estimate_duration(block):
-                slot_seconds += len(jobs) * estimate.mean_s
-        return slot_seconds / self._leases.slot_count
+    def compute_budget(self, worker: WorkerState) -> WorkerBudget:
+        slot_seconds = self.queue.image_job_count * (self.durations.image_seconds or 0.0)
+        slot_seconds += self.queue.patch_job_count * (self.durations.patch_seconds or 0.0)
+        return WorkerBudget(worker, self.durations, slot_seconds / max(1, self._leases.slot_count))
 
-    def _refresh_readers(self, block: int) -> None:
-        for reader in self.campaign.graph.readers[block]:
-            self.queue.refresh_block(reader)
+    def _create_health(self) -> list[StageHealth]:
+        """Return that of the image stage, then that of the patch stage."""
+        return [StageHealth(self.campaign.policy.max_attempts, self._leases.usable_workers) for _ in range(2)]
+
+    def _follow_records(self, base_sequence: int) -> None:
+        ledger, readers = self.campaign.ledger, self.campaign.graph.readers
+        if self._ownership_sequence != ledger.ownership_sequence:
+            self._ownership_sequence = ledger.ownership_sequence
+            self.queue.rebuild()
+            return
+        # The site's own blocks were readable before they were accepted.
+        records = [
+            item
+            for item in ledger.list_changed_records(base_sequence)
+            if item.block in self.campaign.facts.receipts
+        ]
+        self._refresh_blocks(sorted({reader for record in records for reader in readers[record.block]}))
+
+    def _follow_actions(self) -> None:
+        campaign = self.campaign
+        for record in campaign.ledger.actions[self._action_count :]:
+            match record.action:
+                case ExcludeJobs(job_sets) | RetryJobs(job_sets):
+                    # Any other block is refreshed when its turn comes.
+                    self._refresh_blocks(filter(self._is_started, (item.block for item in job_sets)))
+                case UpdatePipeline():
+                    self.health = self._create_health()
+                    self._refresh_blocks(
+                        block for block, item in campaign.progress.items() if item.failed_by_attempt
+                    )
+        self._action_count = len(campaign.ledger.actions)
+
+    def _is_started(self, block: int) -> bool:
+        return (
+            block in self.campaign.progress or block in self.queue.unleased or self._leases.is_leased(block)
+        )
+
+    def _refresh_blocks(self, blocks: Iterable[int]) -> None:
+        for block in blocks:
+            self.queue.refresh_block(block)

@@ -14,6 +14,9 @@ LONG_JOB_HORIZON_S = 2.0  # Also covers a failover. With shorter jobs, it would 
 MIN_HORIZON_S = 0.1
 # A worker pays once per block for expanding it and reading its input manifests, so short blocks stay whole.
 MAX_WHOLE_BLOCK_S = 2.0
+# That cost is highest for a patch block, so while work is plentiful few workers share one.
+MAX_PATCH_LEASE_S = 8.0
+PATCH_LEASE_SHARE = 0.25  # Of the site's runnable time.
 
 
 class WorkerBudget:
@@ -27,6 +30,7 @@ class WorkerBudget:
         # Leases shrink as work runs out, so that all workers finish together.
         self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), max_horizon_s)
         self._whole_block_s = min(runnable_s, MAX_WHOLE_BLOCK_S)
+        self._patch_lease_s = min(PATCH_LEASE_SHARE * runnable_s, MAX_PATCH_LEASE_S)
         self._load = 0.0
         for lease in worker.leases.values():
             self.add_jobs(lease.block, len(lease.unfinished))
@@ -35,6 +39,11 @@ class WorkerBudget:
     def queue_s(self) -> float:
         """An upper estimate of the time until the last job that it holds starts."""
         return self._load / self._slot_count * self._horizon_s
+
+    @property
+    def surplus_s(self) -> float:
+        """The expected time until the worker holds no more than its two horizons."""
+        return self.queue_s - 2 * self._horizon_s
 
     def add_jobs(self, block: int, job_count: int) -> None:
         estimate = self._durations.estimate_duration(block)
@@ -54,4 +63,7 @@ class WorkerBudget:
             return min(available_count, int(free))
         if available_count * estimate.mean_s <= self._whole_block_s * self._slot_count:
             return available_count
-        return min(available_count, max(1, int(min(free, self._slot_count) * jobs_per_slot)))
+        job_count = min(free, self._slot_count) * jobs_per_slot
+        if self._durations.graph.is_patch_block(block):
+            job_count = max(job_count, self._patch_lease_s / estimate.mean_s)
+        return min(available_count, max(1, int(job_count)))

@@ -1,0 +1,90 @@
+"""Describes a site's failed jobs for operators. An excluded job no longer counts as failed."""
+
+from collections.abc import Mapping
+
+from pyroaring import BitMap
+
+from skyledger.protocol.jobs import FailureGroup, FailureReport, encode_job_sets
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.failures import MAX_EXAMPLES, OTHER_CAUSES, CauseGroup
+
+MAX_REPORTS_PER_REPLY = 100
+
+
+def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[str]]:
+    """Return the number of jobs that have exhausted their attempts, and one line for each cause."""
+    lines = []
+    for cause, group in campaign.facts.failures.groups.items():
+        exhausted = _find_exhausted_jobs(campaign, group)
+        if job_count := sum(map(len, exhausted.values())):
+            labels = _list_examples(group, exhausted)
+            examples = ", ".join(labels if len(labels) == job_count else [*labels, "..."])
+            summary = f"{job_count} job(s) at {campaign.site} failed {campaign.policy.max_attempts} times"
+            message = cause if cause == OTHER_CAUSES else _find_message(group, exhausted) or cause
+            lines.append((job_count, f"{summary} ({examples}): {message}"))
+    return sum(job_count for job_count, _ in lines), [line for _, line in sorted(lines, reverse=True)]
+
+
+def list_failure_groups(campaign: SiteCampaign) -> list[FailureGroup]:
+    groups = []
+    for cause, group in campaign.facts.failures.groups.items():
+        exhausted = _find_exhausted_jobs(campaign, group)
+        retrying = {
+            block: runnable
+            for block, jobs in group.jobs.items()
+            if (runnable := campaign.select_runnable_jobs(block, jobs))
+        }
+        if jobs := exhausted or retrying:
+            groups.append(
+                FailureGroup(
+                    cause=cause,
+                    message=_find_message(group, jobs) or cause,
+                    retrying=encode_job_sets(retrying),
+                    exhausted=encode_job_sets(exhausted),
+                    examples=_list_examples(group, jobs),
+                    workers=list(group.workers),
+                    versions=list(group.versions),
+                )
+            )
+    return groups
+
+
+def list_failure_reports(campaign: SiteCampaign, jobs: Mapping[int, BitMap]) -> list[FailureReport]:
+    """Return the kept reports of `jobs`, highest attempt first."""
+    reports = []
+    for group in campaign.facts.failures.groups.values():
+        if failures := list(group.iterate_reports(jobs)):
+            reports += [FailureReport(failure, is_substitute=False) for failure in failures]
+        elif any(block in group.jobs and group.jobs[block].intersect(jobs[block]) for block in jobs):
+            reports += [FailureReport(failure, is_substitute=True) for failure in group.reports[-1:]]
+    return sorted(reports, key=lambda report: -report.failure.attempt)[:MAX_REPORTS_PER_REPLY]
+
+
+def find_failure_message(campaign: SiteCampaign, block: int, job: int) -> str:
+    """Return the first line of the job's latest failure, or its cause if that report was not kept."""
+    groups = campaign.facts.failures.groups
+    cause = next(cause for cause, group in groups.items() if job in group.jobs.get(block, ()))
+    return _find_message(groups[cause], {block: BitMap([job])}) or cause
+
+
+def _find_exhausted_jobs(campaign: SiteCampaign, group: CauseGroup) -> dict[int, BitMap]:
+    return {
+        block: selected
+        for block, jobs in group.jobs.items()
+        if (exhausted := campaign.progress[block].exhausted)
+        and (selected := campaign.remove_excluded_jobs(block, jobs & exhausted))
+    }
+
+
+def _find_message(group: CauseGroup, jobs: Mapping[int, BitMap]) -> str | None:
+    return next((report.message.partition("\n")[0] for report in group.iterate_reports(jobs)), None)
+
+
+def _list_examples(group: CauseGroup, jobs: Mapping[int, BitMap]) -> list[str]:
+    labels = {
+        (report.block, job): label
+        for report in group.iterate_reports(jobs)
+        for job, label in zip(BitMap.deserialize(report.jobs), report.job_labels, strict=False)
+        if job in jobs[report.block]
+    }
+    return [labels[key] for key in sorted(labels)[:MAX_EXAMPLES]]

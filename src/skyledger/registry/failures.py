@@ -1,0 +1,99 @@
+"""A site's failed attempts, grouped by cause. Its size is bounded however many attempts fail."""
+
+import re
+from collections.abc import Iterator, Mapping
+
+import msgspec
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.protocol.work import Failure
+from skyledger.registry.progress import BlockProgress
+
+MAX_CAUSES = 32
+MAX_REPORTS_PER_CAUSE = 128
+MAX_NAMES = 16
+MAX_EXAMPLES = 5
+OTHER_CAUSES = "other causes"
+
+# Each alternative starts at a token boundary, so that matching is linear in the length of the message.
+_VARIABLE_PARTS = re.compile(
+    r"""(?P<code>\b(?:errno|status|code|signal)\ -?\d{1,3}\b)
+    |(?P<path>(?<![^\s'"(=\[])(?:[^\s'"(=\[/]*/[^\s'",)\]]*[^\s'",)\]:.]|[\w+-]+\.(?:fits?|fz)[\w.]*))
+    |(?P<n>\b(?:0x)?(?=[a-f]*\d)[\da-f]{8,}(?:-[\da-f]{4,})*\b(?!\.\d)
+        |(?:(?<!\w)[-+])?\d+(?:\.\d+)?(?:e[-+]?\d+)?)""",
+    re.VERBOSE | re.IGNORECASE,
+)
+
+
+def normalize_cause(message: str) -> str:
+    """Return the first line of `message` without its paths and numbers, except for error codes."""
+    return _VARIABLE_PARTS.sub(
+        lambda match: match["code"] or f"<{match.lastgroup}>", message.partition("\n")[0]
+    )
+
+
+class CauseGroup(msgspec.Struct, array_like=True):
+    jobs: dict[int, BitMap] = {}  # By block: the jobs whose latest failure has this cause.
+    reports: list[Failure] = []  # The latest ones, oldest first, each with its first few labels.
+    workers: list[str] = []
+    versions: list[str] = []
+
+    def iterate_reports(self, jobs: Mapping[int, BitMap]) -> Iterator[Failure]:
+        """Yield the reports that name any of `jobs`, latest first."""
+        for report in reversed(self.reports):
+            if report.block in jobs and jobs[report.block].intersect(BitMap.deserialize(report.jobs)):
+                yield report
+
+    def add_failure(self, failure: Failure, jobs: BitMap, progress: dict[int, BlockProgress]) -> None:
+        self.jobs.setdefault(failure.block, BitMap()).update(jobs)
+        if len(self.reports) >= MAX_REPORTS_PER_CAUSE:
+            self._prune_reports(progress)
+        self.reports.append(replace(failure, job_labels=failure.job_labels[:MAX_EXAMPLES]))
+        for names, name in ((self.workers, failure.worker), (self.versions, failure.pipeline_version)):
+            if name not in names:
+                names[:] = [*names[1 - MAX_NAMES :], name]
+
+    def remove_block(self, block: int) -> None:
+        if self.jobs.pop(block, None) is not None:
+            self.reports = [report for report in self.reports if report.block != block]
+
+    def _prune_reports(self, progress: dict[int, BlockProgress]) -> None:
+        """Keep only reports that are the latest of a job with no outcome, and free at least a quarter."""
+        unreported: dict[int, BitMap] = {}
+        kept = []
+        for report in reversed(self.reports):
+            block, jobs = report.block, BitMap.deserialize(report.jobs)
+            if block not in unreported:
+                unreported[block] = self.jobs[block] - progress[block].done
+            if unreported[block].intersect(jobs):
+                unreported[block] -= jobs
+                kept.append(report)
+        self.reports = kept[: MAX_REPORTS_PER_CAUSE * 3 // 4][::-1]
+
+
+class FailureTable(msgspec.Struct, array_like=True):
+    groups: dict[str, CauseGroup] = {}
+
+    def add_failure(self, failure: Failure, jobs: BitMap, progress: dict[int, BlockProgress]) -> None:
+        """Move `jobs`, a subset of `failure.jobs`, to the group of the failure's cause."""
+        block, cause = failure.block, normalize_cause(failure.message)
+        for group in self.groups.values():
+            if block in group.jobs:
+                group.jobs[block] -= jobs
+        if cause not in self.groups and len(self.groups) >= MAX_CAUSES:
+            self._remove_resolved_groups(progress)
+            if len(self.groups) >= MAX_CAUSES:
+                cause = OTHER_CAUSES
+        self.groups.setdefault(cause, CauseGroup()).add_failure(failure, jobs, progress)
+
+    def remove_block(self, block: int) -> None:
+        for cause, group in list(self.groups.items()):
+            group.remove_block(block)
+            if not group.jobs:
+                del self.groups[cause]
+
+    def _remove_resolved_groups(self, progress: dict[int, BlockProgress]) -> None:
+        for cause, group in list(self.groups.items()):
+            if all(jobs <= progress[block].done for block, jobs in reversed(group.jobs.items())):
+                del self.groups[cause]

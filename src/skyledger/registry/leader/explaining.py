@@ -1,0 +1,144 @@
+"""Says which state jobs are in and what they wait for, as this site's leader knows it."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from pyroaring import BitMap
+
+from skyledger.ledger.view import STALE_AFTER_S
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.jobs import JobGroup, JobState, MissingInput
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.failure_queries import find_failure_message
+from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.reporting import Reporter
+from skyledger.registry.scheduling.scheduler import Scheduler
+from skyledger.system.clock import get_time
+
+_Part = tuple[BitMap, JobState, str]
+
+
+@dataclass
+class JobExplainer:
+    link: LedgerLink
+    dispatcher: Dispatcher
+    reporter: Reporter
+
+    def explain_jobs(self, campaign: SiteCampaign, block: int, jobs: BitMap) -> Iterator[JobGroup]:
+        record = campaign.ledger.records[block]
+        subsets: list[tuple[BitMap, str | None]] = [(campaign.remove_excluded_jobs(block, jobs), None)]
+        subsets += [
+            (jobs & excluded, reason) for excluded, reason in campaign.ledger.exclusions.get(block, ())
+        ]
+        for subset, reason in subsets:
+            for part, state, detail in self._classify_jobs(campaign, block, subset, reason is not None):
+                if part:
+                    inputs = self._list_missing_inputs(campaign, block) if state == "waiting" else []
+                    yield JobGroup(
+                        block, serialize_jobs(part), record.owner, record.epoch, state, detail, reason, inputs
+                    )
+
+    def _classify_jobs(
+        self, campaign: SiteCampaign, block: int, jobs: BitMap, is_excluded: bool
+    ) -> Iterator[_Part]:
+        record, progress = campaign.ledger.records[block], campaign.progress.get(block)
+        if campaign.ledger.is_cancelled:
+            yield jobs, "cancelled", f"campaign {campaign.name} was cancelled"
+        elif record.seal:
+            yield jobs, "accepted", f"held by {', '.join(record.holders)}"
+        elif record.owner != campaign.site:
+            yield jobs, "unknown", self._describe_silence(record.owner) or f"{record.owner} did not answer"
+        elif progress and progress.donated_to:
+            yield jobs, "moving", f"waits for the ledger to move it to {progress.donated_to}"
+        elif progress and progress.seal:
+            yield jobs, "sealed", self._describe_acceptance(campaign, block)
+        elif (scheduler := self.dispatcher.scheduler) is None:
+            yield jobs, "waiting", f"{campaign.site} is fetching the plan"
+        else:
+            yield from self._classify_owned_jobs(scheduler, block, jobs, is_excluded)
+
+    def _classify_owned_jobs(
+        self, scheduler: Scheduler, block: int, jobs: BitMap, is_excluded: bool
+    ) -> Iterator[_Part]:
+        campaign = scheduler.campaign
+        progress = campaign.progress.get(block)
+        if progress:
+            remaining_count = campaign.graph.job_counts[block] - len(progress.done)
+            awaited = f"{remaining_count:,} more job(s)" if remaining_count else "a store to seal it"
+            yield jobs & progress.done, "done", f"its block waits for {awaited}"
+            jobs = jobs - progress.done
+        for lease in self.dispatcher.leases.list_leases(block, campaign.ledger.records[block].epoch):
+            if leased := jobs & lease.jobs:
+                age_s = get_time() - lease.granted_at
+                yield (
+                    leased,
+                    "running",
+                    f"attempt {lease.attempt}, leased to {lease.worker} {age_s:.0f} s ago",
+                )
+                jobs = jobs - leased
+        if progress and not is_excluded:
+            if exhausted := jobs & progress.exhausted:
+                message = find_failure_message(campaign, block, exhausted.min())
+                yield exhausted, "exhausted", f"needs a retry, an exclusion or a pipeline update: {message}"
+            failed = jobs & progress.find_failed_jobs()
+            if retrying := failed - exhausted:
+                state, detail = self._describe_wait(scheduler, block, retrying.min())
+                yield (
+                    retrying,
+                    state,
+                    f"{detail}; it failed with {find_failure_message(campaign, block, retrying.min())}",
+                )
+            jobs = jobs - failed
+        if jobs:
+            yield jobs, *self._describe_wait(scheduler, block, jobs.min())
+
+    def _describe_wait(self, scheduler: Scheduler, block: int, job: int) -> tuple[JobState, str]:
+        campaign, site = scheduler.campaign, scheduler.campaign.site
+        if inputs := self._list_missing_inputs(campaign, block):
+            return "waiting", f"needs {len(inputs)} of its {len(campaign.graph.inputs[block])} input blocks"
+        if self.dispatcher.is_paused:
+            return "paused", f"{'the campaign' if campaign.ledger.is_paused else f'site {site}'} is paused"
+        detail = f"{scheduler.queue.count_jobs_before(block, job):,} job(s) come first"
+        if not self.dispatcher.knows_all_leases:
+            return "queued", f"{detail}, and a new leader waits for the workers to list their leases"
+        if not self.dispatcher.leases.slot_count:
+            return (
+                "queued",
+                f"{detail}, and no worker at {site} can run version {campaign.ledger.pipeline.version}",
+            )
+        if scheduler.queue.is_throttled and block not in scheduler.queue.unleased:
+            return "queued", f"{detail}, and {site} has reached policy.max_unaccepted_jobs"
+        return "queued", f"{detail}, on {self.dispatcher.leases.slot_count:,} slot(s)"
+
+    def _describe_acceptance(self, campaign: SiteCampaign, block: int) -> str:
+        if not self.link.is_fresh:
+            return f"cannot be accepted while {campaign.site} has no ledger quorum"
+        if campaign.awaits_checkpoint(block):
+            return "waits for a second site's receipt and a checkpoint"
+        readers = ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block)))
+        return f"will be accepted with a patch block that reads it ({readers})"
+
+    def _describe_silence(self, site: str) -> str | None:
+        age_s = self.reporter.collect_reports()[site].age_s
+        return f"{site} has been silent for {age_s:.0f} s" if age_s > STALE_AFTER_S else None
+
+    def _list_missing_inputs(self, campaign: SiteCampaign, block: int) -> list[MissingInput]:
+        scheduler, missing = self.dispatcher.scheduler, []
+        for source in campaign.graph.inputs[block]:
+            job_count = campaign.graph.job_counts[source]
+            if scheduler and source in scheduler.queue.suspect_blocks:
+                missing.append(
+                    MissingInput(source, job_count, f"unreadable at {campaign.site}, which is repairing it")
+                )
+            elif campaign.get_readable_manifest(source) is None:
+                missing.append(MissingInput(source, job_count, self._describe_transfer(campaign, source)))
+        return missing
+
+    def _describe_transfer(self, campaign: SiteCampaign, block: int) -> str | None:
+        record = campaign.ledger.records[block]
+        if record.seal is None:
+            return None
+        sources = [site for site in record.holders if site != campaign.site]
+        transfer = f"{record.seal.input_bytes:,} bytes are in transfer from {' or '.join(sources)}"
+        return "; ".join([transfer, *filter(None, map(self._describe_silence, sources))])
