@@ -7,10 +7,10 @@ from random import Random
 
 from msgspec.structs import replace
 from pyroaring import BitMap
-from skyledger.protocol.jobs import PAUSE_SITE, SitePause
 
 from skyledger.net.rpc import RpcError
 from skyledger.protocol import control
+from skyledger.protocol.jobs import PAUSE_SITE, SitePause
 from skyledger.system.errors import InputError
 from tests.simulation.cluster import POLL_INTERVAL_S, SimulatedCluster
 from tests.simulation.faults import DURATIONS_S

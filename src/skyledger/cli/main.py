@@ -27,6 +27,7 @@ COMMAND_MODULES = {
     "cancel": "control",
     "audit": "control",
     "site": "site",
+    "jobs": "jobs",
     "release": "release",
     "verify": "release",
     "cluster": "cluster",

@@ -1,0 +1,234 @@
+"""`skyledger jobs failed`, `logs`, `why`, `retry` and `exclude`."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from skyledger.cli import jobs_output
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    CampaignOption,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+    run_coroutine,
+)
+from skyledger.client import lookup, triage
+from skyledger.client.jobs import Jobs, JobsClient, count_jobs, merge_job_sets
+from skyledger.client.plans import load_plan
+from skyledger.client.selection import JobFilter, select_jobs
+from skyledger.plan.expansion import PlanExpander
+from skyledger.system.errors import InputError
+
+app = typer.Typer(name="jobs", help="Inspect, retry and exclude jobs.", no_args_is_help=True)
+
+Exposures = Annotated[list[str] | None, typer.Option("--exposure", help="An exposure id. Repeatable.")]
+Detectors = Annotated[list[int] | None, typer.Option("--detector", help="A detector index. Repeatable.")]
+Bands = Annotated[list[str] | None, typer.Option("--band", help="A band. Repeatable.")]
+Patches = Annotated[list[int] | None, typer.Option("--patch", help="A patch's HEALPix index. Repeatable.")]
+IdsPath = Annotated[
+    Path | None,
+    typer.Option("--ids-from", help="A file of exposure ids, with or without detectors, or of patches."),
+]
+Causes = Annotated[
+    list[str] | None,
+    typer.Option("--cause", help="An id from `jobs failed`, or part of a cause. Repeatable."),
+]
+AllFailed = Annotated[bool, typer.Option("--all-failed", help="The jobs that have exhausted their attempts.")]
+DryRun = Annotated[bool, typer.Option("--dry-run", help="Count the jobs and change nothing.")]
+Reason = Annotated[str, typer.Option("--reason", help="Recorded in the audit log and the release.")]
+
+Answer = dict[str, Any]
+
+
+@app.command("failed")
+def show_failures(
+    causes: Causes = None,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Group the jobs that have failed and have no outcome yet by cause."""
+
+    async def build_answer(client: JobsClient) -> Answer:
+        summaries = triage.summarize_failures(await client.list_failures(causes or ()))
+        return {
+            "exhausted_job_count": sum(item.exhausted_job_count for item in summaries),
+            "retrying_job_count": sum(item.retrying_job_count for item in summaries),
+            "causes": summaries,
+        }
+
+    _run_command(build_answer, jobs_output.format_failures, cluster_path, site, campaign, as_json)
+
+
+@app.command("logs")
+def show_logs(
+    exposures: Exposures = None,
+    detectors: Detectors = None,
+    patches: Patches = None,
+    causes: Causes = None,
+    limit: Annotated[int, typer.Option(min=1, max=100, help="The number of attempts to show.")] = 3,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the message, traceback and kept log of failed jobs' latest attempts."""
+    job_filter = _build_filter(exposures, detectors, None, patches, None)
+
+    async def build_answer(client: JobsClient) -> Answer:
+        groups = await client.list_failures(causes or ())
+        failed = merge_job_sets(item for _, group in groups for item in (*group.exhausted, *group.retrying))
+        return {
+            "attempts": await triage.read_logs(client, await _apply_filter(client, job_filter, failed), limit)
+        }
+
+    _run_command(build_answer, jobs_output.format_logs, cluster_path, site, campaign, as_json)
+
+
+@app.command("why")
+def explain_jobs(
+    exposure: Annotated[str | None, typer.Option(help="An exposure id.")] = None,
+    detector: Annotated[int | None, typer.Option(help="A detector index. Default: all.")] = None,
+    patch: Annotated[int | None, typer.Option(help="A patch's HEALPix index.")] = None,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the state, owner and epoch of an exposure's jobs or a patch job, and what they wait for."""
+    if (exposure is None) == (patch is None) or (exposure is None and detector is not None):
+        raise InputError("give either --exposure, optionally with --detector, or --patch")
+
+    async def build_answer(client: JobsClient) -> Answer:
+        expander = PlanExpander(await load_plan(client.client, client.campaign))
+        jobs: dict[tuple[int, int], int | None] = {}
+        if patch is not None:
+            jobs[lookup.find_patch_job(expander, patch)] = None
+        if exposure is not None:
+            detectors = lookup.select_detectors(expander.plan, detector).tolist()
+            jobs.update(zip(lookup.find_image_jobs(expander, exposure, detector), detectors, strict=True))
+        subject = f"exposure {exposure}" if patch is None else f"patch {patch}"
+        return {"subject": subject, "jobs": await triage.explain_jobs(client, jobs)}
+
+    _run_command(build_answer, jobs_output.format_explanations, cluster_path, site, campaign, as_json)
+
+
+@app.command("retry")
+def retry_jobs(
+    exposures: Exposures = None,
+    detectors: Detectors = None,
+    bands: Bands = None,
+    patches: Patches = None,
+    ids_path: IdsPath = None,
+    causes: Causes = None,
+    all_failed: AllFailed = False,
+    reason: Reason = "",
+    is_dry_run: DryRun = False,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Give new attempts to the selected jobs that have exhausted theirs."""
+    job_filter = _build_filter(exposures, detectors, bands, patches, ids_path)
+    _require_selection(job_filter, causes, all_failed)
+
+    async def build_answer(client: JobsClient) -> Answer:
+        jobs = await _apply_filter(client, job_filter, await _find_exhausted_jobs(client, causes))
+        if not is_dry_run:
+            await client.retry_jobs(jobs, reason)
+        return {"dry_run": is_dry_run, "retried_job_count": count_jobs(jobs)}
+
+    _run_command(build_answer, jobs_output.format_retry, cluster_path, site, campaign, as_json)
+
+
+@app.command("exclude")
+def exclude_jobs(
+    reason: Reason,
+    exposures: Exposures = None,
+    detectors: Detectors = None,
+    bands: Bands = None,
+    patches: Patches = None,
+    ids_path: IdsPath = None,
+    causes: Causes = None,
+    all_failed: AllFailed = False,
+    is_dry_run: DryRun = False,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Leave the selected jobs out of the release, unless they are done. This cannot be undone."""
+    job_filter = _build_filter(exposures, detectors, bands, patches, ids_path)
+    _require_selection(job_filter, causes, all_failed)
+    if not reason.strip():
+        raise InputError("--reason is empty")
+
+    async def build_answer(client: JobsClient) -> Answer:
+        within = await _find_exhausted_jobs(client, causes) if causes or all_failed else None
+        jobs = await _apply_filter(client, job_filter, within)
+        counts = await client.exclude_jobs(jobs, reason, is_dry_run=is_dry_run)
+        return {"dry_run": is_dry_run, **msgspec.structs.asdict(counts)}
+
+    _run_command(build_answer, jobs_output.format_exclusion, cluster_path, site, campaign, as_json)
+
+
+def _run_command(
+    build_answer: Callable[[JobsClient], Awaitable[Answer]],
+    format_answer: Callable[[Answer], Iterable[str]],
+    cluster_path: Path,
+    site: str | None,
+    campaign: str | None,
+    as_json: bool,
+) -> None:
+    async def query_cluster() -> Answer:
+        async with open_operator(cluster_path, site) as operator:
+            client = await JobsClient.connect(operator, campaign)
+            answer = await build_answer(client)
+            return {"campaign": client.campaign.name, **answer, "silent_sites": client.silent_sites}
+
+    answer = run_coroutine(query_cluster())
+    if as_json:
+        print_json(answer)
+    else:
+        jobs_output.print_lines(format_answer(answer), answer["silent_sites"])
+
+
+def _build_filter(
+    exposures: Exposures, detectors: Detectors, bands: Bands, patches: Patches, ids_path: IdsPath
+) -> JobFilter:
+    whole_exposures: list[tuple[str, int | None]] = [(exposure, None) for exposure in exposures or ()]
+    job_filter = JobFilter(whole_exposures, detectors or (), bands or (), patches or [])
+    if ids_path:
+        job_filter.add_ids(ids_path)
+    return job_filter
+
+
+def _require_selection(job_filter: JobFilter, causes: Causes, all_failed: bool) -> None:
+    if not (job_filter or causes or all_failed):
+        raise InputError(
+            "select jobs with --exposure, --detector, --band, --patch, --ids-from, --cause or --all-failed"
+        )
+    if not all(causes or ()):
+        raise InputError("--cause is empty")
+
+
+async def _find_exhausted_jobs(client: JobsClient, causes: Causes) -> Jobs:
+    return merge_job_sets(
+        item for _, group in await client.list_failures(causes or ()) for item in group.exhausted
+    )
+
+
+async def _apply_filter(client: JobsClient, job_filter: JobFilter, within: Jobs | None) -> Jobs:
+    if not job_filter:
+        return within or {}
+    plan = await load_plan(client.client, client.campaign)
+    return await asyncio.to_thread(select_jobs, plan, job_filter, within)

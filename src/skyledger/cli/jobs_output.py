@@ -1,0 +1,94 @@
+"""The human-readable output of the `jobs` commands."""
+
+import itertools
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+from skyledger.client.triage import Explanation
+
+MAX_LISTED_WORKERS = 6
+_CONTROL_CHARACTERS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
+
+
+def print_lines(lines: Iterable[str], silent_sites: Sequence[str]) -> None:
+    """Escape control characters, so that a pipeline's output cannot control the terminal."""
+    for line in lines:
+        print(_CONTROL_CHARACTERS.sub(lambda match: repr(match[0])[1:-1], line))
+    for site in silent_sites:
+        print(f"INCOMPLETE: {site} did not answer, so the state of its jobs is unknown")
+
+
+def format_failures(answer: Mapping[str, Any]) -> Iterator[str]:
+    yield f"failed jobs: {_format_counts(answer['exhausted_job_count'], answer['retrying_job_count'])}"
+    for item in answer["causes"]:
+        yield f"\n[{item.id}] {item.cause}"
+        yield f"  jobs      {_format_counts(item.exhausted_job_count, item.retrying_job_count)}"
+        if item.message != item.cause:
+            yield f"  message   {item.message}"
+        yield f"  examples  {', '.join(item.examples)}"
+        yield f"  sites     {', '.join(f'{site} ({count:,})' for site, count in item.sites.items())}"
+        yield f"  workers   {_join_names(item.workers[:MAX_LISTED_WORKERS], len(item.workers))}"
+        yield f"  versions  {', '.join(item.versions)}"
+
+
+def format_logs(answer: Mapping[str, Any]) -> Iterator[str]:
+    if not answer["attempts"]:
+        yield "no selected job has failed and still lacks an outcome"
+    for item in answer["attempts"]:
+        yield (
+            f"=== {_join_names(item.jobs, item.job_count)}: attempt {item.attempt} on {item.worker} "
+            f"({item.site}, epoch {item.epoch}, version {item.pipeline_version})"
+        )
+        if item.is_substitute:
+            yield "The selected job's report was not kept. This one has the same cause."
+        yield item.message
+        if item.log is not None:
+            yield f"--- log\n{item.log.rstrip()}"
+        if item.log_error:
+            yield f"--- the log is unreadable: {item.log_error}"
+
+
+def format_explanations(answer: Mapping[str, Any]) -> Iterator[str]:
+    for item in answer["jobs"]:
+        detectors = f" detector {_format_ranges(item.detectors)}" if item.detectors else ""
+        yield f"{answer['subject']}{detectors}: {_describe_state(item)}"
+        for source in item.waits_for:
+            yield f"  {source.job_count:,} input job(s): {_describe_state(source)}"
+
+
+def format_retry(answer: Mapping[str, Any]) -> Iterator[str]:
+    verb = "would retry" if answer["dry_run"] else "retrying"
+    yield f"{verb} {answer['retried_job_count']:,} exhausted job(s)"
+
+
+def format_exclusion(answer: Mapping[str, Any]) -> Iterator[str]:
+    yield f"{'would exclude' if answer['dry_run'] else 'excluded'} {answer['excluded_job_count']:,} job(s)"
+    if job_count := answer["already_excluded_job_count"]:
+        yield f"{job_count:,} selected job(s) are covered by an earlier exclusion"
+    if job_count := answer["done_job_count"]:
+        yield f"{job_count:,} selected job(s) are already done and keep their results"
+
+
+def _format_counts(exhausted_count: int, retrying_count: int) -> str:
+    return f"{exhausted_count:,} exhausted, {retrying_count:,} still retrying"
+
+
+def _describe_state(item: Explanation) -> str:
+    text = f"{item.state} (block {item.block}, {item.owner}, epoch {item.epoch}): {item.detail}"
+    return (
+        text
+        if item.exclusion_reason is None
+        else f"{text}; covered by the exclusion {item.exclusion_reason!r}"
+    )
+
+
+def _join_names(names: Sequence[str], total_count: int) -> str:
+    return ", ".join(names) + (f" and {total_count - len(names):,} more" if total_count > len(names) else "")
+
+
+def _format_ranges(values: Sequence[int]) -> str:
+    """Return ascending `values` as, for example, "0-3,7"."""
+    groups = itertools.groupby(enumerate(values), key=lambda item: item[1] - item[0])
+    runs = ([value for _, value in group] for _, group in groups)
+    return ",".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)

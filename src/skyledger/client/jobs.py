@@ -1,0 +1,148 @@
+"""An operator's queries and actions about the jobs of one campaign, over all sites that answer."""
+
+import asyncio
+import hashlib
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Self
+
+import msgspec
+from pyroaring import BitMap
+
+from skyledger.client.operator import OperatorClient
+from skyledger.net.leader import RETRYABLE_CODES
+from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
+from skyledger.protocol import jobs as protocol
+from skyledger.protocol.control import ExcludeJobs, JobSet, RetryJobs
+from skyledger.protocol.jobs import CampaignSummary, FailureGroup, FailureReport, JobGroup, JobQuery
+from skyledger.protocol.operator import CampaignQuery
+from skyledger.system.errors import SkyledgerError
+
+SITE_TIMEOUT_S = 4.0
+
+Jobs = Mapping[int, BitMap]  # By block.
+
+
+class ExclusionCounts(msgspec.Struct):
+    excluded_job_count: int = 0  # By this call.
+    already_excluded_job_count: int = 0
+    done_job_count: int = 0  # They keep their results.
+
+
+class JobsClient:
+    def __init__(self, client: OperatorClient, campaign: CampaignSummary, sites: list[str]) -> None:
+        """`sites` are those that may answer. The first supplied `campaign`."""
+        self.client = client
+        self.campaign = campaign
+        self._first_site = sites[0]
+        self._sites = set(sites)
+
+    @classmethod
+    async def connect(cls, client: OperatorClient, campaign: str | None) -> Self:
+        """Read the campaign from the operator's site, or else from the first other site that answers."""
+        sites = sorted(client.cluster.sites, key=lambda site: site != client.site)
+        for index, site in enumerate(sites):
+            try:
+                summary = await client.call_leader(
+                    protocol.GET_CAMPAIGN_SUMMARY,
+                    CampaignQuery(campaign),
+                    site=site,
+                    timeout_s=SITE_TIMEOUT_S,
+                )
+                return cls(client, summary, sites[index:])
+            except RpcError as error:
+                if error.code not in RETRYABLE_CODES:
+                    raise
+        raise SkyledgerError(f"no registry leader answers at {', '.join(sites)}")
+
+    @property
+    def silent_sites(self) -> list[str]:
+        """The sites that failed to answer a call so far."""
+        return [site for site in self.client.cluster.sites if site not in self._sites]
+
+    async def list_failures(self, causes: Sequence[str] = ()) -> list[tuple[str, FailureGroup]]:
+        """Return each site's groups. Each of `causes` is a cause's id, or a part of its text."""
+        groups = await self._call_sites(protocol.LIST_FAILURES, CampaignQuery(self.campaign.name))
+        return [
+            (site, group)
+            for site, group in groups
+            if not causes
+            or any(text == compute_cause_id(group.cause) or text in group.cause for text in causes)
+        ]
+
+    async def list_reports(self, jobs: Jobs, limit: int) -> list[tuple[str, FailureReport]]:
+        """Return up to `limit` failed attempts of `jobs` with their sites, highest attempt first."""
+        reports: list[tuple[str, FailureReport]] = []
+        for job_sets in _split_jobs(jobs):
+            if len(reports) < limit:
+                reports += await self._call_sites(
+                    protocol.LIST_FAILURE_REPORTS, JobQuery(self.campaign.name, job_sets)
+                )
+        return sorted(reports, key=lambda item: (item[1].is_substitute, -item[1].failure.attempt))[:limit]
+
+    async def explain_jobs(self, jobs: Jobs) -> list[JobGroup]:
+        groups: list[JobGroup] = []
+        for job_sets in _split_jobs(jobs):
+            query = JobQuery(self.campaign.name, job_sets)
+            groups += await self.client.call_leader(protocol.EXPLAIN_JOBS, query, site=self._first_site)
+        self._sites -= {group.owner for group in groups if group.state == "unknown"}
+        return groups
+
+    async def retry_jobs(self, jobs: Jobs, reason: str = "") -> None:
+        for job_sets in _split_jobs(jobs):
+            await self.client.commit_action(self.campaign.name, RetryJobs(job_sets), reason)
+
+    async def exclude_jobs(self, jobs: Jobs, reason: str, *, is_dry_run: bool = False) -> ExclusionCounts:
+        """A job that is done but not accepted is recorded too, in case its epoch is revoked."""
+        counts, recorded = ExclusionCounts(), []
+        for group in await self.explain_jobs(jobs):
+            job_count = len(BitMap.deserialize(group.jobs))
+            if group.exclusion_reason is not None:
+                counts.already_excluded_job_count += job_count
+                continue
+            if group.state in protocol.DONE_STATES:
+                counts.done_job_count += job_count
+            else:
+                counts.excluded_job_count += job_count
+            if group.state != "accepted":
+                recorded.append(JobSet(group.block, group.jobs))
+        for job_sets in () if is_dry_run else _split_jobs(merge_job_sets(recorded)):
+            await self.client.commit_action(self.campaign.name, ExcludeJobs(job_sets), reason)
+        return counts
+
+    async def _call_sites(
+        self, method: Method[RequestT, list[ReplyT]], request: RequestT
+    ) -> list[tuple[str, ReplyT]]:
+        async def call_site(site: str) -> list[ReplyT]:
+            try:
+                return await self.client.call_leader(method, request, site=site, timeout_s=SITE_TIMEOUT_S)
+            except RpcError as error:
+                # A site that was cut off before the submission does not know the campaign.
+                if error.code not in (*RETRYABLE_CODES, ErrorCode.NOT_FOUND):
+                    raise
+                self._sites.discard(site)
+                return []
+
+        sites = sorted(self._sites)
+        replies = await asyncio.gather(*map(call_site, sites))
+        return [(site, item) for site, reply in zip(sites, replies, strict=True) for item in reply]
+
+
+def compute_cause_id(cause: str) -> str:
+    return hashlib.sha256(cause.encode()).hexdigest()[:8]
+
+
+def count_jobs(jobs: Jobs) -> int:
+    return sum(map(len, jobs.values()))
+
+
+def merge_job_sets(job_sets: Iterable[JobSet]) -> dict[int, BitMap]:
+    jobs: dict[int, BitMap] = {}
+    for job_set in job_sets:
+        jobs.setdefault(job_set.block, BitMap()).update(BitMap.deserialize(job_set.jobs))
+    return jobs
+
+
+def _split_jobs(jobs: Jobs) -> Iterator[list[JobSet]]:
+    job_sets = protocol.encode_job_sets(jobs)
+    for start in range(0, len(job_sets), protocol.MAX_QUERY_BLOCKS):
+        yield job_sets[start : start + protocol.MAX_QUERY_BLOCKS]

@@ -1,0 +1,158 @@
+"""Resolves an operator's description of jobs against the plan."""
+
+import csv
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+from pyroaring import BitMap
+
+from skyledger.client.lookup import find_exposure, find_image_blocks, find_patch_job, select_detectors
+from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.plan import Plan
+from skyledger.system.errors import InputError
+
+MAX_SELECTED_JOBS = 5_000_000  # Without a restriction to failed jobs. Every registry node keeps exclusions.
+_CHUNK_IMAGES = 100_000
+_COLUMN_NAMES = {
+    "exposure": "exposure",
+    "exposure_id": "exposure",
+    "visit": "exposure",
+    "detector": "detector",
+    "patch": "patch",
+}
+
+
+@dataclass
+class JobFilter:
+    """Matches `patches`, and the images that satisfy every one of the other criteria that is given."""
+
+    exposures: list[tuple[str, int | None]] = field(default_factory=list)  # With one detector, or all.
+    detectors: Sequence[int] = ()
+    bands: Sequence[str] = ()
+    patches: list[int] = field(default_factory=list)
+
+    def __bool__(self) -> bool:
+        return bool(self.patches) or self.has_image_criteria
+
+    @property
+    def has_image_criteria(self) -> bool:
+        return bool(self.exposures or self.detectors or self.bands)
+
+    def add_ids(self, path: Path) -> None:
+        """Read rows of an exposure id and optionally a detector, or the columns that a header names."""
+        rows, columns = _read_rows(path), ["exposure", "detector"]
+        for index, (_, cells) in enumerate(rows):
+            names = [_COLUMN_NAMES.get(cell.lower(), "") for cell in cells]
+            if "exposure" in names or "patch" in names:
+                rows, columns = rows[index + 1 :], names
+                break
+        if not rows:
+            raise InputError(f"{path} lists no jobs")
+        for line_number, cells in rows:
+            row = {name: cell for name, cell in zip(columns, cells, strict=False) if cell}
+            try:
+                if any(cells[len(columns) :]):
+                    raise ValueError("too many columns")
+                if "patch" in row:
+                    self.patches.append(int(row["patch"]))
+                else:
+                    self.exposures.append(
+                        (row["exposure"], int(row["detector"]) if "detector" in row else None)
+                    )
+            except (KeyError, ValueError):
+                expected = "an exposure id with an optional integer detector, or an integer patch"
+                raise InputError(f"{path}, line {line_number}: got {cells}; expected {expected}") from None
+
+
+def select_jobs(plan: Plan, job_filter: JobFilter, within: Mapping[int, BitMap] | None) -> dict[int, BitMap]:
+    """Return the matching jobs by block. With `within`, only those jobs' blocks are expanded."""
+    expander = PlanExpander(plan)
+    selected: dict[int, BitMap] = {}
+    for patch in job_filter.patches:
+        block, job = find_patch_job(expander, patch)
+        selected.setdefault(block, BitMap()).add(job)
+    if job_filter.has_image_criteria:
+        matcher, graph = _ImageMatcher(plan, job_filter), plan.graph
+        blocks = (
+            matcher.find_blocks() if within is None else [block for block in within if graph.readers[block]]
+        )
+        # Expanding an interior block also caches the border blocks that follow it in this order.
+        for block in sorted(blocks, key=graph.readers.__getitem__):
+            images = expander.expand_image_block(block)
+            selected[block] = BitMap(
+                np.flatnonzero(matcher.match_images(images.exposure_index, images.detector)).tolist()
+            )
+    if within is not None:
+        selected = {block: jobs & within[block] for block, jobs in selected.items() if block in within}
+    return {block: jobs for block, jobs in selected.items() if jobs}
+
+
+class _ImageMatcher:
+    def __init__(self, plan: Plan, job_filter: JobFilter) -> None:
+        self._plan = plan
+        self._detector_count = plan.camera.detector_count
+        self._is_detector_allowed = np.full(self._detector_count, not job_filter.detectors)
+        for detector in job_filter.detectors:
+            self._is_detector_allowed[select_detectors(plan, detector)] = True
+        self._is_band_allowed = _match_bands(plan, job_filter.bands)
+        self._is_whole_exposure = np.full(plan.exposure_count, not job_filter.exposures)
+        keys = []
+        for exposure_id, named_detector in job_filter.exposures:
+            index = find_exposure(plan, exposure_id)
+            if named_detector is None:
+                self._is_whole_exposure[index] = True
+            else:
+                keys.append(index * self._detector_count + select_detectors(plan, named_detector).item())
+        self._image_keys = np.array(keys, np.int64)
+
+    def match_images(self, exposure_index: IntArray, detector: IntArray) -> BoolArray:
+        keys = exposure_index.astype(np.int64) * self._detector_count + detector
+        is_named = self._is_whole_exposure[exposure_index] | np.isin(keys, self._image_keys)
+        is_match: BoolArray = (
+            is_named & self._is_band_allowed[exposure_index] & self._is_detector_allowed[detector]
+        )
+        return is_match
+
+    def find_blocks(self) -> list[int]:
+        exposures = np.flatnonzero(self._is_whole_exposure & self._is_band_allowed)
+        detectors = np.flatnonzero(self._is_detector_allowed)
+        if (job_count := len(exposures) * len(detectors) + len(self._image_keys)) > MAX_SELECTED_JOBS:
+            raise InputError(
+                f"the selection has {job_count:,} jobs; the limit is {MAX_SELECTED_JOBS:,}. "
+                "Narrow it, or submit a campaign without those exposures"
+            )
+        keys = np.append(np.add.outer(exposures * self._detector_count, detectors), self._image_keys)
+        blocks = BitMap()
+        for start in range(0, len(keys), _CHUNK_IMAGES):
+            chunk = np.divmod(keys[start : start + _CHUNK_IMAGES], self._detector_count)
+            blocks.update(find_image_blocks(self._plan, *chunk).tolist())
+        return list(blocks)
+
+
+def _match_bands(plan: Plan, bands: Sequence[str]) -> BoolArray:
+    names = plan.exposures.band_names
+    for band in bands:
+        if band not in names:
+            raise InputError(f"band {band!r} is not in the plan, whose bands are {list(names)}")
+    return np.array([name in bands or not bands for name in names]).take(plan.exposures.band_codes)
+
+
+def _read_rows(path: Path) -> list[tuple[int, list[str]]]:
+    """Return the line number and the cells of each line that is neither empty nor a comment."""
+    try:
+        lines = path.read_text(encoding="utf-8-sig").splitlines()
+        rows = [
+            (number, _split_line(line)) for number, line in enumerate(lines, 1) if not line.startswith("#")
+        ]
+    except (OSError, UnicodeError, csv.Error) as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+    return [(number, cells) for number, cells in rows if any(cells)]
+
+
+def _split_line(line: str) -> list[str]:
+    delimiter = next((character for character in "\t;," if character in line), " ")
+    reader = csv.reader([line.strip(" ")], delimiter=delimiter, skipinitialspace=True)
+    return [cell.strip() for cell in next(reader)]
