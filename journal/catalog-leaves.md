@@ -21,7 +21,35 @@ random mantissa bits, which only the pipeline can drop.
 `object_id` is the patch and the row's index after sorting, so it takes 0.0 bytes per row. The order-29 cell cannot be
 the id, because two rows may share a position.
 
-A stable sort of 22,222 cells took 2.1 ms, nearly as long as the write; numpy's default sort took 0.4 ms. The encoder
-uses the default, and repeats with the stable sort only if two cells are equal.
-
 All of `encode_leaf` takes 0.45 ms at 100 rows, half of it in the Parquet writer.
+
+## A second pass at 22,222 rows
+
+On another patch, with a smoother `flux_error`, `encode_leaf` took 3.17 ms and 19.80 bytes per row: about 1.5 ms in the
+writer, 0.54 ms for the cells (0.85 ms in a polar cap), 0.27 ms to sort and 0.14 ms to gather the rows. That is 1.6
+core-hours for a year. The synthetic photometry of the same rows takes 12.5 ms.
+
+Each change by itself, in CPU time over 400 interleaved calls on a busy machine:
+
+| Change | Best, ms | Median, ms | Bytes per row | Kept |
+| --- | --- | --- | --- | --- |
+| None | 3.17 | 5.32 | 19.80 | |
+| Sort cell and row index as one integer | 2.97 | 5.10 | 19.80 | Yes |
+| Write batches of 32,768 rows | 3.16 | 5.26 | 19.80 | No |
+| Added columns not nullable | 3.15 | 5.23 | 19.80 | No |
+| zstd level -1 | 2.92 | 4.96 | 19.91 | No |
+| lz4 | 2.65 | 4.57 | 20.17 | No: it saves a year 0.3 core-hours, and adds 74 GB to five copies |
+
+The packed sort replaced numpy's default `argsort`, whose order of ties depends on the CPU, and which was repeated with
+the stable sort (2.1 ms) if two cells were equal.
+
+Stronger codecs do not pay. Bytes per row and the writer's time: zstd 9, 19.61 and 5.6 ms; zstd 19, 19.35 and 105 ms;
+brotli 5, 19.47 and 16 ms; gzip 1, 19.72 and 14 ms. Byte-stream-split for `_healpix_29` gave 20.26.
+
+The only large saving is not lossless, so it is the pipeline's choice: positions rounded to multiples of 2^-25 degrees
+(0.1 mas) give **14.82** bytes per row.
+
+## Units and UCDs
+
+The pipeline's units, UCDs and descriptions are JSON in the leaf's footer, because the stored Arrow schema would repeat
+every name and type in base64. Publication copies them into `_common_metadata`, and adds those of the system's columns.

@@ -3,7 +3,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from skyledger.formats.catalog import Leaf, encode_leaf
+from skyledger.formats.catalog import Leaf, encode_leaf, get_column_metadata, read_leaf_schema
 from skyledger.plan.healpix import compute_cells, compute_positions
 
 ORDER = 9
@@ -40,6 +40,15 @@ def test_rows_at_one_position_get_distinct_ids_in_input_order():
     assert object_ids == sorted(set(object_ids))
 
 
+def test_leaf_of_a_base_cell_is_sorted_stably():
+    table = (
+        make_table([11] * 100, 0).take(list(range(100)) * 2).set_column(2, "source_row", pa.array(range(200)))
+    )
+    columns = read_leaf(encode_leaf(table, 11, 0))
+    keys = list(zip(columns["_healpix_29"], columns["source_row"], strict=True))
+    assert len(keys) == 200 and keys == sorted(keys)
+
+
 def test_leaf_does_not_depend_on_chunks_or_slices():
     table = make_table([PATCH] * 10)
     chunked = pa.concat_tables([table[2:5], table[5:]])
@@ -73,3 +82,12 @@ def test_table_without_rows_in_the_patch_has_no_leaf(table):
 def test_invalid_table_is_rejected(columns, message):
     with pytest.raises(ValueError, match=message):
         encode_leaf(pa.table(columns), PATCH, ORDER)
+
+
+def test_column_metadata_is_kept_and_changes_the_schema_id():
+    table = make_table([PATCH] * 3)
+    metadata = {"unit": "nJy", "ucd": "phot.flux.density", "description": 'Flux in a 2" aperture'}
+    annotated = table.cast(table.schema.set(2, table.field(2).with_metadata(metadata | {"other": "x"})))
+    leaf = encode_leaf(annotated, PATCH, ORDER)
+    assert get_column_metadata(read_leaf_schema(leaf.contents).field("source_row")) == metadata
+    assert leaf.schema_id != encode_leaf(table, PATCH, ORDER).schema_id

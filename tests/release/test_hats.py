@@ -35,4 +35,8 @@ def test_cone_searches_match_brute_force(campaign, intact_release):
 
 def test_schema_has_units_and_ucds(intact_release):
     schema = pq.read_schema(intact_release / "catalog/dataset/_common_metadata")
-    assert schema.field("ra").metadata == {b"unit": b"deg", b"ucd": b"pos.eq.ra;meta.main"}
+    assert schema.field("ra").metadata == {
+        b"unit": b"deg",
+        b"ucd": b"pos.eq.ra;meta.main",
+        b"description": b"Right ascension (ICRS)",
+    }

@@ -1,10 +1,12 @@
 import asyncio
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
 from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.release.hats import SCHEMA_PATH
 from skyledger.release.publish import check_release, publish_release
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import ReleaseRefusedError
@@ -69,6 +71,28 @@ def test_differing_catalog_schemas_refuse_the_release(plan, operation):
     refusal = get_refusal(operation, MixedSchemas(plan))
     assert sorted("flux: double" in reason for reason in refusal.reasons) == [False, True]
     assert refusal.is_permanent
+
+
+def create_annotated_campaign(plan, get_flux_metadata):
+    class AnnotatedCampaign(FakeCampaign):
+        def make_catalog(self, patch):
+            table = super().make_catalog(patch)
+            return table.set_column(2, table.field(2).with_metadata(get_flux_metadata(patch)), table["flux"])
+
+    return AnnotatedCampaign(plan)
+
+
+def test_differing_units_refuse_the_release(plan):
+    campaign = create_annotated_campaign(plan, lambda patch: {"unit": "nJy" if patch % 2 else "mJy"})
+    reasons = get_refusal(check_release, campaign).reasons
+    assert sorted("flux: double [nJy]" in reason for reason in reasons) == [False, True]
+
+
+def test_column_metadata_reaches_the_release_despite_differing_descriptions(plan, tmp_path):
+    campaign = create_annotated_campaign(plan, lambda patch: {"unit": "nJy", "description": str(patch % 2)})
+    directory = campaign.publish_and_export(tmp_path / "release")
+    assert pq.read_schema(directory / SCHEMA_PATH).field("flux").metadata[b"unit"] == b"nJy"
+    assert verify_release(directory).problems == []
 
 
 def test_arrow_types_with_one_parquet_type_are_one_schema(plan, tmp_path):

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -10,11 +11,14 @@ from numpy.typing import NDArray
 
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.plan.healpix import compute_cells
+from skyledger.system.disk import Buffer
 
 CATALOG_OUTPUT = "catalog"
 INDEX_ORDER = 29
 INDEX_COLUMN = "_healpix_29"
 ADDED_COLUMNS = (INDEX_COLUMN, "object_id", "patch")
+COLUMN_METADATA_KEYS = ("unit", "ucd", "description")
+COLUMNS_KEY = b"skyledger.columns.v1"  # In the footer: that metadata as JSON, by column name.
 
 _ROW_INDEX_BITS = 32  # object_id is the patch, then the row's index in its leaf.
 _MIN_ZSTD_ROWS = 500  # In a smaller leaf, zstd doubles the time to write for a few percent of the bytes.
@@ -32,7 +36,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     _validate_names(names)
     if not table.num_rows:
         return Leaf(b"", 0, 0)
-    ra, dec = _read_degrees(table, "ra"), _read_degrees(table, "dec")
+    ra, dec = read_degrees(table, "ra"), read_degrees(table, "dec")
     if np.abs(dec).max() > 90:
         row = np.abs(dec).argmax()
         raise ValueError(f"catalog row {row} has dec = {dec[row]}; expected -90 to 90 degrees")
@@ -46,9 +50,31 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     try:
         columns = [*map(convert_to_arrow, added), *table.take(convert_to_arrow(rows)).columns]
         leaf = pa.Table.from_arrays(columns, [*ADDED_COLUMNS, *names])
-        return Leaf(_write_parquet(leaf), len(rows), xxhash.xxh3_64_intdigest(leaf.schema.serialize()) >> 1)
+        metadata = _encode_column_metadata(table.schema)
+        schema_id = xxhash.xxh3_64_intdigest(bytes(leaf.schema.serialize()) + metadata) >> 1
+        return Leaf(_write_parquet(leaf, metadata), len(rows), schema_id)
     except pa.ArrowNotImplementedError as error:
         raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
+
+
+def read_leaf_schema(contents: Buffer) -> pa.Schema:
+    """Return the leaf's schema, with the pipeline's units, UCDs and descriptions as field metadata."""
+    file = pq.ParquetFile(pa.BufferReader(contents))
+    metadata = msgspec.json.decode(file.metadata.metadata[COLUMNS_KEY])
+    return pa.schema(field.with_metadata(metadata.get(field.name, {})) for field in file.schema_arrow)
+
+
+def get_column_metadata(field: pa.Field) -> dict[str, str]:
+    metadata = field.metadata or {}
+    return {
+        key: value.decode(errors="replace")
+        for key in COLUMN_METADATA_KEYS
+        if (value := metadata.get(key.encode()))
+    }
+
+
+def _encode_column_metadata(schema: pa.Schema) -> bytes:
+    return msgspec.json.encode({field.name: get_column_metadata(field) for field in schema if field.metadata})
 
 
 def _validate_names(names: list[str]) -> None:
@@ -62,7 +88,7 @@ def _validate_names(names: list[str]) -> None:
         raise ValueError(f"catalog column names {names} contain a duplicate")
 
 
-def _read_degrees(table: pa.Table, name: str) -> NDArray[np.float64]:
+def read_degrees(table: pa.Table, name: str) -> NDArray[np.float64]:
     column = table.column(name)
     if not (pa.types.is_floating(column.type) or pa.types.is_integer(column.type)):
         raise ValueError(f"catalog column {name!r} has type {column.type}; expected degrees as numbers")
@@ -77,26 +103,30 @@ def _read_degrees(table: pa.Table, name: str) -> NDArray[np.float64]:
     return degrees
 
 
-def _argsort_stably(values: NDArray[np.int64]) -> NDArray[np.intp]:
-    # The default sort is five times faster, but its order of ties, and so object_id, depends on the CPU.
-    order = values.argsort()
-    ascending = values[order]
-    return values.argsort(kind="stable") if (ascending[1:] == ascending[:-1]).any() else order
+def _argsort_stably(values: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Sorting values with their indexes in the low bits is vectorised, unlike a stable `argsort`."""
+    keys: NDArray[np.int64] = values - values.min()
+    index_bits = len(values).bit_length()
+    if int(keys.max()).bit_length() + index_bits > 63:
+        return values.argsort(kind="stable")
+    return np.sort(keys << index_bits | np.arange(len(keys))) & ((1 << index_bits) - 1)
 
 
-def _write_parquet(table: pa.Table) -> bytes:
+def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
     encodings = dict.fromkeys(ADDED_COLUMNS, "DELTA_BINARY_PACKED")
     encodings.update(
         (field.name, "BYTE_STREAM_SPLIT") for field in table.schema if pa.types.is_floating(field.type)
     )
     sink = pa.BufferOutputStream()
-    pq.write_table(
-        table,
+    with pq.ParquetWriter(
         sink,
+        table.schema,
         use_dictionary=False,
         column_encoding=encodings,
         compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
         write_statistics=False,
         store_schema=False,
-    )
+    ) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({COLUMNS_KEY: column_metadata})
     return bytes(sink.getvalue())

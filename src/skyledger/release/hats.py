@@ -1,11 +1,13 @@
 """The metadata files that make a directory of leaves a HATS catalog."""
 
+import re
 from collections.abc import Sequence
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER
+from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER, get_column_metadata
+from skyledger.plan.healpix import FACE_COUNT
 
 PROPERTIES_PATH = "catalog/hats.properties"
 PARTITIONS_PATH = "catalog/partition_info.csv"
@@ -17,12 +19,16 @@ EMPTY_CATALOG_SCHEMA = pa.schema(
 )
 
 _PATCHES_PER_DIRECTORY = 10_000
-_FIELD_METADATA = {
-    INDEX_COLUMN: {"ucd": "pos.healpix"},
-    "object_id": {"ucd": "meta.id;meta.main"},
-    "patch": {"ucd": "pos.healpix"},
-    "ra": {"unit": "deg", "ucd": "pos.eq.ra;meta.main"},
-    "dec": {"unit": "deg", "ucd": "pos.eq.dec;meta.main"},
+_LEAF_NAME = re.compile(r"Npix=([0-9]{1,10})\.parquet$")
+_DEFAULT_METADATA = {
+    INDEX_COLUMN: {"ucd": "pos.healpix", "description": f"Nested HEALPix index of order {INDEX_ORDER}"},
+    "object_id": {"ucd": "meta.id;meta.main", "description": "Identifier that is unique in this release"},
+    "patch": {
+        "ucd": "pos.healpix",
+        "description": "Nested HEALPix index of the patch job that made this row",
+    },
+    "ra": {"unit": "deg", "ucd": "pos.eq.ra;meta.main", "description": "Right ascension (ICRS)"},
+    "dec": {"unit": "deg", "ucd": "pos.eq.dec;meta.main", "description": "Declination (ICRS)"},
 }
 
 
@@ -32,6 +38,13 @@ def format_partition(patch: int, order: int) -> str:
 
 def format_leaf_path(partition: str) -> str:
     return f"catalog/dataset/{partition}.parquet"
+
+
+def parse_leaf_path(path: str, order: int) -> int | None:
+    """Return the patch whose leaf would have exactly this path."""
+    if (match := _LEAF_NAME.search(path)) is None or (patch := int(match[1])) >= FACE_COUNT * 4**order:
+        return None
+    return patch if path == format_leaf_path(format_partition(patch, order)) else None
 
 
 def encode_index_files(campaign: str, order: int, patches: Sequence[int], row_count: int) -> dict[str, bytes]:
@@ -56,10 +69,16 @@ def encode_index_files(campaign: str, order: int, patches: Sequence[int], row_co
     }
 
 
+def parse_properties(contents: bytes) -> dict[str, str]:
+    return dict(line.split("=", 1) for line in contents.decode().splitlines())
+
+
 def encode_schema(schema: pa.Schema) -> bytes:
-    """Return _common_metadata. Only it carries units and UCDs, which would double a small leaf."""
+    """Return _common_metadata. The field metadata of `schema` overrides the defaults."""
+    fields = [
+        field.with_metadata(_DEFAULT_METADATA.get(field.name, {}) | get_column_metadata(field))
+        for field in schema
+    ]
     sink = pa.BufferOutputStream()
-    pq.write_metadata(
-        pa.schema(field.with_metadata(_FIELD_METADATA.get(field.name, {})) for field in schema), sink
-    )
+    pq.write_metadata(pa.schema(fields), sink)
     return bytes(sink.getvalue())

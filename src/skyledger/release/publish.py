@@ -8,10 +8,9 @@ from typing import NamedTuple, NoReturn
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from skyledger.client.operator import OperatorClient
-from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.formats.catalog import CATALOG_OUTPUT, get_column_metadata, read_leaf_schema
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest
 from skyledger.net.rpc import RpcError
@@ -121,11 +120,12 @@ async def _build_documents(client: OperatorClient, records: CampaignRecords) -> 
     schemas = await _read_schemas(client, list(index.samples.values()))
     if len(schemas) > 1:
         reasons = [
-            f"catalog schemas differ: patch {patch} has columns {_format_schema(schema)}"
-            for schema, patch in schemas.items()
+            f"catalog schemas differ: patch {patch} has columns {columns}"
+            for columns, (patch, _) in schemas.items()
         ]
         await _refuse_release(client, spec.name, reasons, is_permanent=True)
-    documents[hats.SCHEMA_PATH] = hats.encode_schema(next(iter(schemas), hats.EMPTY_CATALOG_SCHEMA))
+    schema = next((schema for _, schema in schemas.values()), hats.EMPTY_CATALOG_SCHEMA)
+    documents[hats.SCHEMA_PATH] = hats.encode_schema(schema)
     row_count = sum(accepted.seal.catalog_row_count for accepted in blocks)
     return documents | hats.encode_index_files(spec.name, plan.patch_order, index.patches, row_count)
 
@@ -145,20 +145,28 @@ async def _index_leaves(client: OperatorClient, blocks: list[AcceptedBlock]) -> 
     return index
 
 
-async def _read_schemas(client: OperatorClient, samples: list[_SampleLeaf]) -> dict[pa.Schema, int]:
-    """Return each distinct schema with one patch that has it. Distinct ids may share a Parquet schema."""
+async def _read_schemas(
+    client: OperatorClient, samples: list[_SampleLeaf]
+) -> dict[str, tuple[int, pa.Schema]]:
+    """Return a patch and its schema for each distinct list of column names, types and units."""
 
-    async def read_schema(sample: _SampleLeaf) -> dict[pa.Schema, int]:
+    async def read_schema(sample: _SampleLeaf) -> dict[str, tuple[int, pa.Schema]]:
         locations = sample.manifest.read_locations([CATALOG_OUTPUT])
         (leaf,) = await client.stores.read_ranges(
             [locations.get_range(CATALOG_OUTPUT, sample.job)], sample.holders
         )
-        return {pq.read_schema(pa.BufferReader(leaf)): sample.patch}
+        schema = read_leaf_schema(leaf)
+        return {_format_schema(schema): (sample.patch, schema)}
 
-    schemas: dict[pa.Schema, int] = {}
+    schemas: dict[str, tuple[int, pa.Schema]] = {}
     await run_pipelined(map(read_schema, samples), schemas.update)
     return schemas
 
 
 def _format_schema(schema: pa.Schema) -> str:
-    return ", ".join(f"{column.name}: {column.type}" for column in schema)
+    return ", ".join(map(_format_column, schema))
+
+
+def _format_column(column: pa.Field) -> str:
+    unit = get_column_metadata(column).get("unit")
+    return f"{column.name}: {column.type}" + (f" [{unit}]" if unit else "")

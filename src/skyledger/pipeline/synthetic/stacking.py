@@ -25,6 +25,16 @@ _MAX_FLUX_ERROR = 1e6  # That of a position which no image covers. Its flux is a
 _CHUNK_VALUES = 1 << 16  # Keeps the temporary arrays in the CPU cache.
 # Added to each pixel, so that one pass accumulates both the sum and the count of a bin.
 _COUNT_UNIT = 2.0**30
+_CATALOG_SCHEMA = pa.schema(
+    pa.field(name, column_type, metadata=metadata)
+    for name, column_type, metadata in [
+        ("ra", pa.float64(), None),
+        ("dec", pa.float64(), None),
+        ("flux", pa.float32(), {"unit": "ct", "ucd": "phot.count", "description": "PSF flux on the stack"}),
+        ("flux_error", pa.float32(), {"unit": "ct", "ucd": "stat.error;phot.count"}),
+        ("injected", pa.bool_(), {"ucd": "meta.code", "description": "A star of known flux is here"}),
+    ]
+)
 
 
 class Stack:
@@ -146,4 +156,4 @@ def _build_catalog(
     is_injected = is_star & (depth >= _MIN_INJECTED_DEPTH)
     columns = [convert_to_arrow(column) for column in (ra, dec, flux + jitter * flux_error, flux_error)]
     columns.append(convert_to_arrow(is_injected.view(np.uint8)).cast(pa.bool_()))
-    return pa.Table.from_arrays(columns, ["ra", "dec", "flux", "flux_error", "injected"])
+    return pa.Table.from_arrays(columns, schema=_CATALOG_SCHEMA)
