@@ -2,11 +2,12 @@
 
 import numpy as np
 
-from skyledger.config.campaign import SkyConfig
+from skyledger.config.campaign import SkyConfig, load_campaign
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
-from skyledger.plan.builder import assemble_plan
+from skyledger.plan.builder import assemble_plan, build_plan
 from skyledger.plan.camera import build_lsstcam
 from skyledger.plan.exposures import Exposures
+from skyledger.plan.plan import decode_plan, encode_plan
 from skyledger.plan.sphere import quantize_angles
 from tests.plan.oracle import deproject_offsets
 
@@ -42,3 +43,17 @@ def build_plan_around(center, exposure_count, *, camera=None, seed=0, spread_deg
     return assemble_plan(
         exposures, camera or build_lsstcam(), SkyConfig(**sky), resolve_pipeline(PIPELINE_CONFIG)
     )
+
+
+def write_campaign(directory, table_text, keys=""):
+    """Writes a campaign with the top-level `keys`, and its table "visits" unless `table_text` is None."""
+    if table_text is not None:
+        (directory / "visits").write_text(table_text)
+    path = directory / "campaign.toml"
+    path.write_text(f'name = "test"\nexposures.path = "visits"\n{keys}\n[pipeline.synthetic]\n')
+    return path
+
+
+def build_table_plan(directory, table_text, keys=""):
+    """Returns the plan as a worker would decode it."""
+    return decode_plan(encode_plan(build_plan(load_campaign(write_campaign(directory, table_text, keys)))))

@@ -5,16 +5,14 @@ import sys
 import pytest
 
 from skyledger.cli.main import main
+from tests.plan.plans import write_campaign
 
-CAMPAIGN = 'name = "test"\nexposures.path = "visits.csv"\n[pipeline.synthetic]\n'
 VISITS = "expnum,ra,dec\n" + "".join(f"{index},{index * 3},-30\n" for index in range(20))
 
 
-def run_plan_command(directory, visits, *options):
-    (directory / "campaign.toml").write_text(CAMPAIGN)
-    (directory / "visits.csv").write_text(visits)
+def run_plan_command(directory, visits, *options, keys=""):
     with pytest.raises(SystemExit) as exit_info:
-        main(["plan", str(directory / "campaign.toml"), *options])
+        main(["plan", str(write_campaign(directory, visits, keys)), *options])
     return exit_info.value.code
 
 
@@ -31,6 +29,24 @@ def test_json_has_counts_split_by_share(tmp_path, capsys):
 def test_text_shows_the_chosen_columns(tmp_path, capsys):
     assert run_plan_command(tmp_path, VISITS) == 0
     assert "id=expnum, ra=ra, dec=dec" in capsys.readouterr().out
+
+
+def test_json_has_bytes_traffic_and_exclusive_work(tmp_path, capsys):
+    keys = """
+    exposures.readable_at = ["lyra"]
+    output_bytes.image = { image = 20e6, variance = 5e6, mask = 0, psf = 0, sources = 0 }
+    output_bytes.patch = { catalog = 1000 }
+    """
+    assert run_plan_command(tmp_path, VISITS + "0,0,-30\n", "--json", keys=keys) == 0
+    summary = json.loads(capsys.readouterr().out)
+    lyra, westhaven, northmoor = summary["sites"].values()
+    assert (summary["table"]["row_count"], summary["table"]["duplicate_row_count"]) == (21, 1)
+    assert (lyra["exclusive_image_job_count"], westhaven["exclusive_image_job_count"]) == (20 * 189, 0)
+    assert lyra["dependent_patch_job_count"] == summary["patch_job_count"]
+    assert lyra["output_bytes"] == 20 * 189 * 25e6 + lyra["patch_job_count"] * 1000
+    assert westhaven["received_bytes"] == summary["links"]["lyra>westhaven"]["image_count"] * 20e6
+    assert lyra["sent_bytes"] == westhaven["received_bytes"] + northmoor["received_bytes"]
+    assert summary["unsized_outputs"] == ["patch.coadd"]
 
 
 def test_bad_row_gives_exit_code_2(tmp_path, capsys):

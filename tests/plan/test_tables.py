@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
+from astropy.coordinates import SkyCoord
 from astropy.time import Time
 
 from skyledger.config.campaign import CameraConfig, ExposuresConfig
@@ -34,7 +35,7 @@ CAMERA_CSV = "detector,x,y\nA,0,0\nA,1,0.5\nA,1,0\nA,0,0.5\n"
 
 
 def load_file(path, **options):
-    return load_survey(ExposuresConfig(str(path), **options), CameraConfig())
+    return load_survey(ExposuresConfig(str(path), **options), CameraConfig(), {"lyra": 1})
 
 
 def load_text(directory, text, **options):
@@ -89,6 +90,12 @@ def test_ecsv_time_column_is_read(tmp_path):
     assert_expected_exposures(load_file(tmp_path / "visits.ecsv"))
 
 
+def test_ecsv_sky_coordinates_are_read(tmp_path):
+    table = astropy.table.Table(COLUMNS | {"coord": SkyCoord(COLUMNS["ra"], COLUMNS["dec"], unit="deg")})
+    table["id", "coord", "band", "mjd"].write(tmp_path / "visits.ecsv")
+    assert_expected_exposures(load_file(tmp_path / "visits.ecsv"))
+
+
 def test_parquet_is_read(tmp_path):
     pyarrow.parquet.write_table(pyarrow.table(COLUMNS), tmp_path / "visits")
     assert_expected_exposures(load_file(tmp_path / "visits"))
@@ -113,7 +120,7 @@ def test_two_sqlite_tables_need_the_table_key(tmp_path):
         ("", "exposures.columns.id"),
         ("id,ra,dec\n", "no rows"),
         ("id,alpha,dec\n1,10,20\n", r"exposures.columns.ra to one of \['id', 'alpha', 'dec'\]"),
-        ("id,ra,s_ra,dec\n1,10,11,20\n", "could be the ra; set exposures.columns.ra"),
+        ("id,ra,s_ra,dec\n1,10,11,20\n", "'s_ra'. are ambiguous.* exposures.columns.ra"),
         ("id,ra,dec\n1,3.1,-0.5\n", "exposures.angle_unit"),
         ("id,ra,dec\n1,10,20\n\n2,10,95\n", "line 4: dec = '95' is outside"),
         ("id,ra,dec\n1,ten,20\n", "line 2: ra = 'ten' is not a number"),
@@ -135,7 +142,7 @@ def test_bad_table_is_rejected_with_its_cause(tmp_path, text, message):
 def test_keys_resolve_ambiguous_columns_and_units(tmp_path):
     text = "id,ra,s_ra,dec\nb/2,1,2,0.5\na/1,1,3,0.5\n"
     survey = load_text(tmp_path, text, columns={"ra": "S_RA"}, angle_unit="rad")
-    assert survey.column_names == {"id": "id", "ra": "s_ra", "dec": "dec"}
+    assert survey.table.columns == {"id": "id", "ra": "s_ra", "dec": "dec"}
     assert survey.exposures.ids.tolist() == ["a/1", "b/2"]
     np.testing.assert_allclose(convert_to_degrees(survey.exposures.ra), np.degrees([3, 2]))
     assert survey.exposures.band_names == ("",)
@@ -170,14 +177,14 @@ def test_bad_camera_is_rejected_with_its_cause(tmp_path, text, message):
         ("baseline_v2.0_1yr.db", 216_233, 189, 6),
         ("dp1_ccdvisit_subsampled.parquet", 6791, 1, 6),
         ("hits_visit_df.csv", 1567, 189, 5),
-        ("obscore-image.xml", 10, 189, 4),
+        ("obscore-image.xml", 10, 1, 4),
     ],
 )
 def test_public_exposure_tables_are_read(file_name, exposure_count, detector_count, column_count):
     survey = load_file(DATA_DIRECTORY / "pointings" / file_name)
     assert len(survey.exposures) == exposure_count
     assert survey.camera.detector_count == detector_count
-    assert len(survey.column_names) == column_count
+    assert len(survey.table.columns) == column_count
 
 
 @requires_survey_data

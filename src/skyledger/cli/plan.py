@@ -1,37 +1,30 @@
 """`skyledger plan`: previews a campaign without a cluster."""
 
-from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 from rich.console import Console
+from rich.filesize import decimal
 from rich.table import Column, Table
 
 from skyledger.cli.common import JsonOption, print_json
-from skyledger.config.campaign import CampaignConfig, load_campaign
-from skyledger.config.pipeline import resolve_pipeline
-from skyledger.plan.builder import assemble_plan
-from skyledger.plan.graph import BlockGraph
-from skyledger.plan.partition import assign_blocks
+from skyledger.config.campaign import CampaignConfig, OutputSizes, load_campaign
+from skyledger.pipeline.synthetic.imaging import get_output_dtypes
+from skyledger.plan.builder import plan_survey
 from skyledger.plan.plan import encode_plan
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.survey import load_survey
+from skyledger.plan.tables.exposure_table import TableSummary
+from skyledger.plan.workload import LinkTraffic, SiteWorkload, predict_workload
 
 app = typer.Typer()
 
 
-class SiteSummary(msgspec.Struct):
-    shard_count: int
-    image_job_count: int
-    patch_job_count: int
-
-
 class PlanSummary(msgspec.Struct):
     name: str
-    exposure_path: str | None
-    columns: dict[str, str]
+    table: TableSummary | None  # None for synthetic exposures.
     exposure_count: int
     ra_range: tuple[float, float]
     dec_range: tuple[float, float]
@@ -44,8 +37,9 @@ class PlanSummary(msgspec.Struct):
     shard_count: int
     block_count: int
     plan_bytes: int
-    sites: dict[str, SiteSummary]
-    link_image_counts: dict[str, int]  # By "source>target": images whose outputs another site reads.
+    unsized_outputs: list[str]  # As "stage.name". Byte counts omit them.
+    sites: dict[str, SiteWorkload]
+    links: dict[str, LinkTraffic]
 
 
 @app.command("plan")
@@ -59,19 +53,20 @@ def show_plan(
         print_json(summary)
     else:
         console = Console(markup=False, emoji=False, highlight=False)
-        console.print(_build_overview_table(summary), "", _build_site_table(summary))
+        console.print(_build_label_table(_describe_inputs(summary)), "", _build_site_table(summary), "")
+        console.print(_build_label_table(_describe_workload(summary)))
 
 
 def summarize_campaign(config: CampaignConfig) -> PlanSummary:
-    survey = load_survey(config.exposures, config.camera)
-    plan = assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline))
-    owners = assign_blocks(plan.graph, config.shares)
+    survey = load_survey(config.exposures, config.camera, config.shares)
+    plan = plan_survey(survey, config)
+    sizes = _resolve_output_sizes(config)
+    sites, links = predict_workload(plan.graph, plan.pipeline, config.shares, sizes)
     ra = (convert_to_degrees(plan.exposures.ra) % 360).round(6)
     dec = convert_to_degrees(plan.exposures.dec).round(6)
     return PlanSummary(
         name=config.name,
-        exposure_path=config.exposures.path,
-        columns=survey.column_names,
+        table=survey.table,
         exposure_count=plan.exposure_count,
         ra_range=(float(ra.min()), float(ra.max())),
         dec_range=(float(dec.min()), float(dec.max())),
@@ -84,47 +79,78 @@ def summarize_campaign(config: CampaignConfig) -> PlanSummary:
         shard_count=plan.graph.shard_count,
         block_count=plan.graph.block_count,
         plan_bytes=len(encode_plan(plan)),
-        sites={site: _summarize_site(plan.graph, owners, site) for site in config.shares},
-        link_image_counts=_count_link_images(plan.graph, owners),
+        unsized_outputs=[
+            *(f"image.{name}" for name in plan.pipeline.image.outputs if name not in sizes.image),
+            *(f"patch.{name}" for name in plan.pipeline.patch.outputs if name not in sizes.patch),
+        ],
+        sites=sites,
+        links=links,
     )
 
 
-def _summarize_site(graph: BlockGraph, owners: list[str], site: str) -> SiteSummary:
-    job_counts = [
-        count if owner == site else 0 for count, owner in zip(graph.job_counts, owners, strict=True)
-    ]
-    return SiteSummary(
-        shard_count=owners[: graph.shard_count].count(site),
-        image_job_count=sum(job_counts[graph.shard_count :]),
-        patch_job_count=sum(job_counts[: graph.shard_count]),
-    )
+def _resolve_output_sizes(config: CampaignConfig) -> OutputSizes:
+    sizes, synthetic = config.output_bytes, config.pipeline.synthetic
+    if synthetic is None:
+        return sizes
+    dtypes = get_output_dtypes(synthetic.image_pixels, synthetic.image_bytes)
+    return OutputSizes({name: dtype.itemsize for name, dtype in dtypes.items()} | sizes.image, sizes.patch)
 
 
-def _count_link_images(graph: BlockGraph, owners: list[str]) -> dict[str, int]:
-    counts: Counter[str] = Counter()
-    for source, readers, job_count in zip(owners, graph.readers, graph.job_counts, strict=True):
-        for target in {owners[reader] for reader in readers} - {source}:
-            counts[f"{source}>{target}"] += job_count
-    return dict(sorted(counts.items()))
-
-
-def _build_overview_table(summary: PlanSummary) -> Table:
-    rows = {
+def _describe_inputs(summary: PlanSummary) -> dict[str, str]:
+    table = summary.table
+    camera = f"{summary.camera} (detectors: {summary.detector_count})"
+    if table and table.inferred_detector_size_deg:
+        camera += ", {:.3f} x {:.3f} degrees, inferred from the table".format(
+            *table.inferred_detector_size_deg
+        )
+    return {
         "Campaign": summary.name,
-        "Exposures": f"{summary.exposure_count:,} from {summary.exposure_path or '[exposures.synthetic]'}",
-        "Columns": ", ".join(f"{key}={name}" for key, name in summary.columns.items()),
+        "Exposures": f"{summary.exposure_count:,} from {table.path if table else '[exposures.synthetic]'}",
+        **(_describe_table(table) if table else {}),
         "RA": "{:.3f} to {:.3f} degrees".format(*summary.ra_range),
         "Dec": "{:.3f} to {:.3f} degrees".format(*summary.dec_range),
         "Bands": ", ".join(summary.bands),
-        "Camera": f"{summary.camera} (detectors: {summary.detector_count})",
+        "Camera": camera,
         "Image jobs": f"{summary.image_job_count:,}",
         "Patch jobs": f"{summary.patch_job_count:,} at HEALPix order {summary.patch_order}",
-        "Plan": f"{summary.shard_count:,} shards, {summary.block_count:,} blocks, {summary.plan_bytes:,} B",
-        "Handoffs": "\n".join(
-            f"{link}: {count:,} images" for link, count in summary.link_image_counts.items()
-        ),
+        "Plan": f"{summary.shard_count:,} shards, {summary.block_count:,} blocks, "
+        f"{decimal(summary.plan_bytes)}",
     }
-    table = Table.grid(Column(style="bold"), Column(overflow="fold"), padding=(0, 2))
+
+
+def _describe_table(table: TableSummary) -> dict[str, str]:
+    defaults = {"band": "empty", "mjd": "NaN", "rotation": "0"}
+    return {
+        "Rows": f"{table.row_count:,}, including {table.duplicate_row_count:,} duplicates",
+        "Columns": ", ".join(f"{key}={name}" for key, name in table.columns.items()),
+        "Units": ", ".join(f"{key}={unit}" for key, unit in table.units.items()),
+        "No column": ", ".join(
+            f"{key} is {value}" for key, value in defaults.items() if key not in table.columns
+        ),
+        "Kept for jobs": ", ".join(table.kept_columns),
+    }
+
+
+def _describe_workload(summary: PlanSummary) -> dict[str, str]:
+    return {
+        "Handoffs": "\n".join(
+            f"{name}: {link.image_count:,} images, {_format_bytes(link.input_bytes)}"
+            for name, link in summary.links.items()
+        ),
+        "Only one site": "\n".join(
+            f"{name}: {site.exclusive_image_job_count:,} image jobs, "
+            f"needed by {site.dependent_patch_job_count:,} patch jobs"
+            for name, site in summary.sites.items()
+            if site.exclusive_image_job_count
+        ),
+        "Unknown sizes": f"{', '.join(summary.unsized_outputs)}; set them in [output_bytes] to count them"
+        if summary.unsized_outputs
+        else "",
+    }
+
+
+def _build_label_table(rows: dict[str, str]) -> Table:
+    table = Table.grid(Column(style="bold", no_wrap=True), Column(overflow="fold"), padding=(0, 2))
     for label, text in rows.items():
         if text:
             table.add_row(label, text)
@@ -132,12 +158,15 @@ def _build_overview_table(summary: PlanSummary) -> Table:
 
 
 def _build_site_table(summary: PlanSummary) -> Table:
-    columns = (Column(header, justify="right") for header in ("Shards", "Image jobs", "Patch jobs", "Share"))
-    table = Table("Site", *columns, box=None, pad_edge=False)
+    headers = ("Image jobs", "Patch jobs", "Share", "Outputs", "Published", "Sent")
+    table = Table("Site", *(Column(header, justify="right") for header in headers), box=None, pad_edge=False)
     for name, site in summary.sites.items():
-        share = (site.image_job_count + site.patch_job_count) / (
-            summary.image_job_count + summary.patch_job_count
-        )
-        counts = (site.shard_count, site.image_job_count, site.patch_job_count)
-        table.add_row(name, *(f"{count:,}" for count in counts), f"{share:.1%}")
+        counts = (site.image_job_count, site.patch_job_count)
+        share = sum(counts) / (summary.image_job_count + summary.patch_job_count)
+        sizes = (site.output_bytes, site.published_bytes, site.sent_bytes)
+        table.add_row(name, *(f"{count:,}" for count in counts), f"{share:.1%}", *map(_format_bytes, sizes))
     return table
+
+
+def _format_bytes(byte_count: int) -> str:
+    return decimal(byte_count) if byte_count else "-"

@@ -10,11 +10,19 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from skyledger.config.loading import convert_document, read_toml
-from skyledger.config.pipeline import PipelineConfig
-from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
+from skyledger.config.pipeline import PipelineConfig, resolve_pipeline
+from skyledger.config.schema import (
+    SITE_NAME,
+    SITE_NAME_RULE,
+    Fraction,
+    PositiveInt,
+    PositiveSeconds,
+    Seconds,
+    Section,
+)
 
 MAX_PATCH_ORDER = 13
-COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation")
+COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector")
 
 _SLUG = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _SLUG_RULE = "must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
@@ -26,6 +34,8 @@ Declination = Annotated[float, Meta(ge=-90, le=90)]
 Order = Annotated[int, Meta(ge=0, le=MAX_PATCH_ORDER)]
 DetectorSide = Annotated[float, Meta(ge=0.001, le=10)]
 AngleUnit = Literal["deg", "rad"]
+ByteCount = Annotated[float, Meta(ge=0, le=1 << 32)]
+Sites = tuple[str, ...]
 
 
 class DeepField(Section, frozen=True):
@@ -49,16 +59,42 @@ class SyntheticExposures(Section, frozen=True):
             raise ValueError(f"the fraction values of deep_fields sum to {total_fraction:g}, more than 1")
 
 
+class ReadabilityRule(Section, frozen=True):
+    """Derives the sites from `column`: by `values` and `prefixes`, or else as a list of site names."""
+
+    column: str
+    values: dict[str, Sites] = {}
+    prefixes: dict[str, Sites] = {}  # The longest match applies.
+    default: Sites | None = None  # For a row whose value is missing or matches nothing.
+
+
 class ExposuresConfig(Section, frozen=True):
     path: str | None = None
     columns: dict[str, str] = {}
     synthetic: SyntheticExposures | None = None
     table: str | None = None  # Selects one of several tables in an SQLite file.
     angle_unit: AngleUnit | None = None
+    keep_columns: tuple[str, ...] | None = None  # The columns that jobs can read; None keeps all.
+    readable_at: Sites | ReadabilityRule | None = None  # None means every site.
+
+    @property
+    def readability_rule(self) -> ReadabilityRule | None:
+        return self.readable_at if isinstance(self.readable_at, ReadabilityRule) else None
+
+    def list_site_sets(self) -> dict[str, Sites]:
+        """Returns each list of sites in `readable_at`, by its key."""
+        rule = self.readable_at
+        if not isinstance(rule, ReadabilityRule):
+            return {} if rule is None else {"readable_at": rule}
+        site_sets = {f"readable_at.values.{value!r}": sites for value, sites in rule.values.items()}
+        site_sets |= {f"readable_at.prefixes.{prefix!r}": sites for prefix, sites in rule.prefixes.items()}
+        return site_sets if rule.default is None else site_sets | {"readable_at.default": rule.default}
 
     def __post_init__(self) -> None:
         if (self.path is None) == (self.synthetic is None):
             raise ValueError("set exactly one of path and [exposures.synthetic]")
+        if self.synthetic is not None and (self.readability_rule or self.keep_columns):
+            raise ValueError("readable_at.column and keep_columns need a table; set path")
         for key in self.columns:
             if key not in COLUMN_KEYS:
                 raise ValueError(f"unknown key columns.{key}; expected one of {', '.join(COLUMN_KEYS)}")
@@ -102,6 +138,13 @@ class Policy(Section, frozen=True):
     push_borders_early: bool = True
 
 
+class OutputSizes(Section, frozen=True):
+    """The expected bytes per job of each stage's outputs, by name. Only `skyledger plan` uses them."""
+
+    image: dict[str, ByteCount] = {}
+    patch: dict[str, ByteCount] = {}
+
+
 class CampaignConfig(Section, frozen=True):
     name: str
     exposures: ExposuresConfig
@@ -112,18 +155,43 @@ class CampaignConfig(Section, frozen=True):
         default_factory=lambda: {"lyra": 40.0, "westhaven": 35.0, "northmoor": 25.0}
     )
     policy: Policy = Policy()
+    output_bytes: OutputSizes = OutputSizes()
 
     def __post_init__(self) -> None:
         # The name becomes a directory name on every store.
         if not _SLUG.fullmatch(self.name):
             raise ValueError(f"name = {self.name!r} {_SLUG_RULE}")
+        self._validate_shares()
+        self._validate_readable_at()
+        self._validate_output_bytes()
+
+    def _validate_shares(self) -> None:
         for site, share in self.shares.items():
-            if not _SLUG.fullmatch(site):
-                raise ValueError(f"shares: the site name {site!r} {_SLUG_RULE}")
+            if not SITE_NAME.fullmatch(site):
+                raise ValueError(f"shares: the site name {site!r} is invalid; {SITE_NAME_RULE}")
             if not 0 <= share < math.inf:
                 raise ValueError(f"shares.{site} = {share} must be finite and at least 0")
         if not any(self.shares.values()):
             raise ValueError("shares must give at least one site a positive share")
+        if len({site.lower() for site in self.shares}) != len(self.shares):
+            raise ValueError(
+                f"shares: names must differ in more than letter case, got {', '.join(self.shares)}"
+            )
+
+    def _validate_readable_at(self) -> None:
+        for key, sites in self.exposures.list_site_sets().items():
+            if unknown_sites := [site for site in sites if site not in self.shares]:
+                raise ValueError(f"exposures.{key}: the site {unknown_sites[0]!r} is not in [shares]")
+            if not any(self.shares[site] for site in sites):
+                raise ValueError(f"exposures.{key} = {list(sites)} has no site with a positive share")
+
+    def _validate_output_bytes(self) -> None:
+        pipeline = resolve_pipeline(self.pipeline)
+        for stage in ("image", "patch"):
+            outputs = getattr(pipeline, stage).outputs
+            for name in getattr(self.output_bytes, stage):
+                if name not in outputs:
+                    raise ValueError(f"output_bytes.{stage}: {name!r} is not one of {', '.join(outputs)}")
 
 
 def load_campaign(path: str | Path) -> CampaignConfig:

@@ -1,5 +1,6 @@
 """Types that the tables of several configuration files share."""
 
+import re
 from typing import Annotated
 
 import msgspec
@@ -10,6 +11,9 @@ Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 PositiveInt = Annotated[int, Meta(ge=1)]
+
+SITE_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,31}")  # No "-": it separates the parts of a node name.
+SITE_NAME_RULE = "a site name is a letter and up to 31 letters, digits or underscores"
 
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

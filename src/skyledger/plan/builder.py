@@ -1,6 +1,7 @@
 """Builds a campaign's plan."""
 
 from collections import Counter
+from dataclasses import replace
 
 import numpy as np
 
@@ -16,11 +17,16 @@ from skyledger.plan.plan import Plan
 from skyledger.plan.scan import ScanResult, scan_images
 from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
 from skyledger.plan.survey import load_survey
+from skyledger.plan.tables.exposure_table import Survey
 
 
 def build_plan(config: CampaignConfig) -> Plan:
-    survey = load_survey(config.exposures, config.camera)
-    return assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline))
+    return plan_survey(load_survey(config.exposures, config.camera, config.shares), config)
+
+
+def plan_survey(survey: Survey, config: CampaignConfig) -> Plan:
+    plan = assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline))
+    return replace(plan, rows=survey.rows)
 
 
 def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec) -> Plan:
@@ -28,31 +34,35 @@ def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline
     scan = scan_images(exposures, camera, sky.patch_order, extent_order)
     cells = sort_unique(scan.patches >> (2 * (sky.patch_order - extent_order)))
     shards = choose_shards(sky, camera, cells, _estimate_job_counts(scan, cells, extent_order))
-    graph = _build_graph(scan, shards, sky.patch_order, extent_order)
+    graph = _build_graph(scan, shards, exposures, sky.patch_order, extent_order)
     return Plan(graph, pipeline, sky.patch_order, camera, exposures, shards, scan.patches)
 
 
 def _estimate_job_counts(scan: ScanResult, cells: IntArray, extent_order: int) -> FloatArray:
     """Divides each image equally between the observed `cells` of its extent."""
-    extent_index, extent_cells = list_extent_cells(list(scan.image_counts), extent_order)
+    extent_index, extent_cells = list_extent_cells(scan.list_extents(), extent_order)
     cell_index = np.minimum(np.searchsorted(cells, extent_cells), len(cells) - 1)
     is_observed = cells[cell_index] == extent_cells
     weights = np.fromiter(scan.image_counts.values(), np.float64) / np.bincount(extent_index, is_observed)
     return np.asarray(np.bincount(cell_index, weights[extent_index] * is_observed), np.float64)
 
 
-def _build_graph(scan: ScanResult, shards: Shards, patch_order: int, extent_order: int) -> BlockGraph:
-    image_counts: Counter[tuple[int, ...]] = Counter()
-    extent_readers = shards.find_readers(list(scan.image_counts), extent_order)
-    for readers, image_count in zip(extent_readers, scan.image_counts.values(), strict=True):
-        image_counts[readers] += image_count
-    block_readers = sorted(image_counts)
+def _build_graph(
+    scan: ScanResult, shards: Shards, exposures: Exposures, patch_order: int, extent_order: int
+) -> BlockGraph:
+    image_counts: Counter[tuple[tuple[int, ...], int]] = Counter()
+    extent_readers = shards.find_readers(scan.list_extents(), extent_order)
+    for readers, ((_, site_code), image_count) in zip(extent_readers, scan.image_counts.items(), strict=True):
+        image_counts[readers, site_code] += image_count
+    blocks = sorted(image_counts)
     starts, stops = np.searchsorted(scan.patches, shards.compute_cell_ranges(patch_order))
     no_readers: list[tuple[int, ...]] = [()] * len(shards)
     return BlockGraph(
         shard_centers=_compute_shard_centers(shards),
-        job_counts=(stops - starts).tolist() + [image_counts[readers] for readers in block_readers],
-        readers=no_readers + block_readers,
+        job_counts=(stops - starts).tolist() + [image_counts[block] for block in blocks],
+        readers=no_readers + [readers for readers, _ in blocks],
+        site_sets=list(exposures.site_sets),
+        site_set_indexes=[site_code for _, site_code in blocks] if exposures.site_sets else [],
     )
 
 

@@ -1,5 +1,6 @@
-"""A spatial index that finds a superset of the images near some shards, without projecting any image."""
+"""Finds a superset of the images near some shards, without projecting any image."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -10,13 +11,16 @@ from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.healpix import compute_cylindrical_positions
+from skyledger.plan.images import convert_to_ra_dec
 from skyledger.plan.sphere import (
     ARCSECOND,
     compute_dot_products,
     compute_lengths,
     compute_quad_centers,
     compute_sine_cosine,
+    compute_unit_vectors,
     normalize_vectors,
+    quantize_angles,
 )
 
 # HEALPix grid lines meet at 52 degrees or more, so the bounding box of a circle in face coordinates lies
@@ -25,7 +29,6 @@ _EXTENT_RADII = 2.6
 _NEAR_MISS_DISTANCE = 60 * ARCSECOND
 _SAMPLES_PER_EDGE = 64
 _CHUNK_IMAGES = 100_000
-_ZONES_PER_UNIT = 1 << 12
 
 
 class _CellBounds(NamedTuple):
@@ -37,18 +40,11 @@ class _CellBounds(NamedTuple):
     offsets: FloatArray
 
 
-class CandidateIndex:
-    """Keeps the boresights sorted into zones of declination."""
-
+class CandidateFinder:
     def __init__(self, exposures: Exposures, camera: Camera) -> None:
         self._exposures = exposures
         self._camera = camera
         self._extent_radius = _EXTENT_RADII * camera.detector_radius + _NEAR_MISS_DISTANCE
-        boresights = exposures.compute_boresights()
-        zones = _compute_zones(boresights[2])
-        self._indexes = np.argsort(zones, kind="stable").astype(np.int32)
-        self._zones = zones[self._indexes]
-        self._boresights = boresights.take(self._indexes, axis=1)
 
     def find_images(self, cells: Sequence[tuple[int, int]]) -> tuple[IntArray, IntArray]:
         """Returns ascending (exposure index, detector) of the images whose extent may intersect all `cells`.
@@ -76,15 +72,30 @@ class CandidateIndex:
 
     def _find_exposures(self, bounds: Sequence[_CellBounds]) -> IntArray:
         margin = self._camera.field_radius + self._extent_radius
-        z_range = bounds[0].center[2] + np.array([-1, 1]) * (bounds[0].radius + margin)
-        first_zone, last_zone = _compute_zones(z_range)
-        start, stop = self._zones.searchsorted(first_zone), self._zones.searchsorted(last_zone, side="right")
-        indexes, boresights = self._indexes[start:stop], self._boresights[:, start:stop]
+        indexes = _search_box(self._exposures, bounds[0].center, bounds[0].radius + margin)
+        boresights = compute_unit_vectors(self._exposures.ra[indexes], self._exposures.dec[indexes])
         for cell in bounds:
-            distances = compute_lengths(boresights - cell.center.astype(np.float32)[:, None])
+            distances = compute_lengths(boresights - cell.center[:, None])
             rows = np.flatnonzero(distances <= cell.radius + margin)
             indexes, boresights = indexes[rows], boresights.take(rows, axis=1)
-        return np.sort(indexes)
+        return indexes
+
+
+def _search_box(exposures: Exposures, center: FloatArray, chord: float) -> IntArray:
+    """Returns the ascending exposures in an (ra, dec) box around a circle of radius `chord`.
+
+    A linear scan of two million integers takes a millisecond, whereas an index would be built by every
+    process. The box has a margin, so rounding differences in libm cannot drop an exposure in the circle.
+    """
+    ra, dec = map(float, convert_to_ra_dec(center))
+    radius = math.degrees(2 * math.asin(min(chord / 2, 1)) + ARCSECOND)
+    min_dec, max_dec = quantize_angles(np.clip([dec - radius, dec + radius], -90, 90))
+    indexes = np.flatnonzero((exposures.dec >= min_dec) & (exposures.dec <= max_dec))
+    if abs(dec) + radius < 89:
+        half_width = math.degrees(math.asin(math.sin(math.radians(radius)) / math.cos(math.radians(dec))))
+        offsets = exposures.ra[indexes] - quantize_angles(ra)  # int32 overflow wraps at 180 degrees.
+        indexes = indexes[np.abs(offsets) <= quantize_angles(half_width)]
+    return indexes.astype(np.int32)
 
 
 def compute_cell_vectors(cells: ArrayLike, order: int, dx: ArrayLike, dy: ArrayLike) -> FloatArray:
@@ -108,7 +119,3 @@ def _compute_cell_bounds(cell: int, order: int) -> _CellBounds:
     normals = normalize_vectors(starts[[1, 2, 0]] * ends[[2, 0, 1]] - starts[[2, 0, 1]] * ends[[1, 2, 0]])
     offsets = compute_dot_products(normals[:, :, None], boundary.reshape(3, -1)).min(axis=1)
     return _CellBounds(center, radius + sampling_error, normals, offsets - sampling_error)
-
-
-def _compute_zones(z: FloatArray) -> IntArray:
-    return np.asarray(np.floor(z * _ZONES_PER_UNIT), np.int16)

@@ -3,14 +3,14 @@
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cached_property
+from typing import Any
 
 import numpy as np
 from cachetools import LRUCache
 from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique
-from skyledger.plan.candidates import CandidateIndex
+from skyledger.plan.candidates import CandidateFinder
 from skyledger.plan.footprints import Footprints, compute_image_footprints
 from skyledger.plan.images import ImageColumns, describe_images
 from skyledger.plan.plan import Plan
@@ -60,6 +60,7 @@ class PlanExpander:
     def __init__(self, plan: Plan) -> None:
         raise_malloc_thresholds()
         self.plan = plan
+        self._candidates = CandidateFinder(plan.exposures, plan.camera)
         # Each lock is held while its cache is filled, so concurrent requests compute a result once.
         self._block_lock = threading.Lock()
         self._shard_lock = threading.Lock()
@@ -84,6 +85,21 @@ class PlanExpander:
     def describe_images(self, exposure_index: IntArray, detector: IntArray) -> ImageColumns:
         return describe_images(self.plan.exposures, self.plan.camera, exposure_index, detector)
 
+    def get_exposure_row(self, exposure_index: int, detector: int) -> dict[str, Any]:
+        """Returns the image's row of the exposure table, by column name; empty for synthetic exposures."""
+        return self.plan.rows.get_row(int(exposure_index), int(detector))
+
+    def find_image_blocks(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
+        """Returns the block of each image, without expanding any block."""
+        graph, shards = self.plan.graph, self.plan.shards
+        image_blocks = np.empty(len(detector), np.int32)
+        for chunk, footprints in self._project_chunks(exposure_index, detector):
+            extents, _ = footprints.group_by_extent(shards.max_order)
+            first_readers = sorted({readers[0] for readers in shards.find_readers(extents, shards.max_order)})
+            blocks = [block for shard in first_readers for block in graph.inputs[shard]]
+            image_blocks[chunk] = self._classify_images(footprints, exposure_index[chunk], blocks)
+        return image_blocks
+
     def list_patches(self, shard: int) -> NDArray[np.int64]:
         if not 0 <= shard < self.plan.graph.shard_count:
             raise ValueError(f"block {shard} is not a patch block")
@@ -98,29 +114,19 @@ class PlanExpander:
                 self._shards[shard] = self._compute_shard_inputs(shard)
             return self._shards[shard]
 
-    @cached_property
-    def _candidate_index(self) -> CandidateIndex:
-        return CandidateIndex(self.plan.exposures, self.plan.camera)
-
     def _expand_blocks_read_by(self, readers: tuple[int, ...]) -> dict[int, ImageJobs]:
         """Expands every block that all of `readers` read, since the same candidates contain them all."""
         graph, shards = self.plan.graph, self.plan.shards
-        blocks = {
-            graph.readers[block]: block
-            for block in graph.inputs[readers[0]]
-            if set(readers).issubset(graph.readers[block])
-        }
-        exposure_index, detector = self._candidate_index.find_images([shards.get_cell(s) for s in readers])
+        blocks = [block for block in graph.inputs[readers[0]] if set(readers).issubset(graph.readers[block])]
+        exposure_index, detector = self._candidates.find_images([shards.get_cell(s) for s in readers])
         image_blocks = np.empty(len(detector), np.int32)
         sort_keys = np.arange(len(detector))
         for chunk, footprints in self._project_chunks(exposure_index, detector):
-            extents, labels = footprints.group_by_extent(shards.max_order)
-            extent_blocks = [blocks.get(key, -1) for key in shards.find_readers(extents, shards.max_order)]
-            image_blocks[chunk] = np.take(extent_blocks, labels)
+            image_blocks[chunk] = self._classify_images(footprints, exposure_index[chunk], blocks)
             sort_keys[chunk] |= footprints.compute_sort_keys() << _INDEX_BITS
 
         expanded = {}
-        for block in blocks.values():
+        for block in blocks:
             rows = np.sort(sort_keys.compress(image_blocks == block)) & _INDEX_MASK
             if len(rows) != graph.job_counts[block]:
                 raise SkyledgerError(
@@ -128,6 +134,22 @@ class PlanExpander:
                 )
             expanded[block] = ImageJobs(exposure_index.take(rows), detector.take(rows))
         return expanded
+
+    def _classify_images(
+        self, footprints: Footprints, exposure_index: IntArray, blocks: list[int]
+    ) -> IntArray:
+        """Returns each image's block, or -1 if that is not one of `blocks`."""
+        graph, shards, exposures = self.plan.graph, self.plan.shards, self.plan.exposures
+        by_key = {(graph.readers[block], graph.get_site_set_index(block)): block for block in blocks}
+        extents, labels = footprints.group_by_extent(shards.max_order)
+        lookup_table = [
+            by_key.get((readers, site_code), -1)
+            for readers in shards.find_readers(extents, shards.max_order)
+            for site_code in range(exposures.site_code_count)
+        ]
+        return np.take(
+            lookup_table, labels * exposures.site_code_count + exposures.get_site_codes(exposure_index)
+        )
 
     def _compute_shard_inputs(self, shard: int) -> ShardInputs:
         patches = self.list_patches(shard)

@@ -1,15 +1,14 @@
 """The exposure table as the plan stores it."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.plan.arrays import FloatArray, IntArray
-from skyledger.plan.sphere import compute_camera_axes, compute_unit_vectors
-
-_CHUNK_EXPOSURES = 16_384
+from skyledger.plan.sphere import compute_camera_axes
 
 
 @dataclass(frozen=True, eq=False)
@@ -23,17 +22,25 @@ class Exposures:
     mjd: NDArray[np.float64]  # NaN if unknown.
     band_codes: NDArray[np.uint16]  # Indexes into `band_names`.
     band_names: tuple[str, ...]  # "" if unknown.
+    # The sites that can read each exposure's raw images, as indexes into `site_sets`. None means every site.
+    site_codes: NDArray[np.uint16] | None = None
+    site_sets: tuple[tuple[str, ...], ...] = ()
 
     def __len__(self) -> int:
         return len(self.ids)
 
-    def compute_boresights(self) -> FloatArray:
-        """Returns float32 unit vectors, with shape (3, exposure)."""
-        vectors = np.empty((3, len(self)), np.float32)
-        for start in range(0, len(self), _CHUNK_EXPOSURES):
-            chunk = slice(start, start + _CHUNK_EXPOSURES)
-            vectors[:, chunk] = compute_unit_vectors(self.ra[chunk], self.dec[chunk])
-        return vectors
+    def restrict_sites(self, sites: Sequence[tuple[str, ...]]) -> "Exposures":
+        """Returns a copy in which exposure `i` is readable only at the sorted `sites[i]`."""
+        codes = {site_set: code for code, site_set in enumerate(sorted(set(sites)))}
+        site_codes = np.fromiter(map(codes.get, sites), np.uint16)
+        return replace(self, site_codes=site_codes, site_sets=tuple(codes))
+
+    def get_site_codes(self, indexes: IntArray) -> IntArray:
+        return np.zeros(len(indexes), np.uint16) if self.site_codes is None else self.site_codes[indexes]
+
+    @property
+    def site_code_count(self) -> int:
+        return max(len(self.site_sets), 1)
 
     def compute_axes(self, indexes: IntArray) -> FloatArray:
         return compute_camera_axes(self.ra[indexes], self.dec[indexes], self.rotation[indexes])
@@ -47,4 +54,6 @@ class Exposures:
             mjd=self.mjd[indexes],
             band_codes=self.band_codes[indexes],
             band_names=self.band_names,
+            site_codes=None if self.site_codes is None else self.site_codes[indexes],
+            site_sets=self.site_sets,
         )

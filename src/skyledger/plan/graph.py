@@ -50,4 +50,7 @@ class BlockGraph(msgspec.Struct, frozen=True, dict=True):
         """False if `block` is an image block whose raw images `site` cannot read."""
         if not self.site_sets or self.is_patch_block(block):
             return True
-        return site in self.site_sets[self.site_set_indexes[block - self.shard_count]]
+        return site in self.site_sets[self.get_site_set_index(block)]
+
+    def get_site_set_index(self, image_block: int) -> int:
+        return self.site_set_indexes[image_block - self.shard_count] if self.site_sets else 0

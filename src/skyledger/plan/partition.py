@@ -18,6 +18,8 @@ DIRECTION_COUNT = 48
 CUTS_PER_SITE = 6
 # A job of imbalance delays the end of the campaign, while a job on a border only uses a link.
 IMBALANCE_PENALTY = 2.0
+BALANCING_PASSES = 6
+LOAD_TOLERANCE = 0.02
 
 Indexes = NDArray[np.intp]
 
@@ -28,25 +30,53 @@ def assign_blocks(graph: BlockGraph, shares: Mapping[str, float]) -> list[str]:
     bisector = _Bisector(graph)
     regions = min(
         bisector.split_region(np.arange(graph.shard_count), positive_shares),
-        key=lambda split: bisector.rate_split([shares[site] for site in split], list(split.values())),
+        key=lambda split: bisector.rate_split(shares, [(site,) for site in split], list(split.values())),
     )
     owners = [""] * graph.shard_count
     for site, shards in regions.items():
         for shard in shards:
             owners[shard] = site
-    return owners + _assign_image_blocks(graph, owners)
+    owners += _assign_image_blocks(graph, owners, positive_shares)
+    if graph.site_sets:
+        _balance_image_blocks(graph, owners, positive_shares)
+    return owners
 
 
-def _assign_image_blocks(graph: BlockGraph, shard_owners: Sequence[str]) -> list[str]:
-    """Give each image block to a reader's owner, loading both directions of each link evenly."""
+def _assign_image_blocks(
+    graph: BlockGraph, shard_owners: Sequence[str], shares: Mapping[str, float]
+) -> list[str]:
+    """Give each image block to a reader's owner if one can run it, loading all links evenly."""
     link_loads: Counter[tuple[str, str]] = Counter()
     owners = []
     for block in range(graph.shard_count, graph.block_count):
         sites = sorted({shard_owners[reader] for reader in graph.readers[block]})
-        _, owner = min((max(link_loads[source, target] for target in sites), source) for source in sites)
+        can_run = partial(graph.can_run, block)
+        sources = list(filter(can_run, sites)) or filter(can_run, shares)
+        _, owner = min((max(link_loads[source, target] for target in sites), source) for source in sources)
         link_loads.update({(owner, target): graph.job_counts[block] for target in sites if target != owner})
         owners.append(owner)
     return owners
+
+
+def _balance_image_blocks(graph: BlockGraph, owners: list[str], shares: Mapping[str, float]) -> None:
+    """Move image blocks from sites that `readable_at` overloaded, first those that already cross a link."""
+    scale = sum(shares.values()) / sum(graph.job_counts)
+    loads = dict.fromkeys(shares, 0.0)  # 1 is a site's exact share.
+    for owner, job_count in zip(owners, graph.job_counts, strict=True):
+        loads[owner] += job_count * scale / shares[owner]
+    blocks = sorted(
+        range(graph.shard_count, graph.block_count),
+        key=lambda block: any(owners[reader] == owners[block] for reader in graph.readers[block]),
+    )
+    # Further passes let a site that has passed blocks on take blocks that the third site cannot run.
+    for block in blocks * BALANCING_PASSES:
+        source, size = owners[block], graph.job_counts[block] * scale
+        load, target = min(
+            (loads[site] + size / shares[site], site) for site in shares if graph.can_run(block, site)
+        )
+        if loads[source] > max(load, 1 + LOAD_TOLERANCE):
+            loads[source] -= size / shares[source]
+            loads[target], owners[block] = load, target
 
 
 def _spread_directions(count: int) -> NDArray[np.float64]:
@@ -71,6 +101,11 @@ class _Bisector:
         self._border_shards = np.array(list(borders), dtype=np.intp).reshape(-1, 2).T
         self._border_jobs = np.array(list(borders.values()), dtype=np.float64)
         self._heights = _spread_directions(DIRECTION_COUNT) @ np.array(graph.shard_centers).T
+        self._site_sets = graph.site_sets
+        self._costs_by_site_set = np.zeros((len(graph.site_sets), graph.shard_count))
+        for block, index in enumerate(graph.site_set_indexes, graph.shard_count):
+            readers = graph.readers[block]
+            self._costs_by_site_set[index, readers] += graph.job_counts[block] / len(readers)
 
     def split_region(self, shards: Indexes, shares: Mapping[str, float]) -> Iterator[dict[str, Indexes]]:
         """Yield divisions of `shards` between the sites, made of the shortest cuts."""
@@ -80,16 +115,27 @@ class _Bisector:
         # With two sites, cutting off the second gives the same divisions as cutting off the first.
         for site in list(shares)[: 1 if len(shares) == 2 else None]:
             other_shares = {name: share for name, share in shares.items() if name != site}
-            weights = (shares[site], sum(other_shares.values()))
-            cuts = (self._cut_region(shards, heights, weights[0] / sum(weights)) for heights in self._heights)
+            groups = [(site,), tuple(other_shares)]
+            # Heights span 2, so a shard that only one side can read goes to that side in every direction.
+            bias = 2 * np.subtract(*map(self._count_unreadable_jobs, groups)) / self._costs
+            fraction = shares[site] / sum(shares.values())
+            cuts = (
+                self._cut_region(shards, heights, fraction)
+                for heights in itertools.chain(self._heights, self._heights + bias if bias.any() else ())
+            )
             for taken, remaining in heapq.nsmallest(
-                CUTS_PER_SITE, cuts, key=partial(self.rate_split, weights)
+                CUTS_PER_SITE, cuts, key=partial(self.rate_split, shares, groups)
             ):
                 for regions in self.split_region(remaining, other_shares):
                     yield {site: taken, **regions}
 
-    def rate_split(self, shares: Sequence[float], regions: Sequence[Indexes]) -> float:
-        """Return a penalty, in jobs, for the longest border between two regions and the worst overload."""
+    def rate_split(
+        self, shares: Mapping[str, float], groups: Sequence[tuple[str, ...]], regions: Sequence[Indexes]
+    ) -> float:
+        """Return a penalty, in jobs, for giving each of `regions` to the corresponding group of sites.
+
+        It counts the longest border, the worst overload, and the images that must run in another region.
+        """
         # The sum of two labels identifies their pair of regions, and their product is 0 outside all regions.
         labels = np.zeros(len(self._costs), dtype=np.intp)
         for index, region in enumerate(regions):
@@ -99,10 +145,24 @@ class _Bisector:
             first + second, self._border_jobs * (first * second * (first - second) != 0), 1
         )
         costs = [self._costs[region].sum() for region in regions]
+        weights = [sum(shares[site] for site in group) for group in groups]
         overload = max(
-            cost - sum(costs) * share / sum(shares) for cost, share in zip(costs, shares, strict=True)
+            cost - sum(costs) * weight / sum(weights) for cost, weight in zip(costs, weights, strict=True)
         )
-        return float(border_jobs.max() + IMBALANCE_PENALTY * overload)
+        unreadable_jobs = (
+            sum(
+                self._count_unreadable_jobs(group)[region].sum()
+                for group, region in zip(groups, regions, strict=True)
+            )
+            if self._site_sets
+            else 0
+        )
+        return float(border_jobs.max() + unreadable_jobs + IMBALANCE_PENALTY * overload)
+
+    def _count_unreadable_jobs(self, sites: Sequence[str]) -> NDArray[np.float64]:
+        """Return the number of each shard's image jobs that none of `sites` can run."""
+        is_unreadable = np.array([set(sites).isdisjoint(site_set) for site_set in self._site_sets], np.bool_)
+        return np.asarray(self._costs_by_site_set[is_unreadable].sum(axis=0))
 
     def _cut_region(
         self, shards: Indexes, heights: NDArray[np.float64], fraction: float

@@ -2,7 +2,8 @@
 
 import struct
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -11,14 +12,28 @@ from numpy.typing import NDArray
 from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.camera import Camera
+from skyledger.plan.compression import (
+    CompressedIntegers,
+    CompressedTexts,
+    compress_codes,
+    compress_integers,
+    compress_texts,
+    decompress_codes,
+    decompress_integers,
+    decompress_texts,
+)
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.graph import BlockGraph
+from skyledger.plan.rows import ExposureRows
 from skyledger.plan.shards import Shards
 
 _MAGIC = b"SKYPLAN\0"
 # Also versions the geometry: any change to the arithmetic of expansion changes the meaning of a stored plan.
-_VERSION = 1
-_HEADER = struct.Struct("<8sH")
+_VERSION = 2
+_HEADER = struct.Struct("<8sH2xI")  # Magic, version and exposure count.
+# The header is followed by the little-endian int32 columns ra, dec and rotation. They do not compress, and
+# are aligned so that a decoded plan can use them without a copy.
+_POINTING_BYTES = 12
 
 
 @dataclass(frozen=True, eq=False)
@@ -30,6 +45,7 @@ class Plan:
     exposures: Exposures
     shards: Shards
     patches: IntArray  # Ascending; every patch with at least one input.
+    rows: ExposureRows = field(default_factory=ExposureRows)
 
     @property
     def exposure_count(self) -> int:
@@ -37,7 +53,7 @@ class Plan:
 
 
 class _StoredPlan(msgspec.Struct, array_like=True):
-    """The MessagePack document after the header. Uncommented `bytes` fields are compressed integers."""
+    """The MessagePack document after the pointings. Its `memoryview` fields are decoded without a copy."""
 
     graph: BlockGraph
     pipeline: PipelineSpec
@@ -45,14 +61,19 @@ class _StoredPlan(msgspec.Struct, array_like=True):
     camera_name: str
     detector_names: tuple[str, ...]
     detector_corners: bytes  # Little-endian float32.
-    exposure_ids: bytes | list[str]
-    pointings: bytes  # Little-endian int32 columns: ra, dec and rotation. They do not compress.
-    mjd_bits: bytes
-    band_codes: bytes
+    integer_ids: CompressedIntegers | None
+    text_ids: CompressedTexts | None
+    mjd_bits: CompressedIntegers
+    band_codes: bytes  # Deflated little-endian uint16, like `site_codes`.
     band_names: tuple[str, ...]
-    shard_cells: bytes
-    shard_orders: bytes
-    patches: bytes
+    site_codes: bytes | None
+    shard_cells: CompressedIntegers
+    shard_orders: CompressedIntegers
+    patches: CompressedIntegers
+    row_names: tuple[str, ...]
+    rows_per_exposure: int
+    row_chunk_offsets: CompressedIntegers
+    row_data: memoryview
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -65,42 +86,52 @@ def encode_plan(plan: Plan) -> bytes:
         camera_name=plan.camera.name,
         detector_names=plan.camera.detector_names,
         detector_corners=plan.camera.corners.astype("<f4").tobytes(),
-        exposure_ids=_compress_integers(exposures.ids) if has_integer_ids else exposures.ids.tolist(),
-        pointings=np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4").tobytes(),
-        mjd_bits=_compress_integers(exposures.mjd.view(np.int64)),
-        band_codes=_compress_integers(exposures.band_codes),
+        integer_ids=compress_integers(exposures.ids) if has_integer_ids else None,
+        text_ids=None if has_integer_ids else compress_texts(exposures.ids),
+        mjd_bits=compress_integers(exposures.mjd.view(np.int64)),
+        band_codes=compress_codes(exposures.band_codes),
         band_names=exposures.band_names,
-        shard_cells=_compress_integers(plan.shards.cells),
-        shard_orders=_compress_integers(plan.shards.orders),
-        patches=_compress_integers(plan.patches),
+        site_codes=None if exposures.site_codes is None else compress_codes(exposures.site_codes),
+        shard_cells=compress_integers(plan.shards.cells),
+        shard_orders=compress_integers(plan.shards.orders),
+        patches=compress_integers(plan.patches),
+        row_names=plan.rows.names,
+        rows_per_exposure=plan.rows.rows_per_exposure,
+        row_chunk_offsets=compress_integers(plan.rows.chunk_offsets),
+        row_data=plan.rows.data.data,
     )
-    return _HEADER.pack(_MAGIC, _VERSION) + msgspec.msgpack.encode(stored, order="deterministic")
+    header = _HEADER.pack(_MAGIC, _VERSION, len(exposures))
+    pointings = np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4")
+    return b"".join([header, pointings.data, msgspec.msgpack.encode(stored, order="deterministic")])
 
 
 def decode_plan(data: bytes) -> Plan:
-    """Raises ValueError if `data` is not a plan of the supported version."""
+    """Returns a plan that refers to `data`. Raises ValueError if it has another format or version."""
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
         raise ValueError(f"not a plan: the data does not start with {_MAGIC!r} and a version")
-    _, version = _HEADER.unpack_from(data)
+    _, version, exposure_count = _HEADER.unpack_from(data)
     if version != _VERSION:
         raise ValueError(f"plan format version {version} is not supported; expected {_VERSION}")
+    pointings = memoryview(data)[_HEADER.size : _HEADER.size + exposure_count * _POINTING_BYTES]
+    document = memoryview(data)[_HEADER.size + len(pointings) :]
     try:
-        return _restore_plan(msgspec.msgpack.decode(memoryview(data)[_HEADER.size :], type=_StoredPlan))
+        return _restore_plan(msgspec.msgpack.decode(document, type=_StoredPlan), pointings)
     except (msgspec.DecodeError, zlib.error) as error:
         raise ValueError(f"the plan is corrupt: {error}") from error
 
 
-def _restore_plan(stored: _StoredPlan) -> Plan:
-    ids = stored.exposure_ids
-    ra, dec, rotation = np.frombuffer(stored.pointings, "<i4").reshape(3, -1)
+def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
+    ra, dec, rotation = np.frombuffer(pointings, "<i4").reshape(3, -1)
     exposures = Exposures(
-        ids=_decompress_integers(ids) if isinstance(ids, bytes) else np.array(ids),
+        ids=_restore_ids(stored),
         ra=ra,
         dec=dec,
         rotation=rotation,
-        mjd=_decompress_integers(stored.mjd_bits).view(np.float64),
-        band_codes=_decompress_integers(stored.band_codes).astype(np.uint16),
+        mjd=decompress_integers(stored.mjd_bits).view(np.float64),
+        band_codes=decompress_codes(stored.band_codes),
         band_names=stored.band_names,
+        site_codes=None if stored.site_codes is None else decompress_codes(stored.site_codes),
+        site_sets=tuple(stored.graph.site_sets),
     )
     corners = np.frombuffer(stored.detector_corners, "<f4").reshape(-1, 4, 2)
     return Plan(
@@ -109,15 +140,20 @@ def _restore_plan(stored: _StoredPlan) -> Plan:
         patch_order=stored.patch_order,
         camera=Camera(stored.camera_name, stored.detector_names, corners),
         exposures=exposures,
-        shards=Shards(_decompress_integers(stored.shard_cells), _decompress_integers(stored.shard_orders)),
-        patches=_decompress_integers(stored.patches),
+        shards=Shards(decompress_integers(stored.shard_cells), decompress_integers(stored.shard_orders)),
+        patches=decompress_integers(stored.patches),
+        rows=ExposureRows(
+            stored.row_names,
+            stored.rows_per_exposure,
+            decompress_integers(stored.row_chunk_offsets),
+            np.frombuffer(stored.row_data, np.uint8),
+        ),
     )
 
 
-def _compress_integers(values: IntArray) -> bytes:
-    """Deflates the differences between consecutive values, as little-endian int64."""
-    return zlib.compress(np.diff(values.astype(np.int64), prepend=0).astype("<i8").tobytes(), level=4)
-
-
-def _decompress_integers(data: bytes) -> NDArray[np.int64]:
-    return np.cumsum(np.frombuffer(zlib.decompress(data), "<i8"), dtype=np.int64)
+def _restore_ids(stored: _StoredPlan) -> NDArray[Any]:
+    if stored.integer_ids is not None:
+        return decompress_integers(stored.integer_ids)
+    if stored.text_ids is not None:
+        return decompress_texts(stored.text_ids)
+    raise ValueError("the plan is corrupt: it has no exposure ids")

@@ -30,8 +30,12 @@ _SAMPLES_PER_CELL = 2
 
 
 class ScanResult(NamedTuple):
-    image_counts: Counter[Extent]
+    image_counts: Counter[tuple[Extent, int]]  # By extent and site code.
     patches: IntArray  # Ascending.
+
+    def list_extents(self) -> list[Extent]:
+        """Returns the extent of each item of `image_counts`."""
+        return [extent for extent, _ in self.image_counts]
 
 
 def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_order: int) -> ScanResult:
@@ -75,7 +79,13 @@ class _Scanner:
     def _scan_chunk(self, exposures: Exposures, indexes: IntArray) -> ScanResult:
         footprints = compute_exposure_footprints(exposures, self.camera, indexes)
         extents, labels = footprints.group_by_extent(self.extent_order)
-        image_counts = Counter(dict(zip(extents, np.bincount(labels).tolist(), strict=True)))
+        site_codes = exposures.get_site_codes(indexes)
+        image_counts: Counter[tuple[Extent, int]] = Counter()
+        for code in sort_unique(site_codes).tolist():
+            counts = np.bincount(labels.reshape(len(indexes), -1)[site_codes == code].ravel()).tolist()
+            image_counts.update(
+                {(extents[label], code): count for label, count in enumerate(counts) if count}
+            )
 
         extent_index, cells = list_extent_cells(extents, self.extent_order)
         is_incomplete = self.complete_cells.searchsorted(cells) == self.complete_cells.searchsorted(cells + 1)
@@ -106,7 +116,7 @@ def _split_chunks(indexes: IntArray, chunk_size: int) -> list[IntArray]:
 
 
 def _merge_results(results: Iterable[ScanResult]) -> ScanResult:
-    image_counts: Counter[Extent] = Counter()
+    image_counts: Counter[tuple[Extent, int]] = Counter()
     patches: list[IntArray] = [np.empty(0, np.int64)]
     for result in results:
         image_counts.update(result.image_counts)

@@ -7,7 +7,7 @@ import numpy as np
 
 from skyledger.config.campaign import CameraConfig
 from skyledger.plan.arrays import FloatArray
-from skyledger.plan.camera import Camera
+from skyledger.plan.camera import Camera, build_lsstcam, build_single_detector_camera
 from skyledger.plan.tables.columns import DEGREES_PER_UNIT, Column, Table, parse_number
 from skyledger.plan.tables.files import read_table
 from skyledger.system.errors import InputError
@@ -15,6 +15,14 @@ from skyledger.system.errors import InputError
 _COLUMN_NAMES = ("detector", "x", "y")
 _MAX_DETECTOR_COUNT = np.iinfo(np.int16).max
 _MAX_OFFSET_DEG = 15
+
+
+def load_camera(config: CameraConfig) -> Camera:
+    if config.path is not None:
+        return read_camera_table(Path(config.path), config)
+    if config.detector_size_deg is not None:
+        return build_single_detector_camera(config.name or "single-detector", *config.detector_size_deg)
+    return build_lsstcam()
 
 
 def read_camera_table(path: Path, config: CameraConfig) -> Camera:

@@ -58,6 +58,11 @@ class Table:
     names: Sequence[str]  # Every column in the file.
     columns: Sequence[Column]  # Only the requested columns.
     line_numbers: Sequence[int] = ()  # The line of each row, for delimited text.
+    delimiter: str = ""  # Empty if the format has typed columns.
+
+    @property
+    def row_count(self) -> int:
+        return len(self.columns[0].values) if self.columns else 0
 
     def find_columns(self, names: Sequence[str]) -> list[Column]:
         normalized_names = [normalize_name(name) for name in names]
@@ -71,7 +76,7 @@ class Table:
     ) -> list[ValueT]:
         """Applies `parse_value`, which may raise ValueError. Nulls are errors without a `default`."""
         parsed = []
-        for row, value in enumerate(map(_clean_value, column.values)):
+        for row, value in enumerate(map(clean_value, column.values)):
             try:
                 result = default if value is None else parse_value(value)
             except ValueError as error:
@@ -83,7 +88,7 @@ class Table:
         return parsed
 
 
-def _clean_value(value: Any) -> Any:
+def clean_value(value: Any) -> Any:
     """Strips text, and maps every representation of a missing value to None."""
     if isinstance(value, float):
         return None if math.isnan(value) else value

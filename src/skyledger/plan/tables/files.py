@@ -9,7 +9,9 @@ import sqlite3
 import warnings
 from collections.abc import Iterable
 from contextlib import closing
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from skyledger.plan.tables.columns import Column, Table, normalize_name
 from skyledger.system.errors import InputError
@@ -19,25 +21,39 @@ _MAX_HEADER_LINE = 200
 _SIGNATURE_BYTES = 4096
 
 
-def read_table(path: Path, column_names: Iterable[str], sqlite_table: str | None = None) -> Table:
-    """Reads those of `column_names` that the file has. The file's content determines its format."""
-    requested = frozenset(map(normalize_name, column_names))
+@dataclass(frozen=True)
+class _Request:
+    known_names: frozenset[str]  # Normalised. They identify the header line and the SQLite table.
+    read_all: bool
+
+    def count_matches(self, names: Iterable[str]) -> int:
+        return sum(normalize_name(name) in self.known_names for name in names)
+
+    def select_names(self, names: Iterable[str]) -> list[str]:
+        return [name for name in names if self.read_all or normalize_name(name) in self.known_names]
+
+
+def read_table(
+    path: Path, column_names: Iterable[str], sqlite_table: str | None = None, *, read_all: bool = False
+) -> Table:
+    """Reads those of `column_names` that the file has, or all. The file's content determines its format."""
+    request = _Request(frozenset(map(normalize_name, column_names)), read_all)
     try:
         with path.open("rb") as file:
             signature = file.read(_SIGNATURE_BYTES)
         if signature.startswith(b"SQLite format 3\0"):
-            return _read_sqlite(path, requested, sqlite_table)
+            return _read_sqlite(path, request, sqlite_table)
         if sqlite_table is not None:
             raise InputError(f"{path}: exposures.table is set, but this is not an SQLite file")
         if signature.startswith(b"PAR1"):
-            return _read_parquet(path, requested)
+            return _read_parquet(path, request)
         if signature.startswith(b"SIMPLE  =") or path.name.lower().endswith(".fits.gz"):
-            return _read_with_astropy(path, requested, "fits")
+            return _read_with_astropy(path, request, "fits")
         if signature.startswith(b"# %ECSV"):
-            return _read_with_astropy(path, requested, "ascii.ecsv")
+            return _read_with_astropy(path, request, "ascii.ecsv")
         if b"<VOTABLE" in signature or signature.startswith(b"<?xml"):
-            return _read_with_astropy(path, requested, "votable")
-        return _read_delimited_text(path, requested)
+            return _read_with_astropy(path, request, "votable")
+        return _read_delimited_text(path, request)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror or error}") from error
     except UnicodeDecodeError as error:
@@ -46,20 +62,22 @@ def read_table(path: Path, column_names: Iterable[str], sqlite_table: str | None
         raise InputError(f"{path}: cannot read the table: {error}") from error
 
 
-def _select_names(names: Iterable[str], requested: frozenset[str]) -> list[str]:
-    return [name for name in names if normalize_name(name) in requested]
-
-
-def _read_parquet(path: Path, requested: frozenset[str]) -> Table:
+def _read_parquet(path: Path, request: _Request) -> Table:
     import pyarrow.parquet
 
     with pyarrow.parquet.ParquetFile(path) as file:
         names = file.schema_arrow.names
-        data = file.read(_select_names(names, requested))
-    return Table(path, names, [Column(name, values) for name, values in data.to_pydict().items()])
+        data = file.read(request.select_names(names))
+    columns = []
+    for name, values in zip(data.column_names, data.columns, strict=True):
+        if pyarrow.types.is_timestamp(values.type):  # A datetime cannot hold nanoseconds.
+            values = values.cast(pyarrow.timestamp("us", values.type.tz), safe=False)
+        columns.append(Column(name, values.to_pylist()))
+    return Table(path, names, columns)
 
 
-def _read_with_astropy(path: Path, requested: frozenset[str], file_format: str) -> Table:
+def _read_with_astropy(path: Path, request: _Request, file_format: str) -> Table:
+    import astropy.coordinates
     import astropy.table
 
     with warnings.catch_warnings():
@@ -68,28 +86,35 @@ def _read_with_astropy(path: Path, requested: frozenset[str], file_format: str) 
             data = astropy.table.Table.read(path, format=file_format)
         except Exception as error:  # astropy's parsers have no common exception type.
             raise InputError(f"{path}: cannot read the table as {file_format}: {error}") from error
-    columns = [
-        # A Time column has no unit attribute.
-        Column(name, data[name].value.tolist(), str(getattr(data[name], "unit", None) or ""))
-        for name in _select_names(data.colnames, requested)
-    ]
+    for name in data.colnames:
+        if isinstance(data[name], astropy.coordinates.SkyCoord):
+            position = data.columns.pop(name).icrs
+            data[f"{name}.ra"], data[f"{name}.dec"] = position.ra, position.dec
+    columns = [_convert_astropy_column(name, data[name]) for name in request.select_names(data.colnames)]
     return Table(path, data.colnames, columns)
 
 
-def _read_sqlite(path: Path, requested: frozenset[str], table: str | None) -> Table:
+def _convert_astropy_column(name: str, column: Any) -> Column:
+    values = column.value
+    if values.dtype.kind == "S":  # FITS text.
+        values = values.astype(str)
+    return Column(name, values.tolist(), str(getattr(column, "unit", None) or ""))  # A Time has no unit.
+
+
+def _read_sqlite(path: Path, request: _Request, table: str | None) -> Table:
     with closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as connection:
         tables = connection.execute("SELECT name FROM sqlite_master WHERE type IN ('table', 'view')")
         schemas = {
             name: [row[0] for row in connection.execute("SELECT name FROM pragma_table_info(?)", (name,))]
             for (name,) in tables.fetchall()
         }
-        scores = {name: len(_select_names(names, requested)) for name, names in schemas.items()}
+        scores = {name: request.count_matches(names) for name, names in schemas.items()}
         best_tables = [name for name, score in scores.items() if score == max(scores.values())]
         if table is None and len(best_tables) == 1:
             table = best_tables[0]
         if table is None or table not in schemas:
             raise InputError(f"{path}: set exposures.table to one of {list(schemas)}")
-        names = _select_names(schemas[table], requested)
+        names = request.select_names(schemas[table])
         query = f"SELECT {', '.join(map(_quote_identifier, names))} FROM {_quote_identifier(table)}"
         rows = connection.execute(query).fetchall() if names else []
     columns = [Column(name, [row[index] for row in rows]) for index, name in enumerate(names)]
@@ -100,12 +125,12 @@ def _quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
 
 
-def _read_delimited_text(path: Path, requested: frozenset[str]) -> Table:
+def _read_delimited_text(path: Path, request: _Request) -> Table:
     """Skips the lines above the header, and then empty rows, comments and repeated headers."""
     with path.open(encoding="utf-8-sig", newline="") as file:
-        header_line, delimiter, names = _find_header(itertools.islice(file, _MAX_HEADER_LINE), requested)
+        header_line, delimiter, names = _find_header(itertools.islice(file, _MAX_HEADER_LINE), request)
         values: dict[int, list[str]] = {
-            index: [] for index, name in enumerate(names) if normalize_name(name) in requested
+            index: [] for index, name in enumerate(names) if request.select_names([name])
         }
         line_numbers = []
         file.seek(0)
@@ -128,10 +153,12 @@ def _read_delimited_text(path: Path, requested: frozenset[str]) -> Table:
             line_numbers.append(line_number)
             for index, column_values in values.items():
                 column_values.append(fields[index])
-    return Table(path, names, [Column(names[index], values[index]) for index in values], line_numbers)
+    return Table(
+        path, names, [Column(names[index], values[index]) for index in values], line_numbers, delimiter
+    )
 
 
-def _find_header(lines: Iterable[str], requested: frozenset[str]) -> tuple[int, str, list[str]]:
+def _find_header(lines: Iterable[str], request: _Request) -> tuple[int, str, list[str]]:
     """Returns the line number, delimiter and names of the first line with the most requested names.
 
     A space is the delimiter only if no other one matches two names, since a title can contain names too.
@@ -144,7 +171,7 @@ def _find_header(lines: Iterable[str], requested: frozenset[str]) -> tuple[int, 
 
     def rank_candidate(candidate: tuple[int, str, list[str]]) -> tuple[bool, int]:
         _, delimiter, names = candidate
-        match_count = len(_select_names(names, requested))
+        match_count = request.count_matches(names)
         return match_count >= 2 and delimiter != " ", match_count
 
     return max(candidates, key=rank_candidate, default=(0, ",", []))

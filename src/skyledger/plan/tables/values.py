@@ -1,0 +1,109 @@
+"""Parses the cells of an exposure table: ids, angles, times, and the values that jobs read."""
+
+import math
+import re
+from collections.abc import Sequence
+from datetime import UTC, date, datetime, timedelta
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyledger.plan.tables.columns import DEGREES_PER_UNIT, Column, Table, clean_value, parse_number
+
+_SEXAGESIMAL = re.compile(
+    r"([+-]?)(\d{1,3})([:hd° ])\s*([0-5]?\d)(?:[:m' ]\s*([0-5]?\d(?:[.,]\d*)?|60(?:[.,]0*)?))?[ms'\"]?",
+    re.IGNORECASE,
+)
+_INTEGER = re.compile(r"([+-]?\d{1,19})(?:[.,]00?)?")
+_FORMATTED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[eE]\+\d+|\d{1,3}(?:[,'\s]\d{3})+(?:[.,]00?)?")
+# Neither matches leading zeros, long digit strings or a bare exponent, which occur in checksums.
+_PLAIN_INTEGER = re.compile(r"[+-]?(?:0|[1-9][0-9]{0,18})")
+_PLAIN_NUMBER = re.compile(
+    _PLAIN_INTEGER.pattern + r"(?:\.[0-9]*(?:[eE][+-]?[0-9]{1,2})?|[eE][+-][0-9]{1,2})?"
+)
+_MJD_EPOCH = datetime(1858, 11, 17, tzinfo=UTC)
+
+
+def find_angle_unit(column: Column) -> str | None:
+    """Returns the unit that the column's values, metadata or name state, if any."""
+    if _SEXAGESIMAL.fullmatch(str(clean_value(column.values[0]))):
+        return "sexagesimal"
+    if column.unit in DEGREES_PER_UNIT:
+        return column.unit
+    return "deg" if column.name.lower().endswith("deg") else None
+
+
+def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[np.float64]:
+    """Returns degrees. `key` is "ra", "dec" or "rotation"; only the last may have missing values."""
+    parse_value = partial(_parse_angle, key, DEGREES_PER_UNIT.get(column.unit, DEGREES_PER_UNIT.get(unit, 1)))
+    return np.array(table.parse_column(column, parse_value, 0.0 if key == "rotation" else None))
+
+
+def _parse_angle(key: str, degrees_per_unit: float, value: Any) -> float:
+    if isinstance(value, str) and (match := _SEXAGESIMAL.fullmatch(value)):
+        sign, whole, separator, minutes, seconds = match.groups()
+        degrees = int(whole) + int(minutes) / 60 + parse_number(seconds or 0) / 3600
+        if key == "ra" and separator not in "dD°":
+            degrees *= 15
+        degrees = -degrees if sign == "-" else degrees
+    else:
+        degrees = parse_number(value) * degrees_per_unit
+    limit = 90 if key == "dec" else 360
+    if abs(degrees) > limit:
+        raise ValueError(f"is outside [-{limit}, {limit}] degrees")
+    return degrees
+
+
+def parse_mjd(value: Any) -> float:
+    """Accepts a modified Julian date, a timestamp or ISO 8601 text. The default time zone is UTC."""
+    if isinstance(value, str) and re.match(r"\d{4}-\d\d-", value):
+        value = datetime.fromisoformat(value)
+    if isinstance(value, datetime):
+        return (value.replace(tzinfo=value.tzinfo or UTC) - _MJD_EPOCH) / timedelta(days=1)
+    mjd = parse_number(value)
+    if not 1000 <= mjd <= 200_000:
+        raise ValueError("is not a modified Julian date between 1000 and 200000")
+    return mjd
+
+
+def parse_ids(table: Table, column: Column) -> NDArray[Any]:
+    """Returns int64 if every id is an integer, and otherwise text."""
+    ids = table.parse_column(column, parse_id)
+    if all(isinstance(value, int) for value in ids):
+        return np.array(ids, np.int64)
+    return np.array(table.parse_column(column, str))
+
+
+def parse_id(value: Any) -> int | str:
+    text = str(value)
+    if (match := _INTEGER.fullmatch(text)) and abs(int(match[1])) < 1 << 63:
+        return int(match[1])
+    if _FORMATTED_NUMBER.fullmatch(text):
+        raise ValueError("has an exponent or digit grouping; save ids as plain integers")
+    return text
+
+
+def convert_to_scalars(table: Table, column: Column) -> Sequence[Any]:
+    """Returns values that JSON can represent. A text file's column is numeric only if all its values are."""
+    if not table.delimiter:
+        return [_convert_to_scalar(value) for value in column.values]
+    texts = [clean_value(value) for value in column.values]
+    if all(_PLAIN_INTEGER.fullmatch(text) and abs(int(text)) < 1 << 63 for text in texts if text):
+        return [text and int(text) for text in texts]
+    if table.delimiter != ",":
+        texts = [text and text.replace(",", ".") for text in texts]
+    if all(_PLAIN_NUMBER.fullmatch(text) for text in texts if text):
+        return [text and float(text) for text in texts]
+    return [text or None for text in column.values]
+
+
+def _convert_to_scalar(value: Any) -> Any:
+    if isinstance(value, float):
+        return value if math.isfinite(value) else None
+    if value is None or isinstance(value, (int, str)):
+        return value
+    if isinstance(value, bytes):
+        return value.hex()
+    return value.isoformat() if isinstance(value, date) else str(value)
