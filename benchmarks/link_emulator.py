@@ -14,9 +14,9 @@ import typer
 import uvloop
 
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, SiteConfig
+from skyledger.deploy.processes import open_process_group
 from skyledger.testbed.links import open_link
 from skyledger.testbed.ports import reserve_address
-from skyledger.testbed.processes import open_process_group
 
 CHUNK = bytes(1 << 20)
 

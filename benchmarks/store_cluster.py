@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, load_cluster, write_cluster
+from skyledger.deploy.processes import PYTHON_MODULE_COMMAND, Process, open_process_group
 from skyledger.net.certificates import create_certificates
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Identity
@@ -20,7 +21,6 @@ from skyledger.protocol.store import CHECK_FILES
 from skyledger.store.client import StoreClient
 from skyledger.testbed.links import Link, open_link
 from skyledger.testbed.ports import reserve_address
-from skyledger.testbed.processes import PYTHON_MODULE_COMMAND, Process, open_process_group
 
 SOURCE, TARGET = "lyra", "westhaven"
 START_TIMEOUT_S = 60.0

@@ -24,7 +24,7 @@ def read_files(directory, pattern="*"):
 
 def test_init_creates_private_keys_and_backdated_certificates(run_init, tmp_path):
     report = run_init()
-    assert (len(report["data_directories"]), len(report["certificates"])) == (9, 15)
+    assert (len(report["seed_directories"]), len(report["certificates"])) == (9, 15)
     assert [path.stat().st_mode & 0o777 for path in tmp_path.rglob("*.key")] == [0o600] * 15
     skewed_time = datetime.datetime.now(datetime.UTC) - datetime.timedelta(days=365)
     for data in read_files(tmp_path, "*.crt").values():
@@ -34,19 +34,19 @@ def test_init_creates_private_keys_and_backdated_certificates(run_init, tmp_path
 def test_repeated_init_changes_nothing(run_init, tmp_path):
     run_init()
     files = read_files(tmp_path)
-    assert run_init() == {"data_directories": [], "certificates": []}
+    assert run_init() == {"seed_directories": [], "certificates": []}
     assert read_files(tmp_path) == files
 
 
 @pytest.mark.parametrize(
-    "removed_paths", [["data/lyra-registry-1"], ["data", "certificates"], ["data", "initialized"]]
+    "removed_paths", [["seeds/lyra-registry-1"], ["seeds", "certificates"], ["seeds", "initialized"]]
 )
 def test_repeated_init_leaves_a_wiped_node_blank(run_init, tmp_path, removed_paths):
     run_init()
     for path in removed_paths:
         shutil.rmtree(tmp_path / path)
-    assert run_init()["data_directories"] == []
-    assert not (tmp_path / "data/lyra-registry-1").exists()
+    assert run_init()["seed_directories"] == []
+    assert not (tmp_path / "seeds/lyra-registry-1").exists()
 
 
 def test_missing_certificate_is_reissued_for_the_existing_key(run_init, tmp_path):
@@ -60,7 +60,7 @@ def test_missing_certificate_is_reissued_for_the_existing_key(run_init, tmp_path
 def test_sites_exchange_only_authority_certificates(run_init, run_command, cluster_path, tmp_path_factory):
     directory, remote_directory = cluster_path.parent, tmp_path_factory.mktemp("remote")
     cluster, identity = load_cluster(cluster_path), Identity("westhaven", Role.STORE)
-    assert len(run_init("--site", "westhaven")["data_directories"]) == 3
+    assert len(run_init("--site", "westhaven")["seed_directories"]) == 3
     with pytest.raises(InputError, match=r"lyra/ca\.crt"):
         Credentials(cluster, directory, identity)
 
@@ -70,7 +70,7 @@ def test_sites_exchange_only_authority_certificates(run_init, run_command, clust
         shutil.copy(remote_directory / path / "ca.crt", directory / path)
     assert len(Credentials(cluster, directory, identity).server_context.get_ca_certs()) == 3
     assert find_local_site(cluster, directory, Role.OPERATOR) == "westhaven"
-    assert run_init() == {"data_directories": [], "certificates": []}
+    assert run_init() == {"seed_directories": [], "certificates": []}
 
 
 def test_unknown_site_is_bad_input(run_init):

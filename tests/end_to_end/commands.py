@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from skyledger.testbed.cluster import SKYLEDGER_COMMAND
+from skyledger.deploy.processes import SKYLEDGER_COMMAND
 
 COMMAND_TIMEOUT_S = 360
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 
-from skyledger.testbed.cluster import SKYLEDGER_COMMAND
+from skyledger.deploy.processes import SKYLEDGER_COMMAND
 from tests.end_to_end.commands import read_report, run_command, runs_cluster, write_scenario
 from tests.testbed.process_table import assert_session_ends, list_session_processes, requires_proc
 

@@ -8,13 +8,13 @@ from unittest import mock
 
 from skyledger.cli.common import run_coroutine
 from skyledger.config.scenario import Scenario
+from skyledger.deploy.processes import PYTHON_MODULE_COMMAND
 from skyledger.plan.builder import build_plan
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.actions import FaultAction
 from skyledger.testbed.cluster import TestbedOptions, open_testbed
 from skyledger.testbed.nodes import LocalNode
-from skyledger.testbed.processes import PYTHON_MODULE_COMMAND
 from skyledger.testbed.runner import ScenarioRun
 from tests.history.checker.events import load_events
 from tests.history.checker.history import History

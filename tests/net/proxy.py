@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import re
 
-from skyledger.config.cluster import split_address
+from skyledger.config.hosts import split_address
 
 SEGMENT_BYTES = 1024
 

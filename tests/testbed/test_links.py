@@ -12,10 +12,10 @@ import pytest
 import uvloop
 
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, SiteConfig
+from skyledger.deploy.processes import open_process_group
 from skyledger.testbed.emulator.messages import Conditions
 from skyledger.testbed.links import Link, open_link
 from skyledger.testbed.ports import reserve_address
-from skyledger.testbed.processes import open_process_group
 
 OK_RESPONSE = b"HTTP/1.1 200 OK\r\n\r\n"
 FULL_CUT = Conditions(cut_sources=("east", "west"))

@@ -11,10 +11,10 @@ from random import Random
 import pytest
 
 from skyledger.config.cluster import Role
+from skyledger.deploy.processes import open_process_group
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.disks import corrupt_files, list_files, mirror_directory
 from skyledger.testbed.nodes import Effect, LocalNode
-from skyledger.testbed.processes import open_process_group
 
 # In every consistent state, "first" is as long as "second" or one byte longer.
 NODE_SCRIPT = """

@@ -7,15 +7,15 @@ from pathlib import Path
 
 import pytest
 
+from skyledger.deploy.processes import open_process_group
 from skyledger.system.errors import InputError, SkyledgerError
 from skyledger.testbed import ports
 from skyledger.testbed.output import lock_output_directory
-from skyledger.testbed.processes import open_process_group
 from tests.testbed.process_table import assert_session_ends, list_session_processes, requires_proc
 
 PARENT_SCRIPT = """
 import asyncio, pathlib, signal, sys
-from skyledger.testbed.processes import open_process_group
+from skyledger.deploy.processes import open_process_group
 
 async def main():
     async with open_process_group(pathlib.Path(sys.argv[1])) as group:

@@ -21,7 +21,7 @@ def run_init(
     if as_json:
         print_json(report)
         return
-    for path in (*report.data_directories, *report.certificates):
+    for path in (*report.seed_directories, *report.certificates):
         print(f"created {path}")
-    if not report.data_directories and not report.certificates:
+    if not report.seed_directories and not report.certificates:
         print("already initialized; nothing changed")

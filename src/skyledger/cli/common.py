@@ -1,6 +1,7 @@
 """Options and helpers that several commands share."""
 
 import contextlib
+import logging
 import os
 from collections.abc import AsyncIterator, Coroutine
 from pathlib import Path
@@ -36,6 +37,10 @@ SiteOption = Annotated[
 def print_json(value: object) -> None:
     """Print `value` on one line. It may contain structs, dataclasses and paths."""
     typer.echo(msgspec.json.encode(value, enc_hook=os.fspath))  # JSON is UTF-8 in every locale.
+
+
+def start_logging() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:

@@ -31,6 +31,8 @@ COMMAND_MODULES = {
     "release": "release",
     "verify": "release",
     "cluster": "cluster",
+    "cluster up": "machine",
+    "cluster down": "machine",
     "node": "node",
 }
 

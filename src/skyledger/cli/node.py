@@ -18,9 +18,7 @@ from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
-from skyledger.system.process import pin_process, tune_process
-
-SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_process
 
 app = typer.Typer(name="node", help="Run one node of a cluster.", no_args_is_help=True)
 
@@ -46,20 +44,20 @@ def serve_registry(
     as_json: JsonOption = False,
 ) -> None:
     """Run a member of a site's registry and of the ledger."""
+    from skyledger.node.formation import SEED_DIRECTORY, Formation, read_seed
     from skyledger.node.registry import run_registry
 
     cluster = load_cluster(cluster_path)
     node = _find_node(cluster, name, Role.REGISTRY)
     disk = _open_disk(cluster_path, name, data_directory)
     runtime_disk = LocalDisk(runtime_directory or _create_runtime_directory(node))
-    _serve_node(
-        cluster,
-        cluster_path,
-        Identity(node.site, node.role),
-        name,
-        as_json,
-        lambda network: run_registry(name, cluster, network, disk, runtime_disk, Random()),
-    )
+    seed = read_seed(cluster_path.parent / SEED_DIRECTORY / name)
+
+    async def run_node(network: Network) -> None:
+        await Formation(name, cluster, network, disk, seed).prepare_disk()
+        await run_registry(name, cluster, network, disk, runtime_disk, Random())
+
+    _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
 
 
 @app.command("store")

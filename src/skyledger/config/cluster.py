@@ -1,12 +1,14 @@
-"""The cluster file: sites and the addresses of their nodes. Workers are not listed; they only dial out."""
+"""The cluster file: sites, the addresses of their nodes, and the hosts that run workers."""
 
 import enum
 import re
 from functools import cached_property
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
+from skyledger.config.hosts import expand_ranges, split_address, validate_address, validate_host
 from skyledger.config.loading import load_toml
 from skyledger.system.errors import InputError
 
@@ -15,7 +17,6 @@ REGISTRY_NODE_COUNTS = (3, 5)
 MIN_PACK_COPIES = 2
 
 _SITE_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,31}")  # No "-": it separates the parts of a node name.
-_ADDRESS = re.compile(r"(?:[A-Za-z0-9_.-]+|\[[0-9A-Fa-f:.]+\]):([0-9]{1,5})")
 
 
 class Role(enum.StrEnum):
@@ -25,11 +26,29 @@ class Role(enum.StrEnum):
     OPERATOR = "operator"
 
 
+class WorkerGroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
+    """Workers that `cluster up` starts. Unlisted ones may join too, because workers only dial out."""
+
+    hosts: str | tuple[str, ...]
+    processes: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None  # Default: one per core.
+    slots: Annotated[int, msgspec.Meta(ge=1)] = 1  # Of each process.
+    pin_cores: bool = False
+
+    @cached_property
+    def host_names(self) -> tuple[str, ...]:
+        hosts = expand_ranges("hosts", [self.hosts] if isinstance(self.hosts, str) else self.hosts)
+        for host in hosts:
+            validate_host("hosts", host)
+        return tuple(host.strip("[]") for host in hosts)
+
+
 class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     registry: tuple[str, ...]  # "host:port" of each node
     stores: tuple[str, ...]
     pack_copies: int | None = None
     allowed_pipelines: tuple[str, ...] = ()  # Modules that workers may import, besides the synthetic one.
+    pipeline_path: str | None = None  # A directory of pipeline modules, relative to the cluster file.
+    workers: tuple[WorkerGroup, ...] = ()
 
 
 class ProxyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -68,6 +87,11 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     def list_nodes(self, site: str, role: Role) -> list[str]:
         return [node.name for node in self.nodes.values() if node.site == site and node.role == role]
 
+    def list_hosts(self) -> list[str]:
+        hosts = [node.host for node in self.nodes.values()]
+        hosts += [host for site in self.sites.values() for group in site.workers for host in group.host_names]
+        return list(dict.fromkeys(hosts))
+
     def get_pack_copies(self, site: str) -> int:
         config = self.sites[site]
         return config.pack_copies or (3 if len(config.stores) >= 5 else 2)
@@ -80,14 +104,11 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
             raise InputError(f"unknown site {site!r}; the cluster file has {', '.join(self.sites)}")
 
 
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    return host.strip("[]"), int(port)
-
-
 def load_cluster(path: str | Path) -> ClusterConfig:
     cluster = load_toml(path, ClusterConfig)
     try:
+        sites = {site: _expand_site(f"sites.{site}", config) for site, config in cluster.sites.items()}
+        cluster = msgspec.structs.replace(cluster, sites=sites)
         _validate_sites(cluster)
         _validate_node_addresses(cluster)
         _validate_proxies(cluster)
@@ -98,6 +119,20 @@ def load_cluster(path: str | Path) -> ClusterConfig:
 
 def write_cluster(cluster: ClusterConfig, path: str | Path) -> None:
     Path(path).write_bytes(msgspec.toml.encode(cluster))
+
+
+def _expand_site(key: str, config: SiteConfig) -> SiteConfig:
+    for index, group in enumerate(config.workers):
+        try:
+            if not group.host_names:
+                raise ValueError("hosts: expected at least one host")
+        except ValueError as error:
+            raise ValueError(f"{key}.workers[{index}].{error}") from error
+    return msgspec.structs.replace(
+        config,
+        registry=expand_ranges(f"{key}.registry", config.registry),
+        stores=expand_ranges(f"{key}.stores", config.stores),
+    )
 
 
 def _validate_sites(cluster: ClusterConfig) -> None:
@@ -126,7 +161,7 @@ def _validate_node_addresses(cluster: ClusterConfig) -> None:
         for field, addresses in (("registry", config.registry), ("stores", config.stores)):
             for index, address in enumerate(addresses):
                 key = f"sites.{site}.{field}[{index}]"
-                _validate_address(key, address)
+                validate_address(key, address)
                 if keys_by_address.setdefault(address, key) != key:
                     raise ValueError(f"{key}: {address!r} is already used by {keys_by_address[address]}")
 
@@ -134,15 +169,9 @@ def _validate_node_addresses(cluster: ClusterConfig) -> None:
 def _validate_proxies(cluster: ClusterConfig) -> None:
     for index, proxy in enumerate(cluster.proxies):
         key = f"proxies[{index}]"
-        _validate_address(f"{key}.address", proxy.address)
+        validate_address(f"{key}.address", proxy.address)
         for site in proxy.sites:
             if site not in cluster.sites:
                 raise ValueError(f"{key}.sites: unknown site {site!r}")
         if cluster.find_proxy(*proxy.sites) is not proxy:
             raise ValueError(f"{key}.sites: {' and '.join(proxy.sites)} already have a proxy")
-
-
-def _validate_address(key: str, address: str) -> None:
-    match = _ADDRESS.fullmatch(address)
-    if match is None or not 1 <= int(match[1]) <= 65535:
-        raise ValueError(f'{key}: expected "host:port" with a port from 1 to 65535, got {address!r}')

@@ -3,7 +3,8 @@
 import asyncio
 import re
 
-from skyledger.config.cluster import ClusterConfig, Node, split_address
+from skyledger.config.cluster import ClusterConfig, Node
+from skyledger.config.hosts import split_address
 
 ATTEMPT_INTERVAL_S = 0.5
 MAX_CONCURRENT_ATTEMPTS = 3

@@ -1,4 +1,4 @@
-"""Initializes a new cluster: registry directories and certificates."""
+"""Initializes a new cluster: the seeds of its registry directories, and certificates."""
 
 from dataclasses import dataclass
 from pathlib import Path
@@ -6,6 +6,7 @@ from pathlib import Path
 from skyledger.config.cluster import ClusterConfig, Role, load_cluster
 from skyledger.net.certificates import create_certificates
 from skyledger.net.tls import get_site_directory
+from skyledger.node.formation import SEED_DIRECTORY
 from skyledger.node.registry import initialize_registry
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import SkyledgerError
@@ -17,25 +18,25 @@ MARKER_DIRECTORY = "initialized"
 class SetupReport:
     """The paths that one call created."""
 
-    data_directories: list[Path]
+    seed_directories: list[Path]
     certificates: list[Path]
 
 
 def initialize_cluster(cluster_path: Path, site: str | None = None) -> SetupReport:
-    """Initialize `site`, or all sites. Existing keys and data directories are never changed."""
+    """Initialize `site`, or all sites. Existing keys and seeds are never changed."""
     cluster, directory = load_cluster(cluster_path), cluster_path.parent
     if site is not None:
         cluster.check_site(site)
     sites = list(cluster.sites) if site is None else [site]
     try:
-        data_directories = [path for each in sites for path in _initialize_site(cluster, directory, each)]
-        return SetupReport(data_directories, create_certificates(cluster, directory, sites))
+        seed_directories = [path for each in sites for path in _initialize_site(cluster, directory, each)]
+        return SetupReport(seed_directories, create_certificates(cluster, directory, sites))
     except OSError as error:
         raise SkyledgerError(f"cannot initialize the cluster in {directory}: {error}") from error
 
 
 def _initialize_site(cluster: ClusterConfig, directory: Path, site: str) -> list[Path]:
-    """Create the site's registry directories, unless one of its nodes may ever have run.
+    """Create the site's seeds, unless one of its nodes may ever have run.
 
     R12.6: a wiped node must start blank, so an empty data directory does not prove that a node is new.
     Missing certificates do, because no node runs without them. The marker outlasts their replacement.
@@ -45,13 +46,13 @@ def _initialize_site(cluster: ClusterConfig, directory: Path, site: str) -> list
         return []
     created_paths = []
     for name in cluster.list_nodes(site, Role.REGISTRY):
-        data_directory = directory / "data" / name
-        disk = LocalDisk(data_directory)
+        seed_directory = directory / SEED_DIRECTORY / name
+        disk = LocalDisk(seed_directory)
         if not disk.list_directory(""):
             initialize_registry(disk)
-            created_paths.append(data_directory)
+            created_paths.append(seed_directory)
     marker_path.parent.mkdir(exist_ok=True)
     marker_path.touch()
-    for path in ("data", MARKER_DIRECTORY, ""):
+    for path in (SEED_DIRECTORY, MARKER_DIRECTORY, ""):
         LocalDisk(directory).sync_directory(path)
     return created_paths

@@ -4,9 +4,13 @@ import ctypes
 import gc
 import os
 import platform
+import resource
 import sys
+from pathlib import Path
 
 from skyledger.system.errors import InputError
+
+SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 # By default glibc returns each large buffer to the kernel, and the next one pays a page fault per 4 KiB.
@@ -27,6 +31,8 @@ _ENVIRONMENT_DEFAULTS = {
 def tune_process() -> None:
     for name, value in _ENVIRONMENT_DEFAULTS.items():
         os.environ.setdefault(name, value)
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)  # A leader has a connection to every worker.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_GC_THRESHOLD)
     if platform.libc_ver()[0] == "glibc":

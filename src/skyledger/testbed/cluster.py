@@ -8,12 +8,16 @@ import random
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, write_cluster
 from skyledger.config.scenario import Action, Scenario
+from skyledger.deploy.assignment import NodeCommand
+from skyledger.deploy.processes import SKYLEDGER_COMMAND, ProcessGroup, open_process_group
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
+from skyledger.node.formation import SEED_DIRECTORY
 from skyledger.node.setup import initialize_cluster
 from skyledger.system.clock import get_time
 from skyledger.testbed.disks import measure_disk_usage, remove_path, remove_subdirectories
@@ -21,9 +25,7 @@ from skyledger.testbed.links import Link, open_link
 from skyledger.testbed.nodes import LocalNode
 from skyledger.testbed.output import OutputPaths, lock_output_directory
 from skyledger.testbed.ports import reserve_address
-from skyledger.testbed.processes import PYTHON_MODULE_COMMAND, ProcessGroup, open_process_group
 
-SKYLEDGER_COMMAND = (*PYTHON_MODULE_COMMAND, "skyledger")
 SUPERVISION_INTERVAL_S = 0.2
 DISK_SAMPLE_INTERVAL_S = 2.0
 MAX_DISK_SAMPLE_DUTY_CYCLE = 0.05
@@ -90,6 +92,7 @@ async def open_testbed(
         paths.cluster.mkdir()
         write_cluster(cluster, paths.cluster_file)
         initialize_cluster(paths.cluster_file)
+        (paths.cluster / SEED_DIRECTORY).rename(paths.data)  # A fault may hit before all nodes have started.
 
         testbed = Testbed(scenario, paths, cluster)
         group = await stack.enter_async_context(open_process_group(paths.logs))
@@ -154,18 +157,15 @@ def _start_node(
     site, role, scenario = identity.site, identity.role, testbed.scenario
     name = f"{site}-{role}-{index}"
     data_directory, runtime_directory = testbed.paths.data / name, group.runtime_directory / name
-    command = list(options.worker_command if role == Role.WORKER else SKYLEDGER_COMMAND)
-    command += ["node", role, "--cluster", str(testbed.paths.cluster_file), "--name", name]
+    settings: dict[str, Any] = {"data_directory": data_directory}
     if role == Role.WORKER:
-        command += ["--site", site, "--slots", str(scenario.testbed.slots_per_worker)]
-        if (core := next(cores, None)) is not None:
-            command += ["--core", str(core)]
+        settings = {"slots": scenario.testbed.slots_per_worker, "core": next(cores, None)}
         if scenario.campaign.pipeline.synthetic is None:
-            command += ["--pipeline-path", scenario.directory]
-    else:
-        command += ["--data-directory", str(data_directory)]
-    if role == Role.REGISTRY:
-        command += ["--runtime-directory", str(runtime_directory)]
-    process = group.add_process(name, command)
+            settings["pipeline_path"] = Path(scenario.directory)
+    elif role == Role.REGISTRY:
+        settings["runtime_directory"] = runtime_directory
+    arguments = NodeCommand(name, site, role, testbed.paths.cluster_file, **settings).format_arguments()
+    program = options.worker_command if role == Role.WORKER else SKYLEDGER_COMMAND
+    process = group.add_process(name, [*program, *arguments])
     process.start()
     return LocalNode(site, role, process, data_directory, runtime_directory)

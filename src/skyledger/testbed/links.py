@@ -7,10 +7,11 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
-from skyledger.config.cluster import ClusterConfig, ProxyConfig, split_address
+from skyledger.config.cluster import ClusterConfig, ProxyConfig
+from skyledger.config.hosts import split_address
+from skyledger.deploy.processes import PYTHON_MODULE_COMMAND, Process, ProcessGroup
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.emulator.messages import Command, Conditions, LinkSpec
-from skyledger.testbed.processes import PYTHON_MODULE_COMMAND, Process, ProcessGroup
 
 
 class Link:

@@ -10,8 +10,8 @@ from pathlib import Path
 from random import Random
 
 from skyledger.config.cluster import Role
+from skyledger.deploy.processes import Process
 from skyledger.testbed.disks import corrupt_files, mirror_directory, remove_path
-from skyledger.testbed.processes import Process
 from skyledger.testbed.tasks import run_uninterrupted
 
 logger = logging.getLogger(__name__)

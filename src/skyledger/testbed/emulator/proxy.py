@@ -7,7 +7,7 @@ import socket
 import struct
 from typing import NamedTuple, cast
 
-from skyledger.config.cluster import split_address
+from skyledger.config.hosts import split_address
 from skyledger.testbed.emulator.channel import Channel, Flow
 from skyledger.testbed.emulator.messages import Conditions, LinkSpec
 

@@ -1,10 +1,9 @@
-"""Child processes that never outlive the testbed."""
+"""Child processes that never outlive their parent."""
 
 import asyncio
 import contextlib
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -15,13 +14,16 @@ from pathlib import Path
 from typing import IO
 
 from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.system.process import SHARED_MEMORY_DIRECTORY
 
 EXIT_POLL_INTERVAL_S = 0.005
 LOG_FLUSH_TIMEOUT_S = 1.0
 LOG_TAIL_BYTES = 4000
-SHARED_MEMORY_DIRECTORY = "/dev/shm"
+MAX_LOG_BYTES = 64 << 20  # A larger NAME.log replaces NAME.log.1.
+PIPE_READ_BYTES = 64 << 10
 # -P keeps modules in the working directory from shadowing installed ones.
 PYTHON_MODULE_COMMAND = (sys.executable, "-P", "-m")
+SKYLEDGER_COMMAND = (*PYTHON_MODULE_COMMAND, "skyledger")
 
 # The watchdog leads the process group. Its standard input closes when the parent exits, even by SIGKILL.
 # It ignores SIGHUP, which the kernel sends to an orphaned group that has a stopped member.
@@ -49,7 +51,7 @@ class Process:
         return self._child.pid if self._child and self._child.returncode is None else None
 
     def start(self, stdin: int = subprocess.DEVNULL) -> None:
-        # The log passes through a pipe, because `fill_disk` makes the child's own file writes fail.
+        # The log passes through a pipe, for rotation and because `fill_disk` fails the child's own writes.
         self._child = subprocess.Popen(
             self._command,
             bufsize=0,
@@ -75,31 +77,32 @@ class Process:
 
     async def wait_until_stopped(self) -> None:
         """Wait until SIGSTOP has stopped every thread, or the process is down."""
-        while self.pid and self._poll_exit_code() is None and not self._is_stopped:
+        while self.is_running() and not self._is_stopped:
             await asyncio.sleep(EXIT_POLL_INTERVAL_S)
 
     async def kill(self) -> None:
         self.send_signal(signal.SIGKILL)
-        while self.pid and self._poll_exit_code() is None:
+        while self.is_running():
             await asyncio.sleep(EXIT_POLL_INTERVAL_S)
 
+    def is_running(self) -> bool:
+        return self.pid is not None and self.poll_exit_code() is None
+
     def has_crashed(self) -> bool:
-        return self._poll_exit_code() is not None and not self._is_killed
+        return self.poll_exit_code() is not None and not self._is_killed
 
     def check_exit(self) -> None:
         """Raise an error with the end of the log if the process has exited without being killed."""
         if not self.has_crashed():
             return
-        exit_code = self._poll_exit_code()
+        exit_code = self.poll_exit_code()
         if self._log_thread:
             self._log_thread.join(LOG_FLUSH_TIMEOUT_S)
-        with self.log_path.open("rb") as log:
-            log.seek(max(0, self.log_path.stat().st_size - LOG_TAIL_BYTES))
-            tail = log.read().decode(errors="replace").strip()
+        tail = read_log_tail(self.log_path)
         error_type = InputError if exit_code == InputError.exit_code else SkyledgerError
         raise error_type(f"{self.name} exited with code {exit_code}; {self.log_path} ends with:\n{tail}")
 
-    def _poll_exit_code(self) -> int | None:
+    def poll_exit_code(self) -> int | None:
         if self._child is None:
             return None
         if self._child.returncode is None:
@@ -112,8 +115,13 @@ class Process:
         return self._child.returncode
 
     def _copy_log(self, pipe: IO[bytes]) -> None:
-        with pipe, self.log_path.open("ab", buffering=0) as log:
-            shutil.copyfileobj(pipe, log)
+        with pipe:
+            while data := pipe.read(PIPE_READ_BYTES):
+                # A full disk loses log lines, but must not block the child or close its pipe.
+                with contextlib.suppress(OSError), self.log_path.open("ab", buffering=0) as log:
+                    log.write(data)
+                    if log.tell() > MAX_LOG_BYTES:
+                        self.log_path.replace(f"{self.log_path}.1")
 
 
 class ProcessGroup:
@@ -126,6 +134,7 @@ class ProcessGroup:
     def add_process(self, name: str, command: Sequence[str]) -> Process:
         """Return a process that is not started yet."""
         process = Process(name, command, self._log_directory / f"{name}.log", self._group_id)
+        process.log_path.touch()
         self.processes.append(process)
         return process
 
@@ -148,6 +157,15 @@ async def open_process_group(log_directory: Path) -> AsyncIterator[ProcessGroup]
             yield group
         finally:
             await asyncio.gather(*(process.kill() for process in group.processes))
+
+
+def read_log_tail(log_path: Path) -> str:
+    try:
+        with log_path.open("rb") as log:
+            log.seek(max(0, log_path.stat().st_size - LOG_TAIL_BYTES))
+            return log.read().decode(errors="replace").strip()
+    except FileNotFoundError:
+        return ""
 
 
 def _read_peak_rss(pid: int) -> int:

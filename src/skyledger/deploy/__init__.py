@@ -1,0 +1,1 @@
+"""Starts, supervises and checks the processes of a deployment."""

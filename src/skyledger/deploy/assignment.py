@@ -1,0 +1,95 @@
+"""The processes that the cluster file assigns to one machine."""
+
+import ipaddress
+import os
+import socket
+from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.system.errors import InputError
+
+
+class NodeCommand(msgspec.Struct, frozen=True):
+    """One `skyledger node` process."""
+
+    name: str
+    site: str
+    role: Role
+    cluster_path: Path
+    data_directory: Path | None = None
+    runtime_directory: Path | None = None
+    slots: int | None = None
+    core: int | None = None
+    pipeline_path: Path | None = None
+
+    def format_arguments(self) -> list[str]:
+        options = {
+            "--cluster": self.cluster_path,
+            "--name": self.name,
+            "--site": self.site if self.role == Role.WORKER else None,
+            "--data-directory": self.data_directory,
+            "--runtime-directory": self.runtime_directory,
+            "--slots": self.slots,
+            "--core": self.core,
+            "--pipeline-path": self.pipeline_path,
+        }
+        words = (str(word) for option in options.items() if option[1] is not None for word in option)
+        return ["node", self.role.value, *words]
+
+
+def select_hosts(cluster: ClusterConfig, requested_hosts: Sequence[str]) -> list[str]:
+    """Validate `requested_hosts`, or find this machine in the cluster file without any DNS query."""
+    hosts = cluster.list_hosts()
+    for host in requested_hosts:
+        if host not in hosts:
+            raise InputError(f"--host: the cluster file has no host {host!r}; its first is {hosts[0]!r}")
+    hostname = socket.gethostname()
+    selected_hosts = list(requested_hosts) or [host for host in hosts if _is_local_host(host, hostname)]
+    if not selected_hosts:
+        raise InputError(f"the cluster file assigns nothing to this machine, {hostname!r}; pass --host")
+    domain_names = [host for host in selected_hosts if host.lower().startswith(f"{hostname.lower()}.")]
+    if not requested_hosts and len(domain_names) > 1:
+        raise InputError(f"the host name {hostname!r} matches {' and '.join(domain_names)}; pass --host")
+    return selected_hosts
+
+
+def list_commands(
+    cluster: ClusterConfig, cluster_path: Path, hosts: Collection[str], data_directory: Path
+) -> list[NodeCommand]:
+    commands = [
+        NodeCommand(node.name, node.site, node.role, cluster_path, data_directory / node.name)
+        for node in cluster.nodes.values()
+        if node.host in hosts
+    ]
+    for site in cluster.sites:
+        for host in sorted(set(hosts)):
+            commands += _iterate_worker_commands(cluster, cluster_path, site, host)
+    return commands
+
+
+def _iterate_worker_commands(
+    cluster: ClusterConfig, cluster_path: Path, site: str, host: str
+) -> Iterator[NodeCommand]:
+    cores = sorted(os.sched_getaffinity(0))
+    groups = [group for group in cluster.sites[site].workers if host in group.host_names]
+    for index, group in enumerate(each for each in groups for _ in range(each.processes or len(cores))):
+        core = cores[index % len(cores)] if group.pin_cores else None
+        name = f"{site}-worker-{host}-{index}"
+        yield NodeCommand(name, site, Role.WORKER, cluster_path, slots=group.slots, core=core)
+
+
+def _is_local_host(host: str, hostname: str) -> bool:
+    try:
+        address = ipaddress.ip_address(host)
+    except ValueError:
+        host, hostname = host.lower(), hostname.lower()
+        return host in ("localhost", hostname, hostname.partition(".")[0]) or host.startswith(f"{hostname}.")
+    try:
+        with socket.socket(socket.AF_INET if address.version == 4 else socket.AF_INET6) as probe:
+            probe.bind((host, 0))
+    except OSError:
+        return False
+    return True

@@ -1,0 +1,16 @@
+"""The delay before something that has failed is started again."""
+
+
+class Backoff:
+    def __init__(self, initial_delay_s: float, max_delay_s: float) -> None:
+        self._initial_delay_s = initial_delay_s
+        self._max_delay_s = max_delay_s
+        self._delay_s = 0.0
+
+    def record_failure(self) -> float:
+        """Return the delay, which doubles with each consecutive failure."""
+        self._delay_s = min(2 * self._delay_s or self._initial_delay_s, self._max_delay_s)
+        return self._delay_s
+
+    def record_success(self) -> None:
+        self._delay_s = 0.0
