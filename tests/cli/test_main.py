@@ -22,7 +22,7 @@ def test_help_lists_all_commands(run_command):
 
 
 def test_version_is_printed(run_command):
-    assert run_command("--version") == (0, f"skyledger {VERSION}\n", "")
+    assert run_command("--version").stdout.startswith(f"skyledger {VERSION}+")
 
 
 def test_unknown_command_is_bad_input(run_command):

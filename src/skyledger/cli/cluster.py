@@ -1,4 +1,4 @@
-"""`skyledger cluster`: commands that prepare a deployment."""
+"""`skyledger cluster init`."""
 
 from typing import Annotated
 
@@ -7,7 +7,9 @@ import typer
 from skyledger.cli.common import DEFAULT_CLUSTER_PATH, ClusterOption, JsonOption, print_json
 from skyledger.node.setup import initialize_cluster
 
-app = typer.Typer(name="cluster", help="Prepare a deployment.", no_args_is_help=True)
+app = typer.Typer(
+    name="cluster", help="Initialize, start, stop and check a deployment.", no_args_is_help=True
+)
 
 
 @app.command("init")
@@ -16,7 +18,7 @@ def run_init(
     site: Annotated[str | None, typer.Option(help="Initialize only this site. Default: all sites.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Create certificates and registry directories beside the cluster file. Safe to repeat."""
+    """Create certificates and registry seeds beside the cluster file. Safe to repeat."""
     report = initialize_cluster(cluster_path, site)
     if as_json:
         print_json(report)

@@ -10,7 +10,9 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 import msgspec
 import typer
 
-from skyledger.config.cluster import Role, load_cluster
+from skyledger.config.cluster import ClusterConfig, Role, load_cluster
+from skyledger.net.rpc import Identity, Network
+from skyledger.system.errors import InputError
 
 if TYPE_CHECKING:
     from skyledger.client.operator import OperatorClient
@@ -39,6 +41,14 @@ def print_json(value: object) -> None:
     typer.echo(msgspec.json.encode(value, enc_hook=os.fspath))  # JSON is UTF-8 in every locale.
 
 
+def create_directory(option: str, directory: Path) -> Path:
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"{option}: cannot create {directory}: {error.strerror}") from error
+    return directory.resolve()
+
+
 def start_logging() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
 
@@ -49,14 +59,20 @@ def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     return uvloop.run(coroutine)
 
 
-@contextlib.asynccontextmanager
-async def open_operator(cluster_path: Path, site: str | None) -> AsyncIterator["OperatorClient"]:
-    from skyledger.client.operator import OperatorClient
-    from skyledger.net.rpc import Identity
+def open_operator_network(
+    cluster: ClusterConfig, directory: Path, site: str | None
+) -> contextlib.AbstractAsyncContextManager[Network]:
     from skyledger.net.tls import find_local_site
     from skyledger.net.transport import open_network
 
-    cluster, directory = load_cluster(cluster_path), cluster_path.parent
     site = site or find_local_site(cluster, directory, Role.OPERATOR)
-    async with open_network(cluster, directory, Identity(site, Role.OPERATOR), f"{site}-operator") as network:
+    return open_network(cluster, directory, Identity(site, Role.OPERATOR), f"{site}-operator")
+
+
+@contextlib.asynccontextmanager
+async def open_operator(cluster_path: Path, site: str | None) -> AsyncIterator["OperatorClient"]:
+    from skyledger.client.operator import OperatorClient
+
+    cluster = load_cluster(cluster_path)
+    async with open_operator_network(cluster, cluster_path.parent, site) as network:
         yield OperatorClient(network, cluster)

@@ -6,14 +6,21 @@ from typing import Annotated
 
 import typer
 
-from skyledger.cli.common import DEFAULT_CLUSTER_PATH, ClusterOption, JsonOption, print_json, start_logging
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    ClusterOption,
+    JsonOption,
+    create_directory,
+    print_json,
+    start_logging,
+)
 from skyledger.config.cluster import load_cluster
 from skyledger.deploy.assignment import list_commands, select_hosts
 from skyledger.deploy.control import ControlRequest, SupervisorStatus, call_supervisor, start_supervisor
 from skyledger.deploy.supervisor import DEFAULT_STOP_TIMEOUT_S, Supervisor
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials
-from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.system.errors import SkyledgerError
 
 app = typer.Typer(name="cluster")
 
@@ -38,8 +45,8 @@ def start_machine(
     cluster_path = cluster_path.parent.resolve() / cluster_path.name
     cluster = load_cluster(cluster_path)
     hosts = select_hosts(cluster, requested_hosts or [])
-    data_directory = _create_directory("--data-directory", data_directory or cluster_path.parent / "data")
-    log_directory = _create_directory("--log-directory", log_directory or data_directory / "logs")
+    data_directory = create_directory("--data-directory", data_directory or cluster_path.parent / "data")
+    log_directory = create_directory("--log-directory", log_directory or data_directory / "logs")
     commands = list_commands(cluster, cluster_path, hosts, data_directory)
     for identity in dict.fromkeys(Identity(command.site, command.role) for command in commands):
         Credentials(cluster, cluster_path.parent, identity)  # Reports a missing key here instead of in a log.
@@ -79,14 +86,6 @@ def stop_machine(
         print_json({"stopped": names})
     else:
         print(f"stopped {len(names)} process(es)" if status else f"{cluster_path} is not up on this machine")
-
-
-def _create_directory(option: str, directory: Path) -> Path:
-    try:
-        directory.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise InputError(f"{option}: cannot create {directory}: {error.strerror}") from error
-    return directory.resolve()
 
 
 def _print_status(status: SupervisorStatus, was_running: bool) -> None:

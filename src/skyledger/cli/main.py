@@ -10,7 +10,7 @@ import typer
 
 from skyledger.cli.common import print_json
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
-from skyledger.system.version import VERSION
+from skyledger.system.version import compute_build_id
 
 # Each module exposes `app`, a `typer.Typer`. A named app is a command group; the commands of an
 # unnamed app are added at the top level. Groups of the same name are merged: a key such as
@@ -33,7 +33,10 @@ COMMAND_MODULES = {
     "cluster": "cluster",
     "cluster up": "machine",
     "cluster down": "machine",
+    "cluster check": "check",
+    "cluster replace-node": "replace",
     "node": "node",
+    "pilots": "pilots",
 }
 
 
@@ -91,7 +94,7 @@ def _merge_commands(source: typer.Typer, target: typer.Typer, groups: dict[str, 
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        print(f"skyledger {VERSION}")
+        print(f"skyledger {compute_build_id()}")
         raise typer.Exit
 
 

@@ -1,5 +1,6 @@
 """`skyledger node`: the long-running processes. Each imports only what its role needs."""
 
+import asyncio
 import contextlib
 import logging
 import os
@@ -12,10 +13,19 @@ from typing import Annotated
 
 import typer
 
-from skyledger.cli.common import DEFAULT_CLUSTER_PATH, ClusterOption, JsonOption, print_json, run_coroutine
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    ClusterOption,
+    JsonOption,
+    print_json,
+    run_coroutine,
+    start_logging,
+)
 from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
+from skyledger.node.addresses import watch_addresses
+from skyledger.node.diagnostics import Diagnostics
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_process
@@ -29,7 +39,7 @@ DataOption = Annotated[Path | None, typer.Option(help="Default: data/NAME beside
 @app.callback()
 def prepare_process() -> None:
     tune_process()
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    start_logging()
 
 
 @app.command("registry")
@@ -54,7 +64,11 @@ def serve_registry(
     seed = read_seed(cluster_path.parent / SEED_DIRECTORY / name)
 
     async def run_node(network: Network) -> None:
-        await Formation(name, cluster, network, disk, seed).prepare_disk()
+        formation = Formation(name, cluster, network, disk, seed)
+        Diagnostics(
+            name, cluster, cluster_path.parent, network, disk, lambda: formation.wait_reason
+        ).register_handlers()
+        await formation.prepare_disk()
         await run_registry(name, cluster, network, disk, runtime_disk, Random())
 
     _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
@@ -73,14 +87,12 @@ def serve_store(
     cluster = load_cluster(cluster_path)
     node = _find_node(cluster, name, Role.STORE)
     disk = _open_disk(cluster_path, name, data_directory)
-    _serve_node(
-        cluster,
-        cluster_path,
-        Identity(node.site, node.role),
-        name,
-        as_json,
-        lambda network: run_store(name, cluster, network, disk, Random()),
-    )
+
+    async def run_node(network: Network) -> None:
+        Diagnostics(name, cluster, cluster_path.parent, network, disk).register_handlers()
+        await run_store(name, cluster, network, disk, Random())
+
+    _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
 
 
 @app.command("worker")
@@ -105,6 +117,8 @@ def serve_worker(
     cluster = load_cluster(cluster_path)
     cluster.check_site(site)
     worker_name = name or f"{site}-worker-{os.uname().nodename}"
+    if pipeline_path is None and (site_path := cluster.sites[site].pipeline_path) is not None:
+        pipeline_path = cluster_path.parent / site_path
     if pipeline_path is not None:
         sys.path.append(str(pipeline_path.resolve()))
     _serve_node(
@@ -154,7 +168,11 @@ def _serve_node(
             if as_json:
                 print_json({"name": name, "site": identity.site, "role": identity.role, "pid": os.getpid()})
             logging.getLogger(__name__).info("%s started", name)
-            await run_node(network)
+            watcher = asyncio.create_task(watch_addresses(cluster, cluster_path))
+            try:
+                await run_node(network)
+            finally:
+                watcher.cancel()
 
     with contextlib.suppress(KeyboardInterrupt):
         run_coroutine(serve_forever())

@@ -1,6 +1,7 @@
 """The cluster file: sites, the addresses of their nodes, and the hosts that run workers."""
 
 import enum
+import hashlib
 import re
 from functools import cached_property
 from pathlib import Path
@@ -95,6 +96,11 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     def get_pack_copies(self, site: str) -> int:
         config = self.sites[site]
         return config.pack_copies or (3 if len(config.stores) >= 5 else 2)
+
+    def compute_digest(self) -> str:
+        """Cover what all copies of the file must agree on. The other keys are each site's own settings."""
+        shared = [self.nodes, [self.get_pack_copies(site) for site in self.sites]]
+        return hashlib.sha256(msgspec.json.encode(shared)).hexdigest()
 
     def find_proxy(self, site: str, peer_site: str) -> ProxyConfig | None:
         return next((proxy for proxy in self.proxies if {*proxy.sites} == {site, peer_site}), None)

@@ -20,14 +20,31 @@ def expand_ranges(key: str, patterns: Sequence[str]) -> tuple[str, ...]:
             continue
         prefix, suffix = pattern[: match.start()], pattern[match.end() :]
         for interval in match[1].split(","):
-            first, _, last = interval.partition("-")
-            numbers = range(int(first), int(last or first) + 1)
+            numbers, width = _parse_interval(interval)
             if not numbers:
                 raise ValueError(f"{key}: the range {interval} in {pattern!r} is descending")
             if len(expanded) + len(numbers) > MAX_HOST_COUNT:
                 raise ValueError(f"{key}: {pattern!r} exceeds the limit of {MAX_HOST_COUNT:,} hosts")
-            expanded += [f"{prefix}{number:0{len(first)}d}{suffix}" for number in numbers]
+            expanded += [f"{prefix}{number:0{width}d}{suffix}" for number in numbers]
     return tuple(expanded)
+
+
+def replace_in_range(pattern: str, offset: int, replacement: str) -> list[str]:
+    """Return patterns that expand like `pattern`, except that element `offset` is `replacement`."""
+    if (match := _RANGE.search(pattern)) is None:
+        return [replacement]
+    before: list[str] = []
+    after: list[str] = []
+    for interval in match[1].split(","):
+        numbers, width = _parse_interval(interval)
+        for intervals, part in ((before, numbers[: max(0, offset)]), (after, numbers[max(0, offset + 1) :])):
+            if part:
+                intervals.append("-".join(f"{number:0{width}d}" for number in sorted({part[0], part[-1]})))
+        offset -= len(numbers)
+    head, tail = (
+        [_RANGE.sub(f"[{','.join(each)}]", pattern, count=1)] if each else [] for each in (before, after)
+    )
+    return [*head, replacement, *tail]
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -44,3 +61,9 @@ def validate_address(key: str, address: str) -> None:
     match = _ADDRESS.fullmatch(address)
     if match is None or not 1 <= int(match[1]) <= 65535:
         raise ValueError(f'{key}: expected "host:port" with a port from 1 to 65535, got {address!r}')
+
+
+def _parse_interval(interval: str) -> tuple[range, int]:
+    """Return the numbers of "FIRST-LAST" or "NUMBER", and their minimum digit count."""
+    first, _, last = interval.partition("-")
+    return range(int(first), int(last or first) + 1), len(first)

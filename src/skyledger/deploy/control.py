@@ -96,9 +96,8 @@ def start_supervisor(cluster_path: Path, options: Sequence[str], log_path: Path)
             return status
         if has_failed:
             child.kill()
-            raise SkyledgerError(
-                f"the supervisor did not start; {log_path} ends with:\n{read_log_tail(log_path)}"
-            )
+            tail = read_log_tail(log_path)
+            raise SkyledgerError(f"the supervisor did not start; {log_path} ends with:\n{tail}")
         time.sleep(START_POLL_INTERVAL_S)
 
 

@@ -24,6 +24,7 @@ from skyledger.system.errors import InputError
 
 MAX_CLOCK_SKEW = datetime.timedelta(days=366)
 LIFETIME = datetime.timedelta(days=20 * 365)
+MIN_REMAINING_LIFETIME = datetime.timedelta(days=30)
 
 PrivateKey = ec.EllipticCurvePrivateKey
 
@@ -57,6 +58,19 @@ def issue_role_certificate(
         .add_extension(key_identifier, critical=False)
         .sign(authority_key, hashes.SHA256())
     )
+
+
+def find_certificate_problem(data: bytes) -> str | None:
+    """Check the validity period of a PEM certificate. A TLS handshake checks everything else."""
+    try:
+        certificate = x509.load_pem_x509_certificate(data)
+    except ValueError:
+        return "the certificate is not in PEM format"
+    now = datetime.datetime.now(datetime.UTC)
+    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    if start <= now <= end - MIN_REMAINING_LIFETIME:
+        return None
+    return f"the certificate is valid only from {start:%F} to {end:%F}"
 
 
 def _create_site_certificates(directory: Path, site: str) -> list[Path]:

@@ -51,6 +51,7 @@ class Connector:
                 _cancel_attempt(attempt)
 
     async def _connect_once(self, target: Node) -> asyncio.Transport:
+        target = self._cluster.nodes[target.name]  # `cluster replace-node` may have changed its address.
         if proxy := self._cluster.find_proxy(self._site, target.site):
             return await self._connect_through_proxy(target, proxy.address)
         loop = asyncio.get_running_loop()

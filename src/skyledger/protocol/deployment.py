@@ -3,6 +3,8 @@
 import enum
 from types import NoneType
 
+import msgspec
+
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 
@@ -13,6 +15,30 @@ class FormationState(enum.StrEnum):
     STARTED = "started"  # The node may have taken part in Raft.
 
 
+class NodeDescription(msgspec.Struct, frozen=True):
+    name: str
+    build_id: str
+    cluster_digest: str
+    certificate: bytes  # PEM
+    free_bytes: int
+    time: float  # Unix seconds
+    problem: str | None
+
+
+class LinkMeasurement(msgspec.Struct, frozen=True):
+    round_trip_ms: float
+    mbit_s: float
+    is_direct: bool
+
+
+_OPERATORS, _STORES = (Role.OPERATOR,), (Role.STORE,)
+
+DESCRIBE_NODE: Method[None, NodeDescription] = Method(
+    "describe_node", NoneType, NodeDescription, _OPERATORS, _OPERATORS
+)
+# The request names the store from which the called store reads padding.
+MEASURE_LINK = Method("measure_link", str, LinkMeasurement, _OPERATORS, _OPERATORS)
+READ_PADDING = Method("read_padding", int, bytes, _STORES, _STORES)
 GET_FORMATION_STATE: Method[None, FormationState] = Method(
     "get_formation_state", NoneType, FormationState, (Role.REGISTRY,), (Role.REGISTRY,)
 )

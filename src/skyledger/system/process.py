@@ -31,13 +31,18 @@ _ENVIRONMENT_DEFAULTS = {
 def tune_process() -> None:
     for name, value in _ENVIRONMENT_DEFAULTS.items():
         os.environ.setdefault(name, value)
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)  # A leader has a connection to every worker.
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_GC_THRESHOLD)
     if platform.libc_ver()[0] == "glibc":
         for option, limit in _MALLOC_OPTIONS.items():
             ctypes.CDLL(None).mallopt(option, limit)
+
+
+def raise_descriptor_limit() -> None:
+    """The usual soft limit of 1,024 is too low for a connection to every node of a large cluster."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def pin_process(core: int) -> None:

@@ -1,0 +1,101 @@
+"""`skyledger pilots`: workers that run in a batch system."""
+
+import contextlib
+import re
+import sys
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyledger.cli.common import DEFAULT_CLUSTER_PATH, ClusterOption, JsonOption, create_directory, print_json
+from skyledger.config.cluster import Role, load_cluster
+from skyledger.deploy.pilots import PilotPool, PoolStatus
+from skyledger.deploy.slurm import MAX_SIGNAL_ADVANCE_S, PilotSettings, SlurmError, SlurmQueue
+from skyledger.net.rpc import Identity
+from skyledger.net.tls import Credentials
+from skyledger.system.errors import InputError
+
+_JOB_NAME = re.compile(r"[A-Za-z0-9_.-]{1,100}")
+
+app = typer.Typer(name="pilots", help="Run workers in a batch system.")
+
+
+@app.command("slurm")
+def run_slurm_pilots(
+    site: Annotated[str, typer.Option(help="The site to work for.")],
+    pilot_count: Annotated[int, typer.Option("--count", min=0, help="Pilots to keep. 0 drains all.")],
+    sbatch_options: Annotated[list[str] | None, typer.Argument(metavar="[-- SBATCH_OPTION...]")] = None,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    slot_count: Annotated[int, typer.Option("--slots", min=1, help="Slots and CPUs of each pilot.")] = 1,
+    time_limit_minutes: Annotated[int, typer.Option(min=1, help="Each pilot's time limit.")] = 720,
+    drain_s: Annotated[
+        int,
+        typer.Option("--drain-seconds", min=1, max=65535, help="Start no job this long before the limit."),
+    ] = 1800,
+    job_name: Annotated[
+        str | None, typer.Option(help="Identifies the pool. Default: skyledger-SITE.")
+    ] = None,
+    log_directory: Annotated[
+        Path | None, typer.Option(help="Default: logs/ beside the cluster file.")
+    ] = None,
+    interval_s: Annotated[float, typer.Option("--interval", min=0.1, help="Seconds between polls.")] = 30,
+    once: Annotated[bool, typer.Option("--once", help="Adjust the queue once and exit.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep long-lived workers in a Slurm queue, and replace each as it drains before its time limit."""
+    cluster = load_cluster(cluster_path)
+    cluster.check_site(site)
+    Credentials(cluster, cluster_path.parent, Identity(site, Role.WORKER))  # Fails here, not in each pilot.
+    if time_limit_minutes * 60 <= drain_s + MAX_SIGNAL_ADVANCE_S:
+        raise InputError(
+            f"--time-limit-minutes {time_limit_minutes} must exceed --drain-seconds {drain_s} by more than "
+            f"{MAX_SIGNAL_ADVANCE_S} s, or pilots would drain at their start"
+        )
+    if not _JOB_NAME.fullmatch(job_name := job_name or f"skyledger-{site}"):
+        raise InputError(f"--job-name: expected 1 to 100 letters, digits, '_', '.' or '-', got {job_name!r}")
+    settings = PilotSettings(
+        job_name=job_name,
+        cluster_path=cluster_path.absolute(),
+        site=site,
+        slot_count=slot_count,
+        time_limit_minutes=time_limit_minutes,
+        drain_s=drain_s,
+        log_directory=create_directory("--log-directory", log_directory or cluster_path.parent / "logs"),
+        sbatch_options=sbatch_options or (),
+    )
+    pool = PilotPool(SlurmQueue(settings), pilot_count, drain_s)
+    status = pool.reconcile_queue(
+        time.monotonic()
+    )  # A failure now is probably a wrong option, so it is fatal.
+    _print_status(status, as_json)
+    if not once:
+        with contextlib.suppress(KeyboardInterrupt):
+            _poll_queue(pool, status, pilot_count, interval_s, as_json)
+
+
+def _poll_queue(
+    pool: PilotPool, status: PoolStatus, pilot_count: int, interval_s: float, as_json: bool
+) -> None:
+    while pilot_count or status.draining:
+        time.sleep(interval_s)
+        try:
+            previous_status, status = status, pool.reconcile_queue(time.monotonic())
+        except SlurmError as error:
+            print(f"warning: {error}", file=sys.stderr)
+            continue
+        if status != previous_status:
+            _print_status(status, as_json)
+
+
+def _print_status(status: PoolStatus, as_json: bool) -> None:
+    if as_json:
+        print_json(status)
+        return
+    line = f"{len(status.running)} running, {len(status.pending)} pending, {len(status.draining)} draining"
+    if status.failed:
+        line += f"; {len(status.failed)} failed at the start: see the log of job {status.failed[0]}"
+    if status.is_backing_off:
+        line += "; submitting one pilot at a time, with backoff"
+    print(f"{time.strftime('%F %T')} {line}", flush=True)

@@ -1,0 +1,165 @@
+"""Checks a running deployment: three calls to each node, and a sample of the links between stores."""
+
+import asyncio
+import functools
+import itertools
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from skyledger.config.cluster import ClusterConfig, Node, Role
+from skyledger.net.certificates import find_certificate_problem
+from skyledger.net.rpc import Network, RpcError
+from skyledger.net.tls import get_site_directory
+from skyledger.protocol.deployment import DESCRIBE_NODE, MEASURE_LINK, LinkMeasurement, NodeDescription
+from skyledger.system.version import compute_build_id
+
+MAX_CONCURRENT_NODES = 256
+NODE_TIMEOUT_S = 5.0
+LINK_TIMEOUT_S = 60.0
+CALLS_PER_NODE = 3  # The first includes the TLS handshake.
+MIN_FREE_BYTES = 10**9
+MAX_CLOCK_OFFSET_S = 5.0
+
+
+class NodeReport(msgspec.Struct):
+    name: str
+    site: str
+    address: str
+    is_reachable: bool = False
+    build_id: str | None = None
+    round_trip_ms: float = 0.0  # From the checking machine.
+    clock_offset_s: float = 0.0
+    free_bytes: int = 0
+
+
+class LinkReport(msgspec.Struct):
+    source: str
+    target: str
+    measurement: LinkMeasurement
+
+
+class Problem(msgspec.Struct):
+    message: str
+    subjects: list[str]  # Nodes, links or files.
+
+
+class CheckReport(msgspec.Struct):
+    build_id: str
+    problems: list[Problem]
+    nodes: list[NodeReport]
+    links: list[LinkReport]
+
+
+class ClusterChecker:
+    def __init__(self, cluster: ClusterConfig, directory: Path, network: Network, random: Random) -> None:
+        self._cluster = cluster
+        self._directory = directory
+        self._network = network
+        self._random = random
+        self._build_id = compute_build_id()
+        self._cluster_digest = cluster.compute_digest()
+        self._limit = asyncio.Semaphore(MAX_CONCURRENT_NODES)
+        self._subjects: defaultdict[str, list[str]] = defaultdict(list)  # By problem.
+        self._find_certificate_problem = functools.cache(find_certificate_problem)
+
+    async def check_cluster(self, sample_count: int) -> CheckReport:
+        """Measure `sample_count` links inside each site, and in each direction between two sites."""
+        self._check_local_files()
+        nodes = await asyncio.gather(*map(self._check_node, self._cluster.nodes.values()))
+        reachable_names = {node.name for node in nodes if node.is_reachable}
+        stores = [
+            [name for name in self._cluster.list_nodes(site, Role.STORE) if name in reachable_names]
+            for site in self._cluster.sites
+        ]
+        links = []
+        for batch in schedule_links(sample_links(stores, sample_count, self._random)):
+            reports = await asyncio.gather(*itertools.starmap(self._check_link, batch))
+            links += [report for report in reports if report]
+        problems = [Problem(message, sorted(subjects)) for message, subjects in self._subjects.items()]
+        links.sort(key=lambda link: (link.source, link.target))
+        return CheckReport(self._build_id, problems, nodes, links)
+
+    def _check_local_files(self) -> None:
+        for site in self._cluster.sites:
+            site_directory = get_site_directory(self._directory, site)
+            for path in site_directory.glob("*.crt"):
+                if problem := self._find_certificate_problem(path.read_bytes()):
+                    self._subjects[problem].append(str(path))
+            for path in site_directory.glob("*.key"):
+                if path.stat().st_mode & 0o004:
+                    self._subjects["all users can read the private key"].append(str(path))
+
+    async def _check_node(self, node: Node) -> NodeReport:
+        report, samples = NodeReport(node.name, node.site, node.address), []
+        try:
+            async with self._limit:
+                for _ in range(CALLS_PER_NODE):
+                    sent_at = time.time()
+                    reply = await self._network.call(node.name, DESCRIBE_NODE, None, timeout_s=NODE_TIMEOUT_S)
+                    round_trip_s = time.time() - sent_at
+                    samples.append((round_trip_s * 1e3, reply.time - sent_at - round_trip_s / 2))
+        except RpcError as error:
+            # Without the name and address, the nodes that fail for one cause share one message.
+            cause = str(error).replace(node.name, "NODE").replace(node.address, "ADDRESS")
+            self._subjects[f"no answer: {cause}"].append(node.name)
+            return report
+        report.is_reachable, report.build_id, report.free_bytes = True, reply.build_id, reply.free_bytes
+        report.round_trip_ms, report.clock_offset_s = min(samples)
+        for problem in self._find_problems(report, reply):
+            self._subjects[problem].append(node.name)
+        return report
+
+    def _find_problems(self, report: NodeReport, description: NodeDescription) -> Iterator[str]:
+        if description.name != report.name:
+            yield f"{description.name} answers at {report.address}"
+        if description.build_id != self._build_id:
+            yield f"the version is {description.build_id}, but this machine has {self._build_id}"
+        if description.cluster_digest != self._cluster_digest:
+            yield "the cluster file differs from this machine's in its nodes, addresses or pack_copies"
+        if description.free_bytes < MIN_FREE_BYTES:
+            yield f"the disk has less than {MIN_FREE_BYTES / 1e9:g} GB free"
+        if abs(report.clock_offset_s) - report.round_trip_ms / 2e3 > MAX_CLOCK_OFFSET_S:
+            yield f"the clock differs from this machine's by more than {MAX_CLOCK_OFFSET_S:g} s"
+        yield from filter(
+            None, (self._find_certificate_problem(description.certificate), description.problem)
+        )
+
+    async def _check_link(self, source: str, target: str) -> LinkReport | None:
+        subject = f"{source}>{target}"
+        try:
+            measurement = await self._network.call(target, MEASURE_LINK, source, timeout_s=LINK_TIMEOUT_S)
+        except RpcError as error:
+            self._subjects[f"the link cannot be measured: {error}"].append(subject)
+            return None
+        if not measurement.is_direct:
+            self._subjects["the direct link is down, so the third site relays its traffic"].append(subject)
+        return LinkReport(source, target, measurement)
+
+
+def sample_links(stores: list[list[str]], sample_count: int, random: Random) -> list[tuple[str, str]]:
+    """Return distinct (source, target) pairs. `stores` has one list per site."""
+    links = []
+    for sources, targets, _ in itertools.product(stores, stores, range(sample_count)):
+        if sources:
+            source = random.choice(sources)
+            if other_stores := [target for target in targets if target != source]:
+                links.append((source, random.choice(other_stores)))
+    return list(dict.fromkeys(links))
+
+
+def schedule_links(links: list[tuple[str, str]]) -> list[list[tuple[str, str]]]:
+    """Return batches to measure concurrently, whose links share neither a store nor a pair of sites."""
+    batches: list[tuple[list[tuple[str, str]], set[object]]] = []
+    for link in links:
+        resources = {*link, frozenset(name.partition("-")[0] for name in link)}
+        batch = next((batch for batch in batches if batch[1].isdisjoint(resources)), None)
+        if batch is None:
+            batches.append(batch := ([], set()))
+        batch[0].append(link)
+        batch[1].update(resources)
+    return [batch_links for batch_links, _ in batches]

@@ -1,0 +1,81 @@
+"""Keeps a number of pilots in the queue. The queue holds the state, so a restart adopts the pilots."""
+
+import msgspec
+
+from skyledger.deploy.backoff import Backoff
+from skyledger.deploy.slurm import MAX_SIGNAL_ADVANCE_S, Pilot, SlurmQueue
+
+INITIAL_SUBMIT_DELAY_S = 10.0
+MAX_SUBMIT_DELAY_S = 900.0
+STABLE_UPTIME_S = 60.0  # A pilot that fails sooner indicates a problem that its replacement would have too.
+MAX_SUBMISSIONS_PER_ROUND = 100
+FAILED_STATES = ("BOOT_FAIL", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY")
+ENDED_STATES = (*FAILED_STATES, "CANCELLED", "COMPLETED", "PREEMPTED", "TIMEOUT")
+
+
+class PoolStatus(msgspec.Struct):
+    """Slurm job ids after one round."""
+
+    running: list[int]
+    pending: list[int]
+    draining: list[int]
+    failed: list[int]  # Since the previous round, and soon after their start.
+    is_backing_off: bool
+
+
+class PilotPool:
+    def __init__(self, queue: SlurmQueue, pilot_count: int, drain_s: float) -> None:
+        self._queue = queue
+        self._pilot_count = pilot_count
+        self._drain_s = drain_s
+        self._starting_ids: set[int] = set()  # Pilots that have not yet run for STABLE_UPTIME_S.
+        self._stopped_ids: set[int] = set()
+        self._backoff = Backoff(INITIAL_SUBMIT_DELAY_S, MAX_SUBMIT_DELAY_S)
+        self._next_submit_time: float | None = None  # None unless pilots are failing.
+
+    def reconcile_queue(self, now: float) -> PoolStatus:
+        pilots = sorted(self._queue.list_pilots(), key=lambda pilot: (pilot.state != "RUNNING", pilot.job_id))
+        failed_ids = self._update_backoff(pilots, now)
+        live_pilots = [pilot for pilot in pilots if pilot.state not in ENDED_STATES]
+        self._starting_ids = {pilot.job_id for pilot in live_pilots if pilot.elapsed_s < STABLE_UPTIME_S}
+        self._stopped_ids &= {pilot.job_id for pilot in live_pilots}
+        active_pilots = [pilot for pilot in live_pilots if not self._is_draining(pilot)]
+        while len(active_pilots) > self._pilot_count:
+            self._queue.stop_pilot(pilot := active_pilots.pop())
+            self._stopped_ids.add(pilot.job_id)
+        pending_ids = [pilot.job_id for pilot in active_pilots if pilot.state != "RUNNING"]
+        for _ in range(min(self._pilot_count - len(active_pilots), self._get_submission_limit(now))):
+            pending_ids.append(job_id := self._queue.submit_pilot())
+            self._starting_ids.add(job_id)
+        return PoolStatus(
+            running=[pilot.job_id for pilot in active_pilots if pilot.state == "RUNNING"],
+            pending=pending_ids,
+            draining=[pilot.job_id for pilot in live_pilots if self._is_draining(pilot)],
+            failed=failed_ids,
+            is_backing_off=self._next_submit_time is not None,
+        )
+
+    def _update_backoff(self, pilots: list[Pilot], now: float) -> list[int]:
+        """Return the ids of the pilots that have newly failed soon after their start."""
+        new_pilots = [pilot for pilot in pilots if pilot.job_id in self._starting_ids]
+        failed_ids = [
+            pilot.job_id
+            for pilot in new_pilots
+            if pilot.state in FAILED_STATES and pilot.elapsed_s < STABLE_UPTIME_S
+        ]
+        if failed_ids:
+            self._next_submit_time = now + self._backoff.record_failure()
+        elif any(pilot.elapsed_s >= STABLE_UPTIME_S for pilot in new_pilots):
+            self._backoff.record_success()
+            self._next_submit_time = None
+        return failed_ids
+
+    def _get_submission_limit(self, now: float) -> int:
+        """After a failure, submit one pilot at a time until one is stable."""
+        if self._next_submit_time is None:
+            return MAX_SUBMISSIONS_PER_ROUND
+        return int(now >= self._next_submit_time and not self._starting_ids)
+
+    def _is_draining(self, pilot: Pilot) -> bool:
+        is_near_limit = pilot.state == "RUNNING" and pilot.remaining_s <= self._drain_s + MAX_SIGNAL_ADVANCE_S
+        return is_near_limit or pilot.job_id in self._stopped_ids

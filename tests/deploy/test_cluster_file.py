@@ -1,0 +1,81 @@
+import os
+import re
+
+import pytest
+
+from skyledger.config.cluster import load_cluster
+from skyledger.deploy.assignment import list_commands, select_hosts
+from skyledger.deploy.replacement import write_address
+from skyledger.system.errors import InputError
+
+SITE = """
+[sites.{site}]
+registry = ["r[0-2].{site}:7400"]  # A comment.
+stores = [
+    "big.{site}:7500",
+    "{site}[08-11,20]:7500",
+]
+workers = [{{ hosts = "{site}[08-11]" }}, {{ hosts = ["gpu.{site}"], processes = 2, slots = 8 }}]
+"""
+
+
+@pytest.fixture
+def cluster_path(tmp_path):
+    path = tmp_path / "cluster.toml"
+    path.write_text("".join(SITE.format(site=site) for site in "abc"))
+    return path
+
+
+def list_names(cluster_path, *hosts):
+    cluster = load_cluster(cluster_path)
+    commands = list_commands(cluster, cluster_path, select_hosts(cluster, hosts), cluster_path.parent)
+    return [command.name for command in commands]
+
+
+def test_ranges_keep_their_order_and_leading_zeros(cluster_path):
+    expected = tuple(f"{host}:7500" for host in ("big.a", "a08", "a09", "a10", "a11", "a20"))
+    assert load_cluster(cluster_path).sites["a"].stores == expected
+
+
+def test_host_gets_its_nodes_and_one_worker_per_core(cluster_path):
+    workers = [f"b-worker-b09-{index}" for index in range(len(os.sched_getaffinity(0)))]
+    assert list_names(cluster_path, "b09") == ["b-store-2", *workers]
+    assert list_names(cluster_path, "gpu.c") == ["c-worker-gpu.c-0", "c-worker-gpu.c-1"]
+
+
+@pytest.mark.parametrize(("hostname", "expected"), [("A20.example", "a-store-5"), ("r1.b", "b-registry-1")])
+def test_machine_is_found_by_its_host_name(cluster_path, monkeypatch, hostname, expected):
+    monkeypatch.setattr("socket.gethostname", lambda: hostname)
+    assert list_names(cluster_path) == [expected]
+
+
+@pytest.mark.parametrize("hostname", ["r1", "unlisted"])
+def test_ambiguous_or_unknown_host_name_is_bad_input(cluster_path, monkeypatch, hostname):
+    monkeypatch.setattr("socket.gethostname", lambda: hostname)
+    with pytest.raises(InputError, match="pass --host"):
+        list_names(cluster_path)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"),
+    [
+        ("[0-2]", "[2-0]", "sites.a.registry: the range 2-0"),
+        ("[08-11,20]", "[0-999999999]", "exceeds the limit"),
+        ("[08-11,20]", "[a-f]", "sites.a.stores[1]: expected"),
+        ("gpu.a", "gpu.a:80", "sites.a.workers[1].hosts: expected a host name"),
+        ("slots = 8", "slots = 0", "sites.a.workers[1].slots"),
+    ],
+)
+def test_invalid_entry_is_named(cluster_path, old, new, expected):
+    cluster_path.write_text(cluster_path.read_text().replace(old, new, 1))
+    with pytest.raises(InputError, match=re.escape(expected)):
+        load_cluster(cluster_path)
+
+
+@pytest.mark.parametrize("index", range(6))
+def test_replacement_changes_one_address_and_keeps_comments(cluster_path, index):
+    cluster, name = load_cluster(cluster_path), f"b-store-{index}"
+    write_address(cluster_path, cluster.nodes[name], "spare:1")
+    expected = {node.name: node.address for node in cluster.nodes.values()} | {name: "spare:1"}
+    assert {node.name: node.address for node in load_cluster(cluster_path).nodes.values()} == expected
+    assert cluster_path.read_text().count("# A comment.") == 3

@@ -1,0 +1,71 @@
+import math
+from dataclasses import replace
+
+import pytest
+
+from skyledger.deploy.pilots import PilotPool
+from skyledger.deploy.slurm import Pilot, parse_duration
+
+
+class FakeQueue:
+    def __init__(self):
+        self.pilots = []
+        self.stopped_ids = []
+
+    def list_pilots(self):
+        return self.pilots
+
+    def submit_pilot(self):
+        self.pilots.append(Pilot(len(self.pilots), "PENDING", 0, 3600))
+        return self.pilots[-1].job_id
+
+    def stop_pilot(self, pilot):
+        self.stopped_ids.append(pilot.job_id)
+
+    def set_state(self, job_id, state, elapsed_s):
+        pilot = self.pilots[job_id]
+        self.pilots[job_id] = replace(pilot, state=state, elapsed_s=elapsed_s, remaining_s=3600 - elapsed_s)
+
+
+@pytest.fixture
+def queue():
+    return FakeQueue()
+
+
+def test_pilot_is_replaced_when_it_starts_to_drain(queue):
+    pool = PilotPool(queue, 2, drain_s=600)
+    pool.reconcile_queue(0)
+    queue.set_state(0, "RUNNING", 3000)
+    queue.set_state(1, "RUNNING", 100)
+    status = pool.reconcile_queue(1)
+    assert (status.draining, status.running, status.pending) == ([0], [1], [2])
+    assert PilotPool(queue, 2, drain_s=600).reconcile_queue(0) == status
+
+
+def test_lower_count_stops_pending_pilots_first_and_each_once(queue):
+    PilotPool(queue, 3, drain_s=600).reconcile_queue(0)
+    for job_id in (1, 2):
+        queue.set_state(job_id, "RUNNING", 100)
+    pool = PilotPool(queue, 1, drain_s=600)
+    assert pool.reconcile_queue(0).running == pool.reconcile_queue(1).running == [1]
+    assert queue.stopped_ids == [0, 2]
+
+
+def test_failing_pilots_are_submitted_singly_with_backoff_until_one_is_stable(queue):
+    pool, submit_times = PilotPool(queue, 3, drain_s=600), []
+    for now in range(100):
+        for job_id in pool.reconcile_queue(now).pending:
+            submit_times.append(now)
+            queue.set_state(job_id, "FAILED", 1)
+    assert submit_times == [0, 0, 0, 11, 32, 73]
+    [job_id] = pool.reconcile_queue(200).pending
+    queue.set_state(job_id, "RUNNING", 90)
+    assert len(pool.reconcile_queue(290).pending) == 2
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("0:07", 7), ("2:00:01", 7201), ("1-01:00:00", 90_000), ("INVALID", 0), ("UNLIMITED", math.inf)],
+)
+def test_duration_is_parsed(text, expected):
+    assert parse_duration(text) == expected
