@@ -21,8 +21,8 @@ name = "centers"
 exposures.synthetic = { count = 1, seed = 1, ra = [0, 1], dec = [0, 1] }
 [pipeline]
 version = "1"
-image = { function = "center_pipeline:calibrate", outputs = ["image"] }
-patch = { function = "center_pipeline:stack", inputs = ["image"], outputs = ["catalog"], publish = ["catalog"] }
+image = { function = "site_pipeline:calibrate", outputs = ["image"] }
+patch = { function = "site_pipeline:stack", inputs = ["image"], outputs = ["catalog"], publish = ["catalog"] }
 """
 PIPELINE = """
 import pathlib, time
@@ -62,7 +62,7 @@ def centers(tmp_path, run_command):
         centers = Centers(tmp_path, run_command, stack)
         addresses = {site: [centers.reserve_address(host) for _ in range(5)] for site, host in HOSTS.items()}
         for center in HOSTS:
-            allowed_pipelines = () if center == "northmoor" else ("center_pipeline",)
+            allowed_pipelines = () if center == "northmoor" else ("site_pipeline",)
             sites = {
                 site: SiteConfig(
                     registry=addresses[site][:3],
@@ -74,7 +74,7 @@ def centers(tmp_path, run_command):
                 for site, host in HOSTS.items()
             }
             (tmp_path / center).mkdir()
-            (tmp_path / center / "center_pipeline.py").write_text(PIPELINE)
+            (tmp_path / center / "site_pipeline.py").write_text(PIPELINE)
             write_cluster(ClusterConfig(sites), tmp_path / center / "cluster.toml")
             centers.run(center, "cluster", "init", "--site", center)
         for source, target in itertools.permutations(HOSTS, 2):
