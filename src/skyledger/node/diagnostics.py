@@ -111,6 +111,6 @@ class Diagnostics:
         return sum(await asyncio.gather(*readers)) / MEASUREMENT_S
 
     async def _time_call(self, source: str, lane: int, size: int) -> float:
-        started_at = get_time()
+        started_at = time.time()  # The event loop's clock has a resolution of 1 ms.
         await self._network.call(source, READ_PADDING, size, timeout_s=CALL_TIMEOUT_S, lane=lane)
-        return get_time() - started_at
+        return time.time() - started_at
