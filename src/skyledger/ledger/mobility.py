@@ -1,35 +1,29 @@
 """Which unaccepted blocks can move between sites, given where their raw images are readable."""
 
-from collections.abc import Collection
+from collections.abc import Iterable
+
+from pyroaring import BitMap
 
 from skyledger.ledger.state import Campaign
 
 
-def can_move(campaign: Campaign, block: int, site: str) -> bool:
-    """A patch block stays with its shard's interior, whose images would otherwise all cross a link."""
-    graph, records = campaign.graph, campaign.records
-    if not graph.site_sets:
-        return True
-    return graph.can_run(block, site) and all(
-        graph.can_run(source, site)
-        for source in graph.inputs[block]
-        if len(graph.readers[source]) == 1
-        and records[source].seal is None
-        and records[source].owner == records[block].owner
-    )
+def find_movable_blocks(campaign: Campaign, owner: str, sites: Iterable[str]) -> BitMap:
+    """Return `owner`'s unaccepted blocks that can move to another one of `sites`.
+
+    A patch block stays with its shard's interior, whose images would otherwise all cross a link.
+    """
+    blocks, movable = campaign.unaccepted_blocks[owner], BitMap()
+    for site in sites:
+        if site != owner:
+            unrunnable = blocks & campaign.find_unrunnable_blocks(site)
+            all_readers = map(campaign.graph.readers.__getitem__, unrunnable)
+            movable |= (
+                blocks - unrunnable - BitMap([readers[0] for readers in all_readers if len(readers) == 1])
+            )
+    return movable
 
 
-def select_movable_blocks(campaign: Campaign, blocks: Collection[int], sites: Collection[str]) -> list[int]:
-    """Return those of `blocks` that can move to at least one of `sites`."""
-    if sites and not campaign.graph.site_sets:
-        return list(blocks)
-    return [block for block in blocks if any(can_move(campaign, block, site) for site in sites)]
-
-
-def split_unaccepted_blocks(
-    campaign: Campaign, owner: str, sites: Collection[str]
-) -> tuple[list[int], list[int]]:
-    """Return `owner`'s unaccepted blocks that can move to one of `sites`, and those that cannot."""
-    blocks = campaign.list_unaccepted_blocks(owner)
-    movable = select_movable_blocks(campaign, blocks, [site for site in sites if site != owner])
-    return movable, sorted(set(blocks).difference(movable))
+def split_unaccepted_blocks(campaign: Campaign, owner: str, sites: Iterable[str]) -> tuple[BitMap, BitMap]:
+    """Return `owner`'s unaccepted blocks that can move to another one of `sites`, and those that cannot."""
+    movable = find_movable_blocks(campaign, owner, sites)
+    return movable, campaign.unaccepted_blocks[owner] - movable

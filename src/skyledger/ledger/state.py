@@ -49,6 +49,7 @@ class Campaign:
         self.pipelines = [spec.pipeline]
         self.exclusions: dict[int, list[tuple[BitMap, str]]] = {}  # By block: disjoint jobs, and the reason.
         self.totals: defaultdict[str, SiteTotals] = defaultdict(SiteTotals)
+        self.unaccepted_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # By owner.
         self.moved_job_counts: Counter[MoveReason] = Counter()
         # By site: the accepted blocks that would have fewer than two holders without it.
         self.dependent_block_counts: Counter[str] = Counter()
@@ -58,7 +59,7 @@ class Campaign:
         self._block_sequences: dict[int, int] = {}  # In ascending order of sequence.
         self._history_sequences: list[int] = []
         self._action_sequences: list[int] = []
-        self._unaccepted_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self._unrunnable_blocks: dict[str, BitMap] = {}
         self._shards: defaultdict[str, BitMap] = defaultdict(BitMap)
 
     @property
@@ -88,7 +89,15 @@ class Campaign:
         return list(self._shards[site])
 
     def list_unaccepted_blocks(self, site: str) -> list[int]:
-        return list(self._unaccepted_blocks[site])
+        return list(self.unaccepted_blocks[site])
+
+    def find_unrunnable_blocks(self, site: str) -> BitMap:
+        if site not in self._unrunnable_blocks:
+            blocks = range(self.graph.block_count) if self.graph.site_sets else ()
+            self._unrunnable_blocks[site] = BitMap(
+                [item for item in blocks if not self.graph.can_run(item, site)]
+            )
+        return self._unrunnable_blocks[site]
 
     def count_jobs(self, blocks: Iterable[int]) -> int:
         return sum(map(self.graph.job_counts.__getitem__, blocks))
@@ -109,12 +118,12 @@ class Campaign:
     def put_record(self, record: BlockRecord, sequence: int) -> None:
         if (previous := self.records.get(record.block)) is not None:
             self._add_to_totals(previous, -1)
-            self._unaccepted_blocks[previous.owner].discard(record.block)
+            self.unaccepted_blocks[previous.owner].discard(record.block)
             self._shards[previous.owner].discard(record.block)
             del self._block_sequences[record.block]
         self._add_to_totals(record, 1)
         if record.seal is None:
-            self._unaccepted_blocks[record.owner].add(record.block)
+            self.unaccepted_blocks[record.owner].add(record.block)
         if self.graph.is_patch_block(record.block):
             self._shards[record.owner].add(record.block)
         self.records[record.block] = record

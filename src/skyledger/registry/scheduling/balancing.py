@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
-from skyledger.ledger.mobility import can_move, select_movable_blocks
+from skyledger.ledger.mobility import find_movable_blocks
 from skyledger.plan.regions import order_by_affinity
 from skyledger.protocol.ledger import Move
 from skyledger.protocol.sites import SiteReport
@@ -46,10 +46,8 @@ class Balancer:
 
     def plan_takeover(self, owner: str) -> list[Move]:
         """Move all of `owner`'s unaccepted blocks that another site can run."""
-        blocks = self._ledger.list_unaccepted_blocks(owner)
-        return self.divide_blocks(
-            owner, select_movable_blocks(self._ledger, blocks, self.list_recipients(owner))
-        )
+        blocks = find_movable_blocks(self._ledger, owner, self.list_recipients(owner))
+        return self.divide_blocks(owner, list(blocks))
 
     def list_recipients(self, owner: str) -> list[str]:
         others = [site for site in self._backlogs if site != owner]
@@ -69,7 +67,7 @@ class Balancer:
             blocks, recipients[0]
         )
         first_movable, second_movable = (
-            set(select_movable_blocks(self._ledger, blocks, [site])) for site in recipients
+            set(find_movable_blocks(self._ledger, owner, [site])) for site in recipients
         )
         taken = (taken | (first_movable - second_movable)) - (second_movable - first_movable)
         return [self._campaign.describe_move(block, recipients[block not in taken]) for block in blocks]
@@ -81,11 +79,11 @@ class Balancer:
         if capacity.has_runnable_jobs or not capacity.can_work:
             return []
         unaccepted = self._ledger.list_unaccepted_blocks(owner)
-        if not (blocks := select_movable_blocks(self._ledger, unaccepted, [site])):
+        if not (blocks := list(find_movable_blocks(self._ledger, owner, [site]))):
             return []
         taken = self._select_awaited_blocks(blocks, site)
         for other in sorted(self._reports.keys() - {site}):  # It may wait for inputs that it cannot run.
-            unrunnable = [block for block in blocks if not self._graph.can_run(block, other)]
+            unrunnable = list(filter(self._ledger.find_unrunnable_blocks(other).__contains__, blocks))
             taken |= self._select_awaited_blocks(unrunnable, other)
         quota = max(capacity.slot_count, ON_DEMAND_SHARE * self._measure_work(blocks)) - self._measure_work(
             taken
@@ -149,12 +147,12 @@ class Balancer:
         self, schedule: Sequence[int], recipient: str, is_untouched: Callable[[int], bool]
     ) -> list[int]:
         """Return the shards with nothing done but borders, nearest to `recipient` first."""
-        graph = self._graph
+        graph, movable = self._graph, find_movable_blocks(self._ledger, self._campaign.site, [recipient])
         shards = [
             shard
             for shard in filter(graph.is_patch_block, schedule)
-            if is_untouched(shard)
-            and can_move(self._ledger, shard, recipient)
+            if shard in movable
+            and is_untouched(shard)
             and all(is_untouched(block) for block in graph.inputs[shard] if len(graph.readers[block]) == 1)
         ]
         nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient))
@@ -177,8 +175,8 @@ class Balancer:
         ]
 
     def _select_awaited_blocks(self, blocks: Sequence[int], site: str) -> set[int]:
-        records, readers = self._ledger.records, self._graph.readers
-        return {block for block in blocks if any(records[reader].owner == site for reader in readers[block])}
+        shards, readers = set(self._ledger.list_shards(site)), self._graph.readers
+        return {block for block in blocks if not shards.isdisjoint(readers[block])}
 
     def _take_shards(self, shards: Sequence[int], available: set[int], quota: float) -> set[int]:
         """Return the `available` blocks among the first `shards` and their inputs, up to `quota`."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from skyledger.ledger.mobility import select_movable_blocks
+from skyledger.ledger.mobility import find_movable_blocks
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.leases import LeaseTable
 
@@ -35,4 +35,4 @@ def select_departing_blocks(
     reader or after a handoff to one.
     """
     readers = {reader for block in started for reader in campaign.graph.readers[block]}
-    return sorted((readers & surplus).union(select_movable_blocks(campaign.ledger, surplus, sites)))
+    return sorted(surplus & readers.union(find_movable_blocks(campaign.ledger, campaign.site, sites)))
