@@ -11,7 +11,6 @@ from pyroaring import BitMap
 from skyledger.net.rpc import RpcError
 from skyledger.protocol import control
 from skyledger.protocol.jobs import PAUSE_SITE, SitePause
-from skyledger.system.errors import InputError
 from tests.simulation.cluster import POLL_INTERVAL_S, SimulatedCluster
 from tests.simulation.faults import DURATIONS_S
 from tests.simulation.settings import SITES
@@ -110,8 +109,6 @@ class RandomOperator:
             await self._cluster.operators[site].commit_action(campaign, action, "random")
         except RpcError as error:
             logger.info("%s has an unknown result: %s", action, error)
-        except InputError:
-            assert self._cluster.campaign.release is not None
 
     async def _attempt_site_pause(self, site: str, *, is_paused: bool) -> None:
         with contextlib.suppress(RpcError):

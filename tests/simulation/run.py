@@ -50,13 +50,14 @@ def _initialize_process(log_level: str) -> None:
 
 
 def _parse_seeds(text: str) -> range:
-    start, _, stop = text.partition(":")
-    return range(int(start), int(stop) if stop else int(start) + 1)
+    return range(*map(int, text.split(":"))) if ":" in text else range(int(text), int(text) + 1)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=_parse_seeds, required=True, help="SEED, or START:STOP without STOP")
+    parser.add_argument(
+        "--seeds", type=_parse_seeds, required=True, help="SEED, or a range START:STOP[:STEP]"
+    )
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--log-level", default="CRITICAL", help="INFO shows faults and the nodes' logs")
     parser.add_argument("--traces", action="store_true", help="print a digest of each seed's calls")

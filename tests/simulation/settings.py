@@ -101,4 +101,6 @@ def restrict_plan(plan: Plan, site_sets: tuple[tuple[str, ...], ...]) -> Plan:
 @functools.cache
 def build_shared_expander(plan: Plan) -> PlanExpander:
     """Return one expander for all workers and seeds, since expansion is a pure function of `plan`."""
-    return PlanExpander(plan)
+    # `restrict_plan` changes only where blocks may run; their jobs are those of the unrestricted plan.
+    graph = msgspec.structs.replace(plan.graph, site_sets=[], site_set_indexes=[])
+    return PlanExpander(replace(plan, graph=graph))

@@ -117,6 +117,8 @@ class Balancer:
         quota = min(own.work - common_s * own.work_per_s, common_s * other.work_per_s - other.work)
         # The new border's images must cross the link, behind whatever is already waiting there.
         min_gain_s = MIN_GAIN_S + self._estimate_link_delay(recipient)
+        if other.duration_s + min_gain_s > own.duration_s:
+            return []  # Spares each review the ordering of shards.
         moved: dict[int, None] = {}
         moved_work = 0.0
 
