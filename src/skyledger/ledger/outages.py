@@ -49,11 +49,9 @@ def describe_drain_blockers(ledger: Ledger, report: SiteReport, sites: Sites) ->
 def estimate_fence_cost(campaign: Campaign, report: SiteReport, sites: Sites) -> FenceCost:
     """Return what fencing `report.site` would move and revoke, according to its last report."""
     site, graph, capacity = report.site, campaign.graph, report.capacity
-    movable, immovable = (
-        ([], [])
-        if campaign.is_closed
-        else split_unaccepted_blocks(campaign, site, list_available_sites(sites))
-    )
+    if campaign.is_closed:
+        return FenceCost(0, 0, 0, 0.0, 0, sites[site].age_s)
+    movable, immovable = split_unaccepted_blocks(campaign, site, list_available_sites(sites))
     revoked = set(movable).union(*(graph.readers[block] for block in movable))  # R7
     lost = [(block, count) for block, count in campaign.iterate_done_blocks(report) if block in revoked]
     slot_seconds = sum(
