@@ -24,6 +24,7 @@ app = typer.Typer()
 OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the release, report and logs.")]
 VerifyOption = Annotated[bool, typer.Option(help="Verify the exported release.")]
 KeepDataOption = Annotated[bool, typer.Option("--keep-data", help="Keep the nodes' data directories.")]
+DashboardOption = Annotated[bool, typer.Option(help="Serve each site's dashboard during the run.")]
 
 
 @app.command("demo")
@@ -31,11 +32,12 @@ def run_demo(
     output_directory: OutputOption = Path("output/demo"),
     verify: VerifyOption = True,
     keep_data: KeepDataOption = False,
+    dashboard: DashboardOption = True,
     as_json: JsonOption = False,
 ) -> None:
     """Run a small campaign through a site outage to a verified release."""
     with importlib.resources.as_file(importlib.resources.files("skyledger.testbed") / "demo.toml") as path:
-        run_scenario_file(path, output_directory, verify, keep_data, as_json)
+        run_scenario_file(path, output_directory, verify, keep_data, dashboard, as_json)
 
 
 @app.command("run")
@@ -44,10 +46,12 @@ def run_scenario_file(
     output_directory: OutputOption,
     verify: VerifyOption = True,
     keep_data: KeepDataOption = False,
+    dashboard: DashboardOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Start three sites on this machine, run a scenario with its faults, and export the release."""
-    scenario, options = load_scenario(scenario_path), TestbedOptions(keep_data=keep_data)
+    scenario = load_scenario(scenario_path)
+    options = TestbedOptions(keep_data=keep_data, serve_dashboards=dashboard)
     with open_progress_display() as display:
         run = run_scenario(scenario, output_directory, options, display.show_status)
         report = run_coroutine(_cancel_on_signal(run))

@@ -9,7 +9,7 @@ import msgspec
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
-from skyledger.protocol import control, jobs, operator, sites, storage, work
+from skyledger.protocol import control, jobs, monitoring, operator, sites, storage, work
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
@@ -63,6 +63,8 @@ class RegistryServer:
         self._route_to_leader(operator.PREVIEW_FENCE, lambda duties: duties.queries.preview_fence)
         self._route_to_leader(operator.GET_STATUS, lambda duties: duties.queries.get_status)
         self._route_to_leader(operator.GET_RECORDS, lambda duties: duties.queries.get_records)
+        self._route_to_leader(monitoring.GET_LEDGER_DELTA, lambda duties: duties.monitoring.get_ledger_delta)
+        self._route_to_leader(monitoring.GET_SITE_REPORTS, lambda duties: duties.monitoring.get_site_reports)
 
     async def run(self) -> None:
         while True:

@@ -35,6 +35,7 @@ LOCAL_LINK_MBIT_S = 100_000
 @dataclass(frozen=True)
 class TestbedOptions:
     keep_data: bool = False
+    serve_dashboards: bool = False
     worker_command: Sequence[str] = SKYLEDGER_COMMAND  # "node worker --cluster ..." is appended.
     wrap_network: Callable[[Network], Network] | None = None  # Wraps each operator's, to observe its calls.
 

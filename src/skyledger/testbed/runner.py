@@ -5,10 +5,12 @@ import contextlib
 import logging
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 from skyledger.config.cluster import Role
 from skyledger.config.scenario import Scenario
+from skyledger.dashboard.server import run_dashboard
 from skyledger.plan.builder import build_plan
 from skyledger.protocol.operator import Status
 from skyledger.release.verify import verify_release
@@ -42,7 +44,7 @@ async def run_scenario(
     run = None
     try:
         async with open_testbed(scenario, output_directory, options) as testbed:
-            run = ScenarioRun(testbed, show_progress)
+            run = ScenarioRun(testbed, show_progress, options.serve_dashboards)
             await run.execute_phases()
     finally:
         if run is not None:
@@ -66,10 +68,13 @@ def verify_output(report: Report, output_directory: Path) -> None:
 class ScenarioRun:
     """Drives one campaign on a started testbed."""
 
-    def __init__(self, testbed: Testbed, show_progress: ProgressCallback | None = None) -> None:
+    def __init__(
+        self, testbed: Testbed, show_progress: ProgressCallback | None = None, serve_dashboards: bool = False
+    ) -> None:
         self._testbed = testbed
         self._scenario = testbed.scenario
         self._show_progress = show_progress
+        self._serve_dashboards = serve_dashboards
         self.report = Report(campaign=self._scenario.campaign.name, slot_count=self._scenario.slot_count)
         self.monitor = StatusMonitor(testbed.operators, testbed.paths.status_log)
         self._injector = FaultInjector(testbed, self.monitor)
@@ -83,6 +88,8 @@ class ScenarioRun:
                 start_task(self._testbed.track_disk_usage())
                 start_task(self.monitor.run())
                 await self._wait_until_ready()
+                if self._serve_dashboards:
+                    self._start_dashboards(start_task)
                 await self._run_campaign(start_task)
         except SkyledgerError as error:
             self.report.error = str(error)
@@ -116,6 +123,12 @@ class ScenarioRun:
             raise SkyledgerError(
                 f"{sites}: not ready after {START_TIMEOUT_S:g} s; see {self._testbed.paths.logs}"
             ) from None
+
+    def _start_dashboards(self, start_task: TaskStarter) -> None:
+        for site, client in self._testbed.operators.items():
+            start_task(
+                run_dashboard(client, "127.0.0.1", 0, partial(logger.info, "dashboard of %s: %s", site))
+            )
 
     def _is_site_ready(self, site: str) -> bool:
         if site not in self.monitor.list_live_sites():

@@ -11,6 +11,7 @@ from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.explaining import JobExplainer
 from skyledger.registry.leader.holding import Holder
 from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.monitoring import MonitoringHandler
 from skyledger.registry.leader.outcomes import OutcomeRecorder
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.publishing import Publisher
@@ -38,6 +39,7 @@ class Duties:
         self.receiver = Receiver(context, holder, self.dispatcher.get_input_priority)
         self.reporter = Reporter(context, peers, self.monitor, holder, self.dispatcher, self.receiver)
         self.queries = QueryHandler(context, link, self.reporter)
+        self.monitoring = MonitoringHandler(context, self.reporter)
         self.publisher = Publisher(context, link, peers, holder, self.queries)
         self.controller = Controller(context, link, peers, self.receiver, self.publisher)
         self.triage = TriageHandler(context, peers, JobExplainer(link, self.dispatcher, self.reporter))

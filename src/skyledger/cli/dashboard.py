@@ -1,0 +1,45 @@
+"""`skyledger dashboard`."""
+
+import asyncio
+from functools import partial
+
+import typer
+
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+)
+from skyledger.cli.http import DEFAULT_HOST, HostOption, PortOption, run_server
+from skyledger.dashboard.server import run_dashboard
+from skyledger.system.logs import configure_logging
+
+app = typer.Typer()
+
+
+@app.command("dashboard")
+def serve_dashboard(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    host: HostOption = DEFAULT_HOST,
+    port: PortOption = 8700,
+    as_json: JsonOption = False,
+) -> None:
+    """Serve one site's view of the latest campaign as a web page and as Prometheus metrics."""
+
+    async def serve_forever(_tasks: asyncio.TaskGroup) -> None:
+        async with open_operator(cluster_path, site) as client:
+            configure_logging(f"{client.site}-dashboard", client.site)
+            await run_dashboard(client, host, port, partial(_print_url, client.site, as_json))
+
+    run_server(serve_forever)
+
+
+def _print_url(site: str, as_json: bool, url: str) -> None:
+    if as_json:
+        print_json({"site": site, "url": url, "metrics_url": f"{url}metrics"})
+    else:
+        typer.echo(f"Dashboard of {site}: {url}")

@@ -1,0 +1,81 @@
+"""The view as Prometheus metrics. All are gauges: a fence, a restart or a new campaign lowers any count."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+from prometheus_client import CollectorRegistry, Gauge, generate_latest
+
+from skyledger.dashboard.view import View
+from skyledger.protocol.operator import Status
+
+# Metric name, field and help text.
+_CAMPAIGN_METRICS = (
+    ("view_stale", "stale", "1 if this site has no ledger quorum, so that its global counts are frozen"),
+    ("jobs", "total_job_count", "Jobs in the latest campaign"),
+    ("done_jobs", "done_job_count", "Done jobs, accepted ones included"),
+    ("accepted_jobs", "accepted_job_count", "Jobs that the ledger has accepted"),
+    ("local_done_jobs", "local_done_job_count", "This site's done jobs, which are never frozen"),
+    ("reassigned_jobs", "reassigned_job_count", "Jobs moved after a fence, stall, loss or drain"),
+    ("rebalanced_jobs", "rebalanced_job_count", "Jobs moved to a faster site"),
+    ("catalog_rows", "catalog_row_count", "Accepted catalog rows"),
+    ("ledger_writes", "ledger_write_count", "Ledger entries of the campaign"),
+)
+_SITE_METRICS = (
+    ("site_stale", "stale", "1 if the site's last report is stale"),
+    ("site_report_age_seconds", "age_s", "Age of the site's last report"),
+    ("site_fenced", "fenced", "1 if the site is fenced"),
+    ("site_paused", "paused", "1 if the site has paused itself"),
+    ("site_owned_jobs", "owned_job_count", "Jobs that the site owns"),
+    ("site_done_jobs", "done_job_count", "The site's done jobs, accepted ones included"),
+    ("site_accepted_jobs", "accepted_job_count", "The site's accepted jobs"),
+    ("site_failed_jobs", "failed_job_count", "Jobs that have exhausted their attempts"),
+    ("site_refused_jobs", "refused_job_count", "Jobs done under a revoked ownership epoch"),
+    ("site_workers", "worker_count", "Connected workers"),
+    ("site_slots", "slot_count", "Slots of the connected workers"),
+    ("site_stores", "store_count", "Stores that are up and writable"),
+)
+_LINK_METRICS = (
+    ("link_backlog_bytes", "backlog_bytes", "Bytes that the target waits to fetch from the source"),
+    ("link_received_bytes", "received_bytes", "Bytes fetched since the target's stores started"),
+)
+
+
+def encode_metrics(view: View) -> bytes:
+    """While the registry leader does not answer, its last counts are omitted instead of repeated."""
+    registry = CollectorRegistry()
+    create_gauge = partial(Gauge, namespace="skyledger", registry=registry)
+    status = None if view.error else view.status
+    create_gauge("registry_up", "1 if this site's registry leader answers").set(status is not None)
+    gauge = create_gauge("registry_node_up", "1 if the registry node answers", ["node"])
+    for node, node_status in view.registry_nodes.items():
+        gauge.labels(node).set(node_status is not None)
+    if status is not None:
+        _add_campaign_metrics(create_gauge, view, status)
+        _add_site_metrics(create_gauge, view, status)
+    return generate_latest(registry)
+
+
+def _add_campaign_metrics(create_gauge: Callable[..., Gauge], view: View, status: Status) -> None:
+    gauge = create_gauge("campaign_info", "The latest campaign and its state", ["campaign", "state"])
+    gauge.labels(status.campaign or "", status.state).set(1)
+    for name, field, description in _CAMPAIGN_METRICS:
+        create_gauge(name, description).set(getattr(status, field))
+    create_gauge("problems", "Problems that prevent the release").set(len(status.problems))
+    if (remaining_s := view.throughput.remaining_s) is not None:
+        create_gauge("remaining_seconds", "Estimated time until every job is done").set(remaining_s)
+
+
+def _add_site_metrics(create_gauge: Callable[..., Gauge], view: View, status: Status) -> None:
+    for name, field, description in _SITE_METRICS:
+        gauge = create_gauge(name, description, ["site"])
+        for site, site_status in status.sites.items():
+            gauge.labels(site).set(getattr(site_status, field))
+    gauge = create_gauge("site_slot_seconds", "Slot-seconds by use", ["site", "use"])
+    for site, site_status in status.sites.items():
+        for use, seconds in msgspec.structs.asdict(site_status.slot_seconds).items():
+            gauge.labels(site, use).set(seconds)
+    for name, field, description in _LINK_METRICS:
+        gauge = create_gauge(name, description, ["source", "target"])
+        for link in view.links:
+            gauge.labels(link.source, link.target).set(getattr(link, field))

@@ -1,0 +1,49 @@
+"""Rates of change of polled counts, in bounded memory over weeks."""
+
+from collections import Counter
+from collections.abc import Mapping
+from itertools import pairwise
+from typing import NamedTuple
+
+MAX_SAMPLES = 240
+INITIAL_INTERVAL_S = 1.5
+WINDOW_SAMPLES = 10
+
+
+class Sample(NamedTuple):
+    time: float
+    totals: Counter[str]
+
+
+class RateHistory:
+    """Sums the increases of named counts. The sampling interval doubles whenever the history is full."""
+
+    def __init__(self) -> None:
+        self.samples: list[Sample] = []
+        self._interval_s = INITIAL_INTERVAL_S
+        self._counts: Mapping[str, int] = {}
+        self._totals: Counter[str] = Counter()
+
+    def record_counts(self, time: float, counts: Mapping[str, int]) -> None:
+        """A count adds nothing if it fell, as after a fence, or if it was absent from the previous call."""
+        for name, count in counts.items():
+            self._totals[name] += max(0, count - self._counts.get(name, count))
+        self._counts = counts
+        if not self.samples or time - self.samples[-1].time >= self._interval_s:
+            self.samples.append(Sample(time, self._totals.copy()))
+        if len(self.samples) > MAX_SAMPLES:
+            del self.samples[1::2]
+            self._interval_s *= 2
+
+    def compute_recent_rate(self, name: str) -> float:
+        """The window grows with the history, so that jobs of hours give a steady rate too."""
+        window = self.samples[-WINDOW_SAMPLES:]
+        return _compute_rate(name, window[0], window[-1]) if len(window) > 1 else 0.0
+
+    def compute_rates(self, name: str) -> list[float]:
+        """Return the rate between each sample and the next."""
+        return [_compute_rate(name, first, last) for first, last in pairwise(self.samples)]
+
+
+def _compute_rate(name: str, first: Sample, last: Sample) -> float:
+    return (last.totals[name] - first.totals[name]) / (last.time - first.time)

@@ -1,0 +1,63 @@
+"""The dashboard's routes. It is read-only and has no authentication."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+from aiohttp import hdrs, web
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from skyledger.client.operator import OperatorClient
+from skyledger.dashboard.metrics import encode_metrics
+from skyledger.dashboard.poller import Poller
+from skyledger.net.http import open_http_server
+
+STATIC_DIRECTORY = Path(__file__).parent / "static"
+
+_HEADERS = {
+    hdrs.CACHE_CONTROL: "no-cache",
+    "Content-Security-Policy": "default-src 'self'; img-src data:",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+async def run_dashboard(
+    client: OperatorClient, host: str, port: int, report_url: Callable[[str], None]
+) -> None:
+    poller = Poller(client)
+    async with open_http_server(build_application(poller), host, port) as url:
+        report_url(url)
+        await poller.run()
+
+
+def build_application(poller: Poller) -> web.Application:
+    async def get_page(_request: web.Request) -> web.FileResponse:
+        return web.FileResponse(STATIC_DIRECTORY / "index.html")
+
+    async def get_view(_request: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(poller.view))
+
+    async def get_sky_map(_request: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(poller.sky_map))
+
+    async def get_metrics(_request: web.Request) -> web.Response:
+        return web.Response(
+            body=encode_metrics(poller.view), headers={hdrs.CONTENT_TYPE: CONTENT_TYPE_LATEST}
+        )
+
+    application = web.Application()
+    application.on_response_prepare.append(_add_headers)
+    application.add_routes(
+        [
+            web.get("/", get_page),
+            web.get("/view.json", get_view),
+            web.get("/sky-map.json", get_sky_map),
+            web.get("/metrics", get_metrics),
+            web.static("/static", STATIC_DIRECTORY),
+        ]
+    )
+    return application
+
+
+async def _add_headers(_request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(_HEADERS)

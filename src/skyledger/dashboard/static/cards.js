@@ -1,0 +1,101 @@
+// The campaign's totals, one card for each site, and this site's registry nodes.
+
+import { createElement, createSiteLabel, getSiteClass, setChildren } from "./dom.js";
+import { formatCount, formatDuration, formatPercent, formatRate, formatTime } from "./format.js";
+
+function createFigure(name, ...values) {
+  const descriptions = values.map((value) => createElement("dd", "", value));
+  return createElement("div", "", createElement("dt", "", name), ...descriptions);
+}
+
+export function renderSummary({ status, throughput }) {
+  const frozenSuffix = status.stale ? " (frozen)" : "";
+  const createProgress = (name, count) =>
+    createFigure(
+      name + frozenSuffix,
+      formatPercent(count, status.total_job_count),
+      `${formatCount(count)} of ${formatCount(status.total_job_count)} jobs`,
+    );
+  const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+  const rate = sumValues(Object.values(throughput.jobs_per_s));
+  const refusedCount = sumValues(Object.values(status.sites).map((site) => site.refused_job_count));
+  setChildren(
+    "summary",
+    createProgress("Accepted", status.accepted_job_count),
+    createProgress("Done", status.done_job_count),
+    createFigure("Jobs per second", formatRate(rate), Object.keys(throughput.jobs_per_s).join(", ")),
+    createFigure("Estimated finish", ...describeFinish(status, throughput.remaining_s)),
+    createFigure(
+      `Reassigned jobs${frozenSuffix}`,
+      formatCount(status.reassigned_job_count),
+      `${formatCount(refusedCount)} late results refused`,
+    ),
+    createFigure(`Catalog rows${frozenSuffix}`, formatCount(status.catalog_row_count), "accepted"),
+  );
+}
+
+function describeFinish(status, remainingSeconds) {
+  if (["complete", "published"].includes(status.state)) return ["finished"];
+  if (remainingSeconds === null) return ["unknown"];
+  return [formatDuration(remainingSeconds), formatTime(status.time + remainingSeconds)];
+}
+
+export function renderSites({ status, throughput }) {
+  const cards = Object.entries(status.sites).map(([name, site]) =>
+    createElement(
+      "section",
+      `${getSiteClass(status, name)} ${site.stale ? "stale" : ""}`,
+      createElement("h3", "", createSiteLabel(status, name), ...createBadges(status, name)),
+      createProgressBar(site),
+      createSiteFigures(status, name, throughput.jobs_per_s[name]),
+    ),
+  );
+  setChildren("sites", ...cards);
+}
+
+function createBadges(status, name) {
+  const site = status.sites[name];
+  const badges = [
+    [site.stale, "warning", `stale for ${formatDuration(site.age_s)}`],
+    [status.stale && name === status.observer, "warning", "no ledger quorum"],
+    [site.fenced, "error", "fenced"],
+    [site.paused, "muted", "paused"],
+    [site.drain, "muted", site.drain],
+  ].filter(([isShown]) => isShown);
+  if (!badges.length) return [createElement("span", "badge good", "live")];
+  return badges.map(([, level, text]) => createElement("span", `badge ${level}`, text));
+}
+
+function createProgressBar({ accepted_job_count: accepted, done_job_count: done, owned_job_count: owned }) {
+  const counts = { "state-3": accepted, "state-2": done - accepted, "state-0": owned ? owned - done : 1 };
+  const segments = Object.entries(counts).map(([className, count]) => {
+    const segment = createElement("span", className);
+    segment.style.flexGrow = count;
+    return segment;
+  });
+  return createElement("div", "bar", ...segments);
+}
+
+function createSiteFigures(status, name, rate) {
+  const site = status.sites[name];
+  const figures = {
+    Owned: formatCount(site.owned_job_count),
+    Done: formatCount(name === status.observer ? status.local_done_job_count : site.done_job_count),
+    Accepted: formatCount(site.accepted_job_count),
+    Failed: createElement("span", site.failed_job_count ? "error" : "", formatCount(site.failed_job_count)),
+    "Jobs/s": rate === undefined ? "unknown" : formatRate(rate),
+    Workers: formatCount(site.worker_count),
+    Slots: formatCount(site.slot_count),
+    Stores: formatCount(site.store_count),
+  };
+  return createElement("dl", "", ...Object.entries(figures).map((figure) => createFigure(...figure)));
+}
+
+export function renderRegistryNodes({ registry_nodes: nodes }) {
+  const labels = Object.entries(nodes).map(([name, node]) => {
+    if (!node) return createElement("span", "error", `${name}: no answer`);
+    if (!node.registry.is_voter) return createElement("span", "warning", `${name}: recovering`);
+    return createElement("span", "muted", `${name}: ${node.registry.leader === name ? "leader" : "follower"}`);
+  });
+  setChildren("registry", ...labels);
+}

@@ -1,0 +1,41 @@
+// Builds DOM nodes. Strings only ever become text nodes or attribute values, so no data is parsed as markup.
+
+export function getElement(id) {
+  return document.getElementById(id);
+}
+
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+export function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+// Unchanged content stays in place, so that a text selection survives a refresh.
+export function setChildren(id, ...children) {
+  const element = getElement(id);
+  const replacement = element.cloneNode();
+  replacement.append(...children);
+  if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
+}
+
+export function createTable(headings, rows, emptyMessage) {
+  if (!rows.length) return createElement("p", "muted", emptyMessage);
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  return createElement("table", "", createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+}
+
+export function getSiteClass(status, site) {
+  return `site-${Object.keys(status.sites).indexOf(site)}`;
+}
+
+export function createSiteLabel(status, site) {
+  return createElement("span", `swatch ${getSiteClass(status, site)}`, site);
+}

@@ -1,0 +1,1 @@
+"""Serves published catalogs over HTTP, as HATS files and through IVOA Simple Cone Search."""

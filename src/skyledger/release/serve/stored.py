@@ -1,0 +1,115 @@
+"""Releases in the stores. Every file is resolved from the release's ledger entry (R10)."""
+
+import asyncio
+import logging
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from skyledger.client.mirror import update_ledger
+from skyledger.client.operator import OperatorClient
+from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
+from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.manifest import Manifest, OutputLocations
+from skyledger.ledger.state import Campaign, Ledger
+from skyledger.net.rpc import RpcError
+from skyledger.plan.arrays import IntArray
+from skyledger.plan.search import find_shard_cells
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.records import BlockRecord, Release
+from skyledger.release import hats
+from skyledger.release.serve.cache import LoadingCache
+from skyledger.release.serve.catalog import CatalogFile
+from skyledger.system.disk import Buffer
+from skyledger.system.errors import SkyledgerError
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 2.0
+MAX_INDEXED_PATCHES = 1 << 20  # Each takes 60 bytes.
+
+
+class _ShardIndex(NamedTuple):
+    patches: IntArray  # Ascending, by job.
+    locations: OutputLocations
+
+
+class StoredRelease:
+    """Reads a shard's manifest when one of its leaves is first requested, so opening it reads nothing."""
+
+    def __init__(
+        self, client: OperatorClient, campaign: Campaign, release: Release, indexes: LoadingCache[_ShardIndex]
+    ) -> None:
+        self.campaign = campaign.name
+        self.root_digest = release.root_digest.hex()
+        self._client = client
+        self._records = campaign.records
+        self._documents = release.documents
+        self._indexes = indexes
+        self._shard_starts, _ = find_shard_cells(campaign.graph).compute_cell_ranges(INDEX_ORDER)
+
+    async def open_document(self, path: str) -> CatalogFile:
+        file = self._documents[path]
+        return self._open_range(file, 0, file.size, tuple(self._client.cluster.sites))
+
+    async def open_leaf(self, patch: int, order: int) -> CatalogFile | None:
+        shard = int(self._shard_starts.searchsorted(patch << 2 * (INDEX_ORDER - order), "right")) - 1
+        if shard < 0:
+            return None
+        record = self._records[shard]
+        index = await self._indexes.get_value((self.campaign, shard), partial(self._read_index, record))
+        job, stop = index.patches.searchsorted([patch, patch + 1])
+        if job == stop or not index.locations.outputs[CATALOG_OUTPUT].size[job]:
+            return None
+        return self._open_range(*index.locations.get_range(CATALOG_OUTPUT, job), record.holders)
+
+    async def _read_index(self, record: BlockRecord) -> _ShardIndex:
+        assert record.seal is not None
+        manifest = Manifest(await self._client.stores.read_file(record.seal.manifest, record.holders))
+        patches = convert_to_numpy(manifest.read_columns(["patch"])["patch"], np.int64)
+        return _ShardIndex(patches, manifest.read_locations([CATALOG_OUTPUT]))
+
+    def _open_range(self, file: FileRef, start: int, total_size: int, sites: tuple[str, ...]) -> CatalogFile:
+        async def read_range(offset: int, size: int) -> Buffer:
+            return (await self._client.stores.read_ranges([(file, start + offset, size)], sites))[0]
+
+        return CatalogFile(total_size, read_range)
+
+
+class ReleaseWatcher:
+    """Keeps `releases` equal to the ledger's releases that have a catalog."""
+
+    def __init__(self, client: OperatorClient, tasks: asyncio.TaskGroup) -> None:
+        self.releases: dict[str, StoredRelease] = {}
+        self._client = client
+        self._ledger = Ledger()
+        self._indexes = LoadingCache[_ShardIndex](
+            tasks, MAX_INDEXED_PATCHES, lambda index: len(index.patches)
+        )
+
+    async def run(self) -> None:
+        """A release is immutable, so the known ones stay served while no registry answers."""
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            try:
+                await self.update_releases()
+            except SkyledgerError as error:
+                logger.warning("cannot check for new releases: %s", error)
+
+    async def update_releases(self) -> None:
+        await self._update_ledger()
+        for name, campaign in self._ledger.campaigns.items():
+            release = campaign.header.release
+            if release and hats.PROPERTIES_PATH in release.documents and name not in self.releases:
+                self.releases[name] = StoredRelease(self._client, campaign, release, self._indexes)
+                logger.info("serving the release of campaign %s", name, extra={"campaign": name})
+
+    async def _update_ledger(self) -> None:
+        failures = []
+        for site in dict.fromkeys([self._client.site, *self._client.cluster.sites]):
+            try:
+                return await update_ledger(self._ledger, self._client, site)
+            except RpcError as error:
+                failures.append(f"{site}: {error}")
+        raise SkyledgerError(f"no site's registry answers ({'; '.join(failures)})")

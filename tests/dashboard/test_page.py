@@ -1,0 +1,83 @@
+"""The page in headless Chromium, showing the views of a simulated outage."""
+
+import re
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from skyledger.dashboard.server import build_application
+from skyledger.net.http import open_http_server
+from tests.dashboard.conftest import FAILURE_CAUSE
+from tests.net.http_thread import serve_in_thread
+
+CHROMIUM_PATH = shutil.which("chromium")
+
+pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
+
+
+@pytest.fixture
+def page():
+    # Playwright runs an event loop in this thread, so it must not outlive the test.
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=CHROMIUM_PATH, args=["--disable-gpu"]).new_page()
+        expect.set_options(timeout=30_000)
+        yield page
+
+
+def check_idle_page(page):
+    expect(page.locator("#state")).to_have_text("no campaign")
+    expect(page.locator("#sites section")).to_have_count(3)
+
+
+def check_stale_page(page):
+    expect(page.locator("#alerts")).to_contain_text("northmoor has been silent for")
+    expect(page.locator("#sites .stale h3")).to_have_text(re.compile(r"northmoor.*stale for \d+ s"))
+    expect(page.locator("#shards .site-2").first).to_be_visible()
+    expect(page.locator("#stale-shards")).to_be_visible()
+    expect(page.locator("#links .warning")).to_have_count(2)
+
+
+def check_fenced_page(page):
+    expect(page.locator("#sites .site-2.stale")).to_contain_text("fenced")
+    expect(page.locator("#moves")).to_contain_text("fence")
+    expect(page.locator("#stale-shards")).to_be_hidden()
+    expect(page.locator("#checklist tr", has_text="No failed jobs").locator(".warning")).to_have_text("no")
+    expect(page.locator("#failures")).to_contain_text(FAILURE_CAUSE)
+    expect(page.locator("img")).to_have_count(0)
+
+
+def check_cut_off_page(page):
+    expect(page.locator("#alerts")).to_contain_text("northmoor has no ledger quorum")
+    expect(page.locator("#summary")).to_contain_text("Accepted (frozen)")
+    expect(page.locator("#sites .site-0.stale")).to_be_visible()
+
+
+def check_leaderless_page(page):
+    expect(page.locator("#alerts")).to_contain_text("The figures below are from")
+    expect(page.locator("main")).to_have_class("outdated")
+    expect(page.locator("#registry .error")).to_have_count(2)
+
+
+def test_page_follows_an_outage_without_a_reload(page, snapshots):
+    checks = {
+        "idle": check_idle_page,
+        "stale": check_stale_page,
+        "cut off": check_cut_off_page,
+        "leaderless": check_leaderless_page,
+        "fenced": check_fenced_page,
+    }
+    poller, errors, urls = SimpleNamespace(**vars(snapshots["idle"])), [], []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on("console", lambda message: errors.append(message.text))
+    page.on("request", lambda request: urls.append(request.url))
+    with serve_in_thread(open_http_server(build_application(poller), "127.0.0.1", 0)) as base_url:
+        page.goto(base_url)
+        for name, check_page in checks.items():
+            poller.sky_map, poller.view = snapshots[name].sky_map, snapshots[name].view
+            check_page(page)
+        assert "skyledger_registry_up 1" in page.request.get(f"{base_url}metrics").text()
+        assert errors == []
+        assert all(url.startswith(base_url) for url in urls)
+    expect(page.locator("#alerts")).to_contain_text("This page is outdated")

@@ -1,0 +1,74 @@
+import numpy as np
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from skyledger.dashboard.metrics import encode_metrics
+from skyledger.dashboard.rates import MAX_SAMPLES, RateHistory
+from skyledger.dashboard.skymap import build_sky_map
+from skyledger.plan.builder import _compute_shard_centers
+from skyledger.plan.graph import BlockGraph
+from skyledger.plan.search import find_cone_cells
+from skyledger.plan.shards import Shards
+
+
+def build_cone_map(ra, dec, radius, order):
+    cells = find_cone_cells(ra, dec, radius, order)
+    graph = BlockGraph(_compute_shard_centers(Shards(cells, np.full(len(cells), order))), [], [])
+    sky_map = build_sky_map("dr1", graph)
+    outlines = [[point.split(",") for point in outline.split()] for outline in sky_map.outlines]
+    return np.array(sky_map.centers).T, np.array(outlines, float).T
+
+
+@pytest.mark.parametrize("cone", [(0, -26, 4, 6), (0, -90, 30, 4), (0, -90, 97, 3), (0, 0, 180, 2)])
+def test_map_is_equal_area_across_ra_zero_and_the_poles(cone):
+    _, (x, y) = build_cone_map(*cone)
+    areas = (x * np.roll(y, 1, axis=0) - y * np.roll(x, 1, axis=0)).sum(axis=0)
+    assert areas == pytest.approx(np.median(areas), rel=0.15)
+
+
+def test_map_has_east_left_and_north_up():
+    (ra, dec), (x, y) = build_cone_map(150, 2, 5, 5)
+    assert x[:, ra.argmax()].mean() < x[:, ra.argmin()].mean()
+    assert y[:, dec.argmax()].mean() < y[:, dec.argmin()].mean()
+
+
+def test_rates_ignore_a_fence_and_the_return_of_a_stale_site():
+    history = RateHistory()
+    for index, count in enumerate([1000, 1100, None, 9000, 50, 250]):
+        history.record_counts(10.0 * index, {} if count is None else {"lyra": count})
+    assert history.compute_rates("lyra") == [10, 0, 0, 0, 20]
+
+
+def test_history_is_bounded_and_keeps_its_start():
+    history = RateHistory()
+    for second in range(20_000):
+        history.record_counts(second, {"lyra": 3 * second})
+    assert MAX_SAMPLES // 2 <= len(history.samples) <= MAX_SAMPLES
+    assert (history.samples[0].time, history.compute_recent_rate("lyra")) == (0, 3)
+
+
+def read_metrics(snapshot):
+    families = text_string_to_metric_families(encode_metrics(snapshot.view).decode())
+    return {
+        " ".join([sample.name.removeprefix("skyledger_"), *sample.labels.values()]): sample.value
+        for family in families
+        for sample in family.samples
+    }
+
+
+def test_metrics_follow_an_outage(snapshots):
+    metrics, status = read_metrics(snapshots["fenced"]), snapshots["fenced"].view.status
+    assert (metrics["site_stale northmoor"], metrics["site_fenced northmoor"]) == (1, 1)
+    assert (metrics["site_stale lyra"], metrics["view_stale"]) == (0, 0)
+    assert metrics["done_jobs"] == status.done_job_count > 0
+    assert read_metrics(snapshots["cut off"])["view_stale"] == 1
+    assert "remaining_seconds" not in read_metrics(snapshots["cut off"])
+
+
+def test_metrics_omit_old_counts_without_a_registry_leader(snapshots):
+    assert read_metrics(snapshots["leaderless"]) == {
+        "registry_up": 0,
+        "registry_node_up northmoor-registry-0": 1,
+        "registry_node_up northmoor-registry-1": 0,
+        "registry_node_up northmoor-registry-2": 0,
+    }

@@ -1,0 +1,179 @@
+"""Astronomers' clients read the catalog server, from an export and from the stores."""
+
+import asyncio
+import contextlib
+import shutil
+
+import pyarrow as pa
+import pytest
+import pyvo
+import requests
+
+from skyledger.ledger.state import Campaign
+from skyledger.release.publish import publish_release
+from skyledger.release.serve import cone, responses
+from skyledger.release.serve.cache import ByteSemaphore, LoadingCache
+from skyledger.release.serve.exported import ExportedRelease
+from skyledger.release.serve.server import open_catalog_server
+from skyledger.release.serve.stored import StoredRelease
+from skyledger.store.concurrency import gather_results
+from skyledger.system.errors import InputError
+from tests.net.http_thread import serve_in_thread
+from tests.release.campaigns import FakeCampaign
+from tests.release.test_hats import CONES, compute_separations
+
+PARTITIONS_PATH = "catalog/partition_info.csv"
+
+
+@contextlib.asynccontextmanager
+async def open_server(create_release):
+    async with asyncio.TaskGroup() as tasks:
+        releases = {"dr1": create_release(tasks)}
+        async with open_catalog_server(releases, tasks, "127.0.0.1", 0, cache_bytes=40_000) as url:
+            yield f"{url}dr1"
+
+
+@pytest.fixture(scope="module", params=["export", "stores"])
+def url(request, plan, intact_release):
+    def create_release(tasks):
+        if request.param == "export":
+            return ExportedRelease(intact_release)
+        campaign = Campaign(client.spec, 1)
+        campaign.records = client.blocks
+        return StoredRelease(client, campaign, client.release, LoadingCache(tasks, 2, lambda _: 1))
+
+    client = FakeCampaign(plan)
+    asyncio.run(publish_release(client))
+    client.stores.dead_site = "northmoor"
+    with serve_in_thread(open_server(create_release)) as url:
+        yield url
+
+
+def select_fluxes(campaign, ra, dec, radius):
+    table = pa.concat_tables(campaign.catalogs)
+    separations = compute_separations(table["ra"].to_numpy(), table["dec"].to_numpy(), ra, dec)
+    return sorted(table["flux"].to_numpy()[separations < radius])
+
+
+def test_every_file_equals_the_export(url, intact_release, monkeypatch):
+    monkeypatch.setattr(responses, "CHUNK_BYTES", 1000)
+    paths = [path for path in (intact_release / "catalog").rglob("*") if path.is_file()]
+    assert len(paths) > 10
+    for path in paths:
+        assert requests.get(f"{url}/{path.relative_to(intact_release)}").content == path.read_bytes()
+
+
+def test_paths_outside_the_catalog_are_not_found(url, plan):
+    empty_patch = next(patch for patch in plan.patches if patch % 7 == 1)
+    leaves = [f"Norder=4/Dir=0/Npix={patch}.parquet" for patch in (0, 1500, empty_patch, 9999)]
+    leaves.append(f"Norder=5/Dir=0/Npix={plan.patches[0]}.parquet")
+    for path in ["plan.bin", "catalog/..%2Fplan.bin", *(f"catalog/dataset/{leaf}" for leaf in leaves)]:
+        response = requests.get(f"{url}/{path}")
+        assert (response.status_code, response.headers["Cache-Control"]) == (404, "no-store")
+    assert requests.get(f"{url}2/{PARTITIONS_PATH}").status_code == 404
+    assert requests.put(f"{url}/{PARTITIONS_PATH}").status_code == 405
+
+
+def test_byte_ranges(url, intact_release):
+    path = max((intact_release / "catalog").rglob("*.parquet"))
+    leaf_url, contents = f"{url}/{path.relative_to(intact_release)}", path.read_bytes()
+    for byte_range, status, expected in [
+        ("4-11", 206, contents[4:12]),
+        ("-8", 206, contents[-8:]),
+        ("100-", 206, contents[100:]),
+        ("100-99999999", 206, contents[100:]),
+        ("-99999999", 206, contents),
+        ("0-1,4-5", 200, contents),
+    ]:
+        response = requests.get(leaf_url, headers={"Range": f"bytes={byte_range}"})
+        assert (response.status_code, response.content) == (status, expected)
+    response = requests.get(leaf_url, headers={"Range": f"bytes={len(contents)}-"})
+    assert (response.status_code, response.headers["Content-Range"]) == (416, f"bytes */{len(contents)}")
+
+
+def test_cache_validators_and_cors(url, intact_release):
+    file_url = f"{url}/{PARTITIONS_PATH}"
+    headers = requests.head(file_url).headers
+    assert int(headers["Content-Length"]) == (intact_release / PARTITIONS_PATH).stat().st_size
+    assert "immutable" in headers["Cache-Control"]
+    assert headers["Access-Control-Allow-Origin"] == "*"
+    assert requests.options(file_url).headers["Access-Control-Allow-Headers"] == "*"
+    for conditions, status in [
+        ({"If-None-Match": headers["ETag"]}, 304),
+        ({"If-None-Match": '"other"'}, 200),
+        ({"If-Match": '"other"'}, 412),
+        ({"If-Range": headers["ETag"], "Range": "bytes=0-1"}, 206),
+        ({"If-Range": '"other"', "Range": "bytes=0-1"}, 200),
+    ]:
+        assert requests.get(file_url, headers=conditions).status_code == status
+
+
+@pytest.mark.filterwarnings("ignore:The inplace keyword")
+def test_lsdb_matches_brute_force(url, campaign):
+    catalog = pytest.importorskip("lsdb").open_catalog(requests.get(url).json()["hats_url"])
+    for ra, dec, radius in CONES[1:3]:
+        found = catalog.cone_search(ra, dec, radius * 3600).compute()
+        assert sorted(found["flux"]) == select_fluxes(campaign, ra, dec, radius) != []
+
+
+def test_pyvo_matches_brute_force(url, campaign):
+    service = pyvo.dal.SCSService(requests.get(url).json()["cone_search_url"])
+    for ra, dec, radius in [*CONES, (0.0, 45.0, 46.0)]:
+        found = service.search((ra, dec), radius)
+        assert sorted(found["flux"]) == select_fluxes(campaign, ra, dec, radius) != []
+    assert (found[0].id, found[0].pos.dec.deg) == (found[0]["object_id"], found[0]["dec"])
+    assert found.to_table()["ra"].unit == "deg"
+    assert len(service.search((180, 0), 1)) == 0
+
+
+def test_verbosity_selects_columns_and_names_ignore_case(url):
+    replies = [requests.get(f"{url}/cone?ra=0&Dec=0&sr=0&other=1&verb={level}").text for level in (1, 2, 3)]
+    assert [reply.count("<FIELD ") for reply in replies] == [3, 5, 7]
+
+
+@pytest.mark.parametrize(
+    ("parameters", "message"),
+    [
+        ({"RA": []}, "RA: expected one value, got 0"),
+        ({"RA": [1, 2]}, "RA: expected one value, got 2"),
+        ({"RA": '"<&'}, "got '\"<&'"),
+        ({"DEC": 91}, "DEC: expected decimal degrees from -90 to 90"),
+        ({"SR": "nan"}, "SR: expected"),
+        ({"SR": 90}, "SR: expected decimal degrees from 0 to 58.63"),
+        ({"SR": 5}, "over 10 rows"),
+        ({"VERB": 1.5}, "VERB: expected an integer"),
+    ],
+)
+def test_bad_query_is_reported_in_a_votable(url, monkeypatch, parameters, message):
+    monkeypatch.setattr(cone, "MAX_RESULT_VALUES", 70)
+    query = requests.Request("GET", f"{url}/cone", params={"RA": 0, "DEC": 0, "SR": 0} | parameters).prepare()
+    with pytest.raises(pyvo.dal.DALQueryError, match=message):
+        pyvo.dal.SCSResults.from_result_url(query.url)
+
+
+def test_missing_leaf_is_an_error_instead_of_an_empty_result(release_copy):
+    path = next(release_copy.glob("catalog/**/*.parquet"))
+    shutil.rmtree(path.parent)
+    with serve_in_thread(open_server(lambda _: ExportedRelease(release_copy))) as url:
+        assert requests.get(f"{url}/{path.relative_to(release_copy)}").status_code == 503
+        response = requests.get(f"{url}/cone?RA=0&DEC=0&SR=1")
+        assert (response.status_code, 'name="Error"' in response.text) == (503, True)
+
+
+def test_directory_without_a_release_is_bad_input(tmp_path):
+    with pytest.raises(InputError, match="not an exported release"):
+        ExportedRelease(tmp_path)
+
+
+def test_byte_semaphore_bounds_concurrent_reservations():
+    semaphore, reserved_sizes, totals = ByteSemaphore(10), [], []
+
+    async def hold_reservation(size):
+        async with semaphore.reserve_bytes(size):
+            reserved_sizes.append(size)
+            totals.append(sum(reserved_sizes))
+            await asyncio.sleep(0)
+            reserved_sizes.remove(size)
+
+    asyncio.run(gather_results(map(hold_reservation, [4, 5, 30, 1])))
+    assert totals == [4, 9, 30, 1]
