@@ -38,7 +38,7 @@ def test_unknown_keys_are_bad_input(expander):
 
 
 def test_plan_cache_is_used_only_while_intact(expander, tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setenv("SKYLEDGER_CACHE", str(tmp_path))
     campaign = FakeCampaign(expander.plan)
     asyncio.run(load_plan(campaign, campaign.spec))
     (path,) = get_cache_directory().iterdir()

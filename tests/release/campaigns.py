@@ -5,17 +5,18 @@ import functools
 import hashlib
 from dataclasses import dataclass, field
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
 
 from skyledger.config.campaign import CampaignConfig, ExposuresConfig, Policy, SkyConfig
-from skyledger.config.cluster import ClusterConfig, SiteConfig
+from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.manifest import build_manifest
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
-from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_positions
@@ -26,6 +27,8 @@ from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, Ow
 from skyledger.protocol.storage import SealRequest
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
+from skyledger.release.service import ReleaseService
+from skyledger.store.peers import StorePeers
 from skyledger.system.errors import ReleaseRefusedError
 
 NAME = "dr1"
@@ -34,6 +37,10 @@ POINTINGS = [(0.0, 0.0), (358.0, 0.8), (10.0, 89.7), (200.0, -89.9)]
 EXCLUDED_DETECTOR = 94
 PATCH_ORDER = 4
 ROWS_PER_PATCH = 100
+
+CLUSTER = ClusterConfig(
+    {site: SiteConfig((), tuple(f"{site}-{index}.invalid:1" for index in range(2))) for site in SITES}
+)
 
 _get_expander = functools.cache(PlanExpander)
 
@@ -55,6 +62,24 @@ class FakeStores:
     files: dict[FileRef, bytes] = field(default_factory=dict)
     holders: dict[FileRef, tuple[str, ...]] = field(default_factory=dict)
     dead_site: str | None = None
+
+    identity = Identity(SITES[0], Role.OPERATOR)
+
+    def __post_init__(self):
+        """This object is also the `Network` through which tasks reach a `ReleaseService`."""
+        self.peers, self._handlers = StorePeers(self, CLUSTER), {}
+
+    def register_handler(self, method, handler):
+        self._handlers[method] = handler
+
+    async def call(self, target, method, request, **options):
+        if CLUSTER.nodes[target].site == self.dead_site:
+            raise RpcError(ErrorCode.UNREACHABLE, f"{target} is down")
+        ReleaseService(target, self).register_handlers(self)
+        return await self._handlers[method](self.identity, request)
+
+    async def read_document(self, file, near_store):
+        return await self.read_file(file, SITES)
 
     def add_files(self, files, holders):
         for file, contents in files:
@@ -79,7 +104,7 @@ class FakeCampaign:
     """Runs and accepts every block. Subclasses override the `make` methods to produce wrong results."""
 
     site = SITES[0]
-    cluster = ClusterConfig(dict.fromkeys(SITES, SiteConfig((), ())))
+    cluster = CLUSTER
 
     def __init__(self, plan: Plan) -> None:
         self.plan = plan
@@ -100,6 +125,10 @@ class FakeCampaign:
     async def get_records(self, campaign=None):
         blocks = [self.blocks[block] for block in sorted(self.blocks)]
         return CampaignRecords(self.spec, blocks, self.history, self.release, None)
+
+    async def get_status(self, campaign=None):
+        sites = {site: SimpleNamespace(stale=site == self.stores.dead_site) for site in SITES}
+        return SimpleNamespace(stale=False, sites=sites)
 
     async def commit_release(self, campaign, release):
         reasons = [

@@ -1,22 +1,32 @@
+import asyncio
 import dataclasses
 import hashlib
+import io
 import json
 import random
 import shutil
 
+import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from skyledger.formats.catalog import encode_leaf
 from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import BlockRecord
+from skyledger.release.audit.leaves import check_leaf
+from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
-from tests.release.campaigns import FakeCampaign
+from skyledger.release.verify_cluster import verify_stored_release
+from tests.release.campaigns import PATCH_ORDER, ROWS_PER_PATCH, FakeCampaign
 
 FILE_PATTERNS = [
     "release.json",
     "plan.bin",
     "ownership.json",
+    "operations.json",
     "exclusions.jsonl",
     "catalog/hats.properties",
     "catalog/partition_info.csv",
@@ -49,7 +59,10 @@ def assert_tampering_detected(directory):
 
 
 def get_first_problem(campaign, tmp_path):
-    return verify_release(campaign.publish_and_export(tmp_path / "release")).problems[0]
+    """The offline verification and that on the stores must agree."""
+    report = verify_release(campaign.publish_and_export(tmp_path / "release"))
+    assert asyncio.run(verify_stored_release(campaign))[0] == report
+    return report.problems[0]
 
 
 @pytest.mark.parametrize("process_count", [1, 2])
@@ -116,6 +129,54 @@ def test_every_summary_field_is_checked(release_copy):
         path.write_text(json.dumps(summary | {name: value * 2}, indent=2) + "\n")
         regenerate_checksums(release_copy)
         assert str(value * 2) in verify_release(release_copy).problems[0]
+
+
+def test_stores_verify_an_intact_release_with_a_dead_site(campaign, intact_release):
+    asyncio.run(publish_release(campaign))
+    campaign.stores.dead_site = "westhaven"
+    assert asyncio.run(verify_stored_release(campaign))[0] == verify_release(intact_release)
+    assert "root_digest" in asyncio.run(verify_stored_release(campaign, root_digest="0" * 64))[0].problems[0]
+
+
+def test_stores_detect_a_changed_pack_and_a_lost_manifest(campaign):
+    asyncio.run(publish_release(campaign))
+    files = campaign.stores.files
+    pack = next(file for file in files if file.kind == FileKind.PUBLISHED)
+    files[pack] = b"?" + files[pack][1:]
+    assert "SHA-256" in asyncio.run(verify_stored_release(campaign))[0].problems[0]
+    manifest = campaign.blocks[len(campaign.blocks) - 1].seal.manifest
+    del files[manifest]
+    assert str(manifest) in asyncio.run(verify_stored_release(campaign))[0].problems[0]
+
+
+def test_stores_detect_a_wrong_count_in_the_ledger(campaign):
+    record = campaign.blocks[0]
+    campaign.blocks[0] = replace(record, seal=replace(record.seal, output_row_count=0))
+    asyncio.run(publish_release(campaign))
+    assert "output_row_count" in asyncio.run(verify_stored_release(campaign))[0].problems[0]
+
+
+@pytest.mark.parametrize(
+    ("column", "change", "message"),
+    [
+        ("patch", 1, "patch of row 7"),
+        ("object_id", 1, "object_id of row 7"),
+        ("_healpix_29", 1 << 55, "contains _healpix_29 of row 7"),
+        ("dec", 1e-5, "of row 7 are outside"),
+        ("ra", np.nan, "row 7 has ra = nan"),
+        ("dec", 1e-7, None),  # Into an adjacent cell, as another machine's libm may round.
+    ],
+)
+def test_every_catalog_row_is_checked(campaign, column, change, message):
+    table = pq.read_table(pa.BufferReader(encode_leaf(campaign.make_catalog(2), 2, PATCH_ORDER).contents))
+    values, schema, sink = table[column].to_numpy().copy(), table.schema, io.BytesIO()
+    values[7] += change
+    pq.write_table(table.set_column(schema.get_field_index(column), schema.field(column), [values]), sink)
+    if message is None:
+        assert check_leaf(sink.getvalue(), 2, PATCH_ORDER, schema) == ROWS_PER_PATCH
+    else:
+        with pytest.raises(ValueError, match=message):
+            check_leaf(sink.getvalue(), 2, PATCH_ORDER, schema)
 
 
 # The remaining releases have consistent digests: they are what a defect in the cluster would publish.
@@ -191,7 +252,7 @@ def test_expansion_that_repeats_a_job_fails_the_recount(plan, tmp_path, monkeypa
         images.detector[images.detector == 0] = 1
     monkeypatch.setattr(PlanExpander, "expand_shard", lambda self, shard: shards[shard])
     monkeypatch.setattr(PlanExpander, "expand_image_block", lambda self, block: blocks[block])
-    assert "756 image jobs, 752 distinct" in get_first_problem(FakeCampaign(plan), tmp_path)
+    assert "756 image jobs are not one for each" in get_first_problem(FakeCampaign(plan), tmp_path)
 
 
 @pytest.mark.parametrize(("epoch", "message"), [(3, "the history ends with"), (2, "from epoch 2 to 2")])

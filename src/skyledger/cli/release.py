@@ -1,10 +1,13 @@
-"""`skyledger release check|publish|export` and `skyledger verify`."""
+"""`skyledger release check|publish|export|verify` and `skyledger verify`."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import Annotated, TypeVar
 
 import typer
+from msgspec.structs import asdict
+from rich.filesize import decimal as format_bytes
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
@@ -17,15 +20,22 @@ from skyledger.cli.common import (
     run_coroutine,
 )
 from skyledger.client.operator import OperatorClient
+from skyledger.protocol.records import Release
+from skyledger.release.audit.release import VerificationReport
 from skyledger.release.export import export_release
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.publish import check_release, publish_release
 from skyledger.release.verify import verify_release
+from skyledger.release.verify_cluster import Progress, verify_stored_release
+from skyledger.release.waiting import publish_when_complete
+from skyledger.system.errors import InputError
 
 ResultT = TypeVar("ResultT")
 
 MAX_PRINTED_PROBLEMS = 50
+PROGRESS_INTERVAL_S = 2.0
 
+RootDigestOption = Annotated[str | None, typer.Option(help="Expected root digest, in hexadecimal.")]
 
 release_app = typer.Typer(name="release", help="Check, publish and export a release.", no_args_is_help=True)
 app = typer.Typer()
@@ -52,10 +62,26 @@ def run_publish(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     campaign: CampaignOption = None,
+    wait: Annotated[
+        bool,
+        typer.Option("--wait", help="Wait until the campaign is complete, and retry transient failures."),
+    ] = False,
+    timeout_s: Annotated[
+        float | None,
+        typer.Option("--timeout", min=0, help="Seconds after which --wait ends. Default: never."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Commit the release to the ledger, or list every reason for refusing it."""
-    release = _run_as_operator(cluster_path, site, lambda client: publish_release(client, campaign))
+    if timeout_s is not None and not wait:
+        raise InputError("--timeout requires --wait")
+
+    async def publish_campaign(client: OperatorClient) -> Release:
+        if wait:
+            return await publish_when_complete(client, campaign, _print_diagnostic, timeout_s)
+        return await publish_release(client, campaign)
+
+    release = _run_as_operator(cluster_path, site, publish_campaign)
     if as_json:
         print_json({"root_digest": release.root_digest.hex()})
     else:
@@ -80,10 +106,40 @@ def run_export(
         print(f"Exported {_format_summary(summary)}")
 
 
+@release_app.command("verify")
+def run_cluster_verify(
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    root_digest: RootDigestOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Make the stores read back and check every manifest and catalog row of the published release."""
+    printed_at_s = 0.0
+
+    def print_progress(progress: Progress) -> None:
+        nonlocal printed_at_s
+        if progress.elapsed_s >= printed_at_s + PROGRESS_INTERVAL_S:
+            printed_at_s = progress.elapsed_s
+            _print_diagnostic(_format_progress(progress))
+
+    verify_campaign = partial(
+        verify_stored_release, campaign=campaign, root_digest=root_digest, report_progress=print_progress
+    )
+    report, progress = _run_as_operator(cluster_path, site, verify_campaign)
+    if as_json:
+        print_json(asdict(report) | asdict(progress))
+    else:
+        print(_format_progress(progress))
+        _print_report(report)
+    if report.problems:
+        raise typer.Exit(1)
+
+
 @app.command("verify")
 def run_verify(
     release_directory: Annotated[Path, typer.Argument(help="An exported release.")],
-    root_digest: Annotated[str | None, typer.Option(help="Expected root digest, in hexadecimal.")] = None,
+    root_digest: RootDigestOption = None,
     process_count: Annotated[
         int | None, typer.Option("--processes", min=1, help="Process count. Default: up to one per core.")
     ] = None,
@@ -93,11 +149,8 @@ def run_verify(
     report = verify_release(release_directory, root_digest=root_digest, process_count=process_count)
     if as_json:
         print_json(report)
-    elif report.summary is not None:
-        print(f"Verified {_format_summary(report.summary)}")
     else:
-        print(*report.problems[:MAX_PRINTED_PROBLEMS], sep="\n")
-        print(f"Verification failed. Problems found: {len(report.problems):,}")
+        _print_report(report)
     if report.problems:
         raise typer.Exit(1)
 
@@ -110,6 +163,27 @@ def _run_as_operator(
             return await operation(client)
 
     return run_coroutine(run_operation())
+
+
+def _print_diagnostic(message: str) -> None:
+    typer.echo(message, err=True)
+
+
+def _print_report(report: VerificationReport) -> None:
+    if report.summary is not None:
+        print(f"Verified {_format_summary(report.summary)}")
+    else:
+        print(*report.problems[:MAX_PRINTED_PROBLEMS], sep="\n")
+        print(f"Verification failed. Problems found: {len(report.problems):,}")
+
+
+def _format_progress(progress: Progress) -> str:
+    return (
+        f"Checked {progress.verified_shard_count:,} of {progress.shard_count:,} shards "
+        f"on {progress.store_count:,} stores in {progress.elapsed_s:.1f} s: "
+        f"{format_bytes(progress.read_bytes)}, {progress.catalog_row_count:,} catalog rows, "
+        f"{progress.patch_input_count:,} patch inputs"
+    )
 
 
 def _format_summary(summary: ReleaseSummary) -> str:

@@ -33,7 +33,8 @@ async def load_plan(client: OperatorClient, spec: PlanOwner) -> Plan:
 
 
 def get_cache_directory() -> Path:
-    return Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "skyledger", "plans")
+    user_directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    return Path(os.environ.get("SKYLEDGER_CACHE") or f"{user_directory}/skyledger", "plans")
 
 
 def _read_cached_plan(digest: bytes) -> bytes | None:

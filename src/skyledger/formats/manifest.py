@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -74,10 +75,30 @@ class Manifest:
             self.header = msgspec.json.decode(header, type=ManifestHeader)
         except (KeyError, OSError, pa.ArrowException, msgspec.DecodeError) as error:
             raise ValueError(f"not a {HEADER_KEY.decode()} file: {error}") from error
+        self._contents = contents
         self.job_count: int = self._file.metadata.num_rows
 
     def read_columns(self, names: Sequence[str]) -> pa.Table:
         return self._file.read(names, use_threads=False)
+
+    def read_all_columns(self) -> pa.Table:
+        """String columns are dictionary-encoded, which is several times faster."""
+        strings = [field.name for field in self._file.schema_arrow if pa.types.is_string(field.type)]
+        file = pq.ParquetFile(
+            pa.BufferReader(self._contents),
+            metadata=self._file.metadata,
+            read_dictionary=strings,
+            pre_buffer=False,
+        )
+        return file.read(use_threads=False)
+
+    def read_image_keys(self) -> tuple[NDArray[Any], NDArray[np.int16]]:
+        """Return the exposure id and the detector of each image job."""
+        ids, detectors = self.read_columns(["exposure_id", "detector"]).columns
+        exposure_ids = (
+            np.array(ids.to_pylist()) if pa.types.is_string(ids.type) else convert_to_numpy(ids, np.int64)
+        )
+        return exposure_ids, convert_to_numpy(detectors, np.int16)
 
     def read_locations(self, names: Sequence[str]) -> OutputLocations:
         """Locate the outputs `names`, of which there is at least one."""

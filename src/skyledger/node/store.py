@@ -12,6 +12,7 @@ from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.protocol.storage import HEARTBEAT_INTERVAL_S, SEND_HEARTBEAT, StoreHeartbeat
 from skyledger.protocol.store import CACHE_DOCUMENT, HOLD_BLOCKS, HOLD_FILES, READ_LOCATIONS, SEAL_BLOCK
+from skyledger.release.service import ReleaseService
 from skyledger.store.cleanup import Cleaner
 from skyledger.store.client import StoreClient
 from skyledger.store.documents import DocumentCache
@@ -51,11 +52,14 @@ async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: D
         network.register_handler(READ_LOCATIONS, LocationServer(tasks, client).read_locations)
         documents = DocumentCache(tasks, name, client, inventory, receiver)
         network.register_handler(CACHE_DOCUMENT, documents.cache_document)
+        releases = ReleaseService(name, client)
+        releases.register_handlers(network)
 
         fetcher.start_links(name)
         tasks.create_task(cleaner.run_deletions())
         tasks.create_task(cleaner.run_sweeps())
         tasks.create_task(run_scrub(inventory, random))
+        tasks.create_task(releases.evict_idle_plans())
         leader = LeaderClient(network, cluster.list_nodes(network.identity.site, Role.REGISTRY))
         await _send_heartbeats(name, leader, inventory, receiver, fetcher, cleaner)
 

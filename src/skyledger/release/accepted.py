@@ -1,21 +1,20 @@
 """A campaign's accepted manifests, as the ledger names them and the stores hold them."""
 
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+import asyncio
+from collections.abc import Iterable, Mapping, Sequence
 
-from skyledger.protocol.files import FileRef, Seal
+from skyledger.client.operator import OperatorClient
+from skyledger.plan.plan import Plan, decode_plan
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.operator import CampaignRecords
+from skyledger.protocol.records import CampaignSpec, Release
+from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
 from skyledger.release.pipelining import run_pipelined
 from skyledger.store.client import StoreClient
+from skyledger.system.errors import SkyledgerError
 
 BATCH_BYTES = 16 << 20
-
-
-class AcceptedBlock(NamedTuple):
-    block: int
-    seal: Seal
-    holders: tuple[str, ...]
 
 
 def list_accepted_blocks(records: CampaignRecords) -> list[AcceptedBlock]:
@@ -26,24 +25,62 @@ def list_accepted_blocks(records: CampaignRecords) -> list[AcceptedBlock]:
     ]
 
 
-def hash_release(records: CampaignRecords, documents: Mapping[str, FileRef]) -> bytes:
-    """Return the root digest of the campaign's plan, its accepted manifests and `documents`."""
+def group_by_holders(blocks: Iterable[AcceptedBlock]) -> list[list[AcceptedBlock]]:
+    groups: dict[tuple[str, ...], list[AcceptedBlock]] = {}
+    for accepted in blocks:
+        groups.setdefault(tuple(sorted(accepted.holders)), []).append(accepted)
+    return list(groups.values())
+
+
+def get_release(records: CampaignRecords) -> Release:
+    if records.release is None:
+        name = records.spec.name
+        raise SkyledgerError(f"campaign {name} has no release; run `skyledger release publish` first")
+    return records.release
+
+
+def list_root_checksums(records: CampaignRecords, documents: Mapping[str, FileRef]) -> dict[str, bytes]:
+    """Return the digests of the campaign's plan, its accepted manifests and `documents`, by path."""
     files = {layout.PLAN_PATH: records.spec.plan, **documents}
     for block, seal, _ in list_accepted_blocks(records):
         files[layout.format_manifest_path(block, records.spec.graph.is_patch_block(block))] = seal.manifest
-    return layout.compute_root_digest({path: file.digest for path, file in files.items()})
+    return {path: file.digest for path, file in files.items()}
+
+
+def hash_release(records: CampaignRecords, documents: Mapping[str, FileRef]) -> bytes:
+    return layout.compute_root_digest(list_root_checksums(records, documents))
+
+
+def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary:
+    """Return the release's counts as the plan and the ledger give them."""
+    seals = [accepted.seal for accepted in list_accepted_blocks(records)]
+    return layout.ReleaseSummary(
+        format=layout.FORMAT,
+        campaign=records.spec.name,
+        root_digest=get_release(records).root_digest.hex(),
+        plan_digest=records.spec.plan.digest.hex(),
+        exposure_count=plan.exposure_count,
+        image_job_count=plan.graph.image_job_count,
+        patch_job_count=plan.graph.patch_job_count,
+        excluded_job_count=sum(seal.excluded_job_count for seal in seals),
+        output_row_count=sum(seal.output_row_count for seal in seals),
+        catalog_row_count=sum(seal.catalog_row_count for seal in seals),
+    )
+
+
+async def read_plan(client: OperatorClient, spec: CampaignSpec) -> Plan:
+    """Read the stored plan, and not a cached copy."""
+    contents = await client.stores.read_file(spec.plan, list(client.cluster.sites))
+    return await asyncio.to_thread(decode_plan, contents)
 
 
 async def read_manifests(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[bytes]:
     """Return the manifest of each of `blocks`, read from the client's site or else from its holders."""
-    groups: dict[tuple[str, ...], list[AcceptedBlock]] = {}
-    for accepted in blocks:
-        groups.setdefault(accepted.holders, []).append(accepted)
 
     async def read_group(group: list[AcceptedBlock]) -> dict[int, bytes]:
         contents = await stores.read_files([accepted.seal.manifest for accepted in group], group[0].holders)
         return {accepted.block: manifest for accepted, manifest in zip(group, contents, strict=True)}
 
     manifests: dict[int, bytes] = {}
-    await run_pipelined(map(read_group, groups.values()), manifests.update)
+    await run_pipelined(map(read_group, group_by_holders(blocks)), manifests.update)
     return [manifests[accepted.block] for accepted in blocks]

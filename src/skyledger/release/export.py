@@ -12,18 +12,19 @@ from typing import NamedTuple
 from skyledger.client.operator import OperatorClient
 from skyledger.formats.manifest import Manifest
 from skyledger.plan.plan import Plan, decode_plan
-from skyledger.protocol.operator import CampaignRecords
-from skyledger.protocol.records import Release
+from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
 from skyledger.release.accepted import (
     BATCH_BYTES,
-    AcceptedBlock,
+    build_summary,
+    get_release,
     hash_release,
     list_accepted_blocks,
     read_manifests,
 )
 from skyledger.release.layout import PublishedOutput, ReleaseSummary
 from skyledger.release.pipelining import run_pipelined
+from skyledger.release.sources import read_outputs
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
 from skyledger.store.client import StoreClient
@@ -50,16 +51,14 @@ async def export_release(
 ) -> ReleaseSummary:
     """Create `output_directory`, which must be absent, empty or an intact export of the same release."""
     records = await client.get_records(campaign)
-    spec, release = records.spec, records.release
-    if release is None:
-        raise SkyledgerError(f"campaign {spec.name} has no release; run `skyledger release publish` first")
+    spec, release = records.spec, get_release(records)
     if hash_release(records, release.documents) != release.root_digest:
         raise SkyledgerError(f"the accepted manifests do not have root digest {release.root_digest.hex()}")
 
     references = {layout.PLAN_PATH: spec.plan, **dict(sorted(release.documents.items()))}
     contents = await client.stores.read_files(list(references.values()), list(client.cluster.sites))
     plan = await asyncio.to_thread(decode_plan, contents[0])
-    summary = _build_summary(records, release, plan)
+    summary = build_summary(records, plan)
     encoded_summary = layout.encode_json(summary)
     files = [
         _File(path, file.digest, data)
@@ -97,22 +96,6 @@ def _is_exported(output_directory: Path, root_digest: str) -> bool:
             f"output directory {output_directory} is neither empty nor this release: {problems[0]}"
         )
     return True
-
-
-def _build_summary(records: CampaignRecords, release: Release, plan: Plan) -> ReleaseSummary:
-    seals = [accepted.seal for accepted in list_accepted_blocks(records)]
-    return ReleaseSummary(
-        format=layout.FORMAT,
-        campaign=records.spec.name,
-        root_digest=release.root_digest.hex(),
-        plan_digest=records.spec.plan.digest.hex(),
-        exposure_count=plan.exposure_count,
-        image_job_count=plan.graph.image_job_count,
-        patch_job_count=plan.graph.patch_job_count,
-        excluded_job_count=sum(seal.excluded_job_count for seal in seals),
-        output_row_count=sum(seal.output_row_count for seal in seals),
-        catalog_row_count=sum(seal.catalog_row_count for seal in seals),
-    )
 
 
 @dataclass(frozen=True)
@@ -167,17 +150,14 @@ class _Exporter:
         return _BatchLines(layout.encode_checksums(checksums), b"".join(exclusions))
 
     async def _export_outputs(self, outputs: list[PublishedOutput], holders: Sequence[str]) -> None:
-        ranges = [output.pack_range for output in outputs if output.pack_range]
-        values = iter(await self.stores.read_ranges(ranges, holders))
+        values = await read_outputs(self.stores, outputs, holders)
         await self._write_files(
-            [_File(output.path, output.digest, next(values) if output.size else b"") for output in outputs]
+            [_File(output.path, output.digest, value) for output, value in zip(outputs, values, strict=True)]
         )
 
     async def _write_files(self, files: list[_File]) -> None:
-        def write_verified_files() -> None:
-            for path, digest, contents in files:
-                if hashlib.sha256(contents).digest() != digest:
-                    raise SkyledgerError(f"{path} was read with a SHA-256 other than {digest.hex()}")
-                self.staging.write_file(path, contents)
+        def write_batch() -> None:
+            for file in files:
+                self.staging.write_file(file.path, file.contents)
 
-        await asyncio.get_running_loop().run_in_executor(self.executor, write_verified_files)
+        await asyncio.get_running_loop().run_in_executor(self.executor, write_batch)

@@ -9,6 +9,7 @@ import numpy as np
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.manifest import Manifest
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.release import hats
 
@@ -17,9 +18,10 @@ SUMMARY_PATH = "release.json"
 CHECKSUMS_PATH = "SHA256SUMS"
 PLAN_PATH = "plan.bin"
 OWNERSHIP_PATH = "ownership.json"
+OPERATIONS_PATH = "operations.json"
 EXCLUSIONS_PATH = "exclusions.jsonl"
-
-_ROOT_PATHS = (PLAN_PATH, OWNERSHIP_PATH, *hats.METADATA_PATHS)
+REQUIRED_PATHS = (PLAN_PATH, OWNERSHIP_PATH, OPERATIONS_PATH)
+DOCUMENT_PATHS = (*REQUIRED_PATHS, *hats.METADATA_PATHS)
 
 
 class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,6 +40,8 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class PublishedOutput(NamedTuple):
+    name: str
+    patch: int
     path: str
     digest: bytes
     size: int
@@ -53,15 +57,23 @@ def encode_checksums(checksums: Iterable[tuple[str, bytes]]) -> bytes:
     return "".join(f"{digest.hex()}  {path}\n" for path, digest in checksums).encode(errors="replace")
 
 
+def is_root_path(path: str) -> bool:
+    return path.startswith("provenance/") or path in DOCUMENT_PATHS
+
+
 def compute_root_digest(checksums: Mapping[str, bytes]) -> bytes:
     """Hash the digests of the plan, manifests and documents. Every other file derives from these."""
-    paths = sorted(path for path in checksums if path.startswith("provenance/") or path in _ROOT_PATHS)
+    paths = sorted(filter(is_root_path, checksums))
     lines = encode_checksums((path, checksums[path]) for path in paths)
     return hashlib.sha256(f"{FORMAT}\n".encode() + lines).digest()
 
 
 def format_manifest_path(block: int, is_patch_block: bool) -> str:
     return f"provenance/{'patches' if is_patch_block else 'images'}/block-{block:07}.parquet"
+
+
+def list_manifest_paths(graph: BlockGraph) -> list[str]:
+    return [format_manifest_path(block, graph.is_patch_block(block)) for block in range(graph.block_count)]
 
 
 def list_published_outputs(manifest: Manifest, patch_order: int) -> list[PublishedOutput]:
@@ -79,7 +91,9 @@ def list_published_outputs(manifest: Manifest, patch_order: int) -> list[Publish
             path = hats.format_leaf_path(partition) if is_catalog else f"outputs/{name}/{partition}.bin"
             size = int(columns.size[job])
             pack_range = locations.get_range(name, job) if size else None
-            outputs.append(PublishedOutput(path, columns.sha256[job].tobytes(), size, pack_range))
+            outputs.append(
+                PublishedOutput(name, patches[job], path, columns.sha256[job].tobytes(), size, pack_range)
+            )
     return outputs
 
 

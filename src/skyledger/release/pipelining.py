@@ -5,7 +5,10 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
+from skyledger.store.concurrency import gather_results
+
 ResultT = TypeVar("ResultT")
+OtherT = TypeVar("OtherT")
 
 PIPELINE_DEPTH = 12
 
@@ -29,3 +32,11 @@ async def run_pipelined(
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def gather_pair(
+    first: Coroutine[Any, Any, ResultT], second: Coroutine[Any, Any, OtherT]
+) -> tuple[ResultT, OtherT]:
+    """`gather_results` for two results of different types."""
+    results: list[Any] = await gather_results([first, second])
+    return results[0], results[1]

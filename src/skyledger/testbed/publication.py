@@ -7,24 +7,27 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.records import Release
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
+from skyledger.release.waiting import FINAL_STATES, RetryPolicy
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.monitor import StatusMonitor
 
 logger = logging.getLogger(__name__)
 
-RETRY_DELAY_S = 0.2
-
 
 class Publisher:
     """Retries without a limit of its own; the run's timeout bounds it."""
 
     def __init__(self, testbed: Testbed, monitor: StatusMonitor) -> None:
-        self.last_error: SkyledgerError | None = None
+        self._retries = RetryPolicy(logger.info)
         self._testbed = testbed
         self._monitor = monitor
         self._campaign = testbed.scenario.campaign.name
         self._failure_counts = dict.fromkeys(testbed.scenario.sites, 0)
+
+    @property
+    def last_error(self) -> SkyledgerError | None:
+        return self._retries.last_error
 
     async def publish_campaign(self) -> Release:
         """Return the committed release, or raise a permanent `ReleaseRefusedError`."""
@@ -52,11 +55,7 @@ class Publisher:
 
     def _list_publication_sites(self) -> list[str]:
         statuses = self._monitor.statuses
-        return [
-            site
-            for site in self._monitor.list_live_sites()
-            if statuses[site].state not in ("none", "running")
-        ]
+        return [site for site in self._monitor.list_live_sites() if statuses[site].state in FINAL_STATES]
 
     def _select_export_site(self) -> str | None:
         statuses = self._monitor.statuses
@@ -83,16 +82,6 @@ class Publisher:
             attempt.cancel()
             superseded.cancel()
 
-    async def _handle_failure(self, operation: str, site: str, error: SkyledgerError) -> None:
-        if isinstance(error, ReleaseRefusedError) and error.is_permanent:
-            raise error
-        if self.last_error is None or _summarize_error(error) != _summarize_error(self.last_error):
-            logger.info("retrying the %s, which failed at %s: %s", operation, site, _summarize_error(error))
-        self.last_error = error
+    async def _handle_failure(self, operation: str, site: str, error: RpcError | ReleaseRefusedError) -> None:
         self._failure_counts[site] += 1
-        await asyncio.sleep(RETRY_DELAY_S)
-
-
-def _summarize_error(error: SkyledgerError) -> str:
-    """A refusal can have a reason for every block."""
-    return error.reasons[0] if isinstance(error, ReleaseRefusedError) else str(error)
+        await self._retries.handle_failure(f"{operation}, which failed at {site}", error)

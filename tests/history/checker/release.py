@@ -55,7 +55,8 @@ def load_release(directory: Path) -> Release:
     root_files = {
         path: digest
         for path, digest in digests.items()
-        if path.startswith(("plan.bin", "ownership.json", "provenance/", "catalog/")) and "Npix=" not in path
+        if path.startswith(("plan.bin", "ownership.json", "operations.json", "provenance/", "catalog/"))
+        and "Npix=" not in path
     }
     if (root_digest := _hash_listing("skyledger.release.v1\n", root_files)) != release.root_digest:
         release.file_errors.append(f"the files have root digest {root_digest}, not {release.root_digest}")

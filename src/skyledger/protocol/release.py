@@ -1,0 +1,71 @@
+"""Work on a release that an operator delegates to stores, because it does not fit the operator's machine."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import FileRef, Message, Seal
+
+OBJECTS_PER_PATCH = 1 << 32  # object_id is the patch, then the row's index in its leaf.
+
+
+class AcceptedBlock(NamedTuple):
+    block: int
+    seal: Seal
+    holders: tuple[str, ...]
+
+
+class SchemaSample(Message, frozen=True):
+    schema: bytes  # In Arrow's IPC format.
+    patch: int  # One patch whose leaf has it.
+
+
+class LeafIndex(Message, frozen=True):
+    patches: list[int]  # Those with a catalog leaf.
+    schemas: list[SchemaSample]
+
+
+class ExpectedBlock(Message, frozen=True):
+    owner: str
+    epoch: int
+    manifest_digest: bytes
+
+
+class ShardAudit(Message, frozen=True):
+    """What the files that the root digest covers say about one shard."""
+
+    campaign: str
+    plan_digest: bytes
+    shard: int
+    blocks: dict[int, ExpectedBlock]  # The shard's patch block and its inputs.
+    pipeline_versions: list[str]
+    catalog_schema: bytes | None  # The contents of _common_metadata, if a catalog is published.
+
+
+class AuditRequest(Message, frozen=True):
+    audit: ShardAudit
+    plan: FileRef
+    blocks: list[AcceptedBlock]  # Of `audit.blocks`.
+
+
+class AuditResult(msgspec.Struct, array_like=True):
+    """What was read back. Each field of a release's result is the sum of those of its shards."""
+
+    problems: list[str] = []
+    leaf_patches: list[int] = []
+    blocks_with_exclusions: list[int] = []
+    image_job_count: int = 0
+    image_key_residue: int = 0  # See `release.audit.manifests.compute_key_residue`.
+    patch_job_count: int = 0
+    patch_input_count: int = 0
+    excluded_job_count: int = 0
+    output_row_count: int = 0
+    catalog_row_count: int = 0
+    read_bytes: int = 0
+
+
+_OPERATOR = (Role.OPERATOR,)
+INDEX_LEAVES = Method("release.index_leaves", list[AcceptedBlock], LeafIndex, _OPERATOR, _OPERATOR)
+AUDIT_SHARD = Method("release.audit_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR)

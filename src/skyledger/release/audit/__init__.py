@@ -1,0 +1,1 @@
+"""The checks that `verify` applies to an export, and `release verify` to the files in the stores."""

@@ -1,0 +1,146 @@
+"""Checks a release's documents, divides the audit of its other files by shard, and checks the totals."""
+
+import hashlib
+import re
+from collections.abc import Mapping
+from typing import TypeVar
+
+import msgspec
+
+from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.plan.plan import Plan
+from skyledger.protocol.release import AuditResult, ExpectedBlock, ShardAudit
+from skyledger.release import hats, layout
+from skyledger.release.audit.comparison import VerificationError, raise_problems
+from skyledger.release.audit.manifests import RESIDUE_MODULUS
+from skyledger.release.checksums import compare_checksums
+from skyledger.release.layout import ReleaseSummary
+from skyledger.release.operations import Operations, check_operations
+from skyledger.release.ownership import Ownership, check_history
+from skyledger.system.errors import InputError
+
+DocumentT = TypeVar("DocumentT")
+
+
+class VerificationReport(msgspec.Struct, frozen=True):
+    problems: list[str]  # Empty if the release is intact.
+    summary: ReleaseSummary | None  # None unless it is intact.
+
+
+class ReleaseAuditor:
+    """Its constructor and `check` methods raise `VerificationError`."""
+
+    def __init__(
+        self,
+        summary: ReleaseSummary,
+        plan: Plan,
+        checksums: Mapping[str, bytes],
+        documents: Mapping[str, bytes],
+    ) -> None:
+        """`checksums` have passed `check_root_digest`. Both mappings are by path in an export."""
+        self.total = AuditResult()
+        self._has_catalog = CATALOG_OUTPUT in plan.pipeline.patch.publish
+        self._summary = summary
+        self._plan = plan
+        self._checksums = checksums
+        self._schema = documents.get(hats.SCHEMA_PATH)
+        self._manifest_paths = layout.list_manifest_paths(plan.graph)
+        self._check_root_paths()
+        self._operations = decode_document(
+            layout.OPERATIONS_PATH, documents[layout.OPERATIONS_PATH], Operations
+        )
+        self._ownership = decode_document(layout.OWNERSHIP_PATH, documents[layout.OWNERSHIP_PATH], Ownership)
+        problems = {
+            layout.OWNERSHIP_PATH: check_history(self._ownership, plan.graph.block_count),
+            layout.OPERATIONS_PATH: check_operations(self._operations, plan),
+        }
+        raise_problems([f"{path}: {problem}" for path in problems for problem in problems[path]])
+
+    def describe_shard(self, shard: int) -> ShardAudit:
+        blocks = {}
+        for block in (shard, *self._plan.graph.inputs[shard]):
+            accepted, digest = self._ownership.accepted[block], self._checksums[self._manifest_paths[block]]
+            blocks[block] = ExpectedBlock(accepted.owner, accepted.epoch, digest)
+        versions = [pipeline.version for pipeline in self._operations.pipelines]
+        plan_digest = self._checksums[layout.PLAN_PATH]
+        return ShardAudit(self._summary.campaign, plan_digest, shard, blocks, versions, self._schema)
+
+    def add_result(self, result: AuditResult) -> None:
+        for name, value in msgspec.structs.asdict(result).items():
+            total = getattr(self.total, name)
+            total += value
+            setattr(self.total, name, total)
+
+    def check_totals(self) -> None:
+        """Call it once every shard's result is added."""
+        plan, total = self._plan, self.total
+        raise_problems(sorted(set(total.problems)))  # Each reader reports an unreadable input manifest.
+        exposure_count, detector_count = plan.exposure_count, plan.camera.detector_count
+        if (
+            total.image_job_count != exposure_count * detector_count
+            or total.image_key_residue % RESIDUE_MODULUS
+        ):
+            raise VerificationError(
+                f"the manifests' {total.image_job_count} image jobs are not one for each of "
+                f"{exposure_count} exposures x {detector_count} detectors"
+            )
+        expected_summary = msgspec.structs.replace(
+            self._summary,
+            plan_digest=self._checksums[layout.PLAN_PATH].hex(),
+            exposure_count=exposure_count,
+            image_job_count=total.image_job_count,
+            patch_job_count=total.patch_job_count,
+            excluded_job_count=total.excluded_job_count,
+            output_row_count=total.output_row_count,
+            catalog_row_count=total.catalog_row_count,
+        )
+        raise_problems(compare_summaries(self._summary, expected_summary) + self._compare_index_files())
+
+    def _check_root_paths(self) -> None:
+        paths = [*layout.REQUIRED_PATHS, *self._manifest_paths, *(hats.METADATA_PATHS * self._has_catalog)]
+        actual = dict.fromkeys(filter(layout.is_root_path, self._checksums), b"")
+        raise_problems(compare_checksums(actual, dict.fromkeys(paths, b""), "the plan"))
+
+    def _compare_index_files(self) -> list[str]:
+        if not self._has_catalog:
+            return []
+        files = hats.encode_index_files(
+            self._summary.campaign,
+            self._plan.patch_order,
+            self.total.leaf_patches,
+            self.total.catalog_row_count,
+        )
+        expected = {path: hashlib.sha256(contents).digest() for path, contents in files.items()}
+        return compare_checksums({path: self._checksums[path] for path in files}, expected, "the provenance")
+
+
+def parse_root_digest(text: str | None) -> str | None:
+    if text is not None and not re.fullmatch("[0-9a-fA-F]{64}", text):
+        raise InputError(f"root digest {text!r} is not 64 hexadecimal digits")
+    return text and text.lower()
+
+
+def check_root_digest(checksums: Mapping[str, bytes], recorded: str, expected: str | None) -> None:
+    if expected not in (None, recorded):
+        raise VerificationError(f"the release's root_digest is {recorded}; expected {expected}")
+    root_digest = layout.compute_root_digest(checksums).hex()
+    if root_digest != recorded:
+        raise VerificationError(
+            f"the plan, manifests and metadata files have root digest {root_digest}; "
+            f"the release records {recorded}"
+        )
+
+
+def decode_document(path: str, contents: bytes, document_type: type[DocumentT]) -> DocumentT:
+    try:
+        return msgspec.json.decode(contents, type=document_type)
+    except (UnicodeError, msgspec.DecodeError) as error:
+        raise VerificationError(f"{path}: {error}") from error
+
+
+def compare_summaries(actual: ReleaseSummary, expected: ReleaseSummary) -> list[str]:
+    return [
+        f"{layout.SUMMARY_PATH}: {name} is {getattr(actual, name)!r}; expected {value!r}"
+        for name, value in msgspec.structs.asdict(expected).items()
+        if getattr(actual, name) != value
+    ]

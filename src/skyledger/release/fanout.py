@@ -1,0 +1,85 @@
+"""Runs an operator's read-only tasks on the stores of all sites."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Generic
+
+from skyledger.client.operator import OperatorClient
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method, ReplyT, RequestT, RpcError
+from skyledger.protocol.release import AcceptedBlock
+from skyledger.release.task_queue import Attempt, TaskQueue
+from skyledger.system.clock import get_time
+
+logger = logging.getLogger(__name__)
+
+SCHEDULING_INTERVAL_S = 0.25
+PREFERRED_STORE_COUNT = 2  # At each holding site, which keeps at least this many copies.
+
+
+@dataclass(frozen=True)
+class StoreTask(Generic[RequestT]):
+    request: RequestT
+    block: AcceptedBlock  # The task runs at one of its holders, if possible on a store with its manifest.
+    cost: int  # Positive, and proportional to the expected duration.
+
+
+async def run_store_tasks(
+    client: OperatorClient,
+    method: Method[RequestT, ReplyT],
+    tasks: Iterable[StoreTask[RequestT]],
+    handle_reply: Callable[[str, ReplyT], object],
+    *,
+    timeout_s: float,
+) -> None:
+    """Call `handle_reply(store, reply)` once per task. Raises the `RpcError` of one that keeps failing."""
+    ordered, peers = sorted(tasks, key=lambda task: -task.cost), client.stores.peers
+    queue = await _build_queue(client, ordered)
+    calls: dict[asyncio.Task[ReplyT | RpcError], Attempt] = {}
+    finished: asyncio.Queue[asyncio.Task[ReplyT | RpcError]] = asyncio.Queue()
+
+    def settle_call(call: asyncio.Task[ReplyT | RpcError]) -> None:
+        attempt, reply = calls.pop(call), call.result()
+        if isinstance(reply, RpcError):
+            logger.info("%s failed on %s: %s", method.name, attempt.store, reply)
+            if queue.record_failure(attempt, get_time()):
+                raise reply
+        elif queue.record_success(attempt, get_time()):
+            handle_reply(attempt.store, reply)
+
+    try:
+        while queue.remaining_count:
+            for attempt in queue.start_attempts(get_time()):
+                request = ordered[attempt.task_index].request
+                call = asyncio.create_task(
+                    peers.call_store(attempt.store, method, request, timeout_s=timeout_s)
+                )
+                call.add_done_callback(finished.put_nowait)
+                calls[call] = attempt
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(SCHEDULING_INTERVAL_S):
+                    settle_call(await finished.get())
+            while not finished.empty():
+                settle_call(finished.get_nowait())
+    finally:
+        for call in calls:
+            call.cancel()
+        await asyncio.gather(*calls, return_exceptions=True)
+
+
+async def _build_queue(client: OperatorClient, tasks: list[StoreTask[RequestT]]) -> TaskQueue:
+    status = await client.get_status()
+    queue = TaskQueue(
+        {site: client.cluster.list_nodes(site, Role.STORE) for site in (client.site, *client.cluster.sites)},
+        stale_sites=[name for name, site in status.sites.items() if site.stale and name != client.site],
+    )
+    list_holders = client.stores.peers.list_likely_holders
+    for task in tasks:
+        manifest, sites = task.block.seal.manifest, task.block.holders
+        queue.add_task(
+            task.cost, {site: list_holders(manifest, site, PREFERRED_STORE_COUNT) for site in sites}
+        )
+    return queue

@@ -1,0 +1,65 @@
+"""A store's side of `protocol.release`."""
+
+import asyncio
+
+from cachetools import TTLCache
+
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.plan import decode_plan
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.release import (
+    AUDIT_SHARD,
+    INDEX_LEAVES,
+    AcceptedBlock,
+    AuditRequest,
+    AuditResult,
+    LeafIndex,
+)
+from skyledger.release.audit.shard import audit_shard
+from skyledger.release.leaf_index import index_leaves
+from skyledger.release.sources import StoreSource
+from skyledger.store.client import StoreClient
+from skyledger.system.clock import get_time
+
+MAX_CONCURRENT_TASKS = 2  # An operator's command sends one at a time. Each may take a few hundred MB.
+PLAN_LIFETIME_S = 60.0  # After its last use.
+
+
+class ReleaseService:
+    def __init__(self, name: str, stores: StoreClient) -> None:
+        self._name = name
+        self._stores = stores
+        self._task_slots = asyncio.Semaphore(MAX_CONCURRENT_TASKS)
+        self._plan_lock = asyncio.Lock()
+        self._expanders: TTLCache[FileRef, PlanExpander] = TTLCache(1, PLAN_LIFETIME_S, get_time)
+
+    def register_handlers(self, network: Network) -> None:
+        network.register_handler(INDEX_LEAVES, self._index_leaves)
+        network.register_handler(AUDIT_SHARD, self._audit_shard)
+
+    async def evict_idle_plans(self) -> None:
+        while True:
+            await asyncio.sleep(PLAN_LIFETIME_S)
+            self._expanders.expire()
+
+    async def _index_leaves(self, _caller: Identity, blocks: list[AcceptedBlock]) -> LeafIndex:
+        async with self._task_slots:
+            return await index_leaves(self._stores, blocks)
+
+    async def _audit_shard(self, _caller: Identity, request: AuditRequest) -> AuditResult:
+        async with self._task_slots:
+            expander = await self._load_expander(request.plan)
+            return await audit_shard(StoreSource(self._stores, request.blocks), expander, request.audit)
+
+    async def _load_expander(self, file: FileRef) -> PlanExpander:
+        async with self._plan_lock:
+            expander = self._expanders.get(file)
+            if expander is None:
+                try:
+                    contents = await self._stores.read_document(file, self._name)
+                except RpcError as error:  # Even NOT_FOUND holds only for this site.
+                    raise RpcError(ErrorCode.UNAVAILABLE, f"cannot read the plan: {error}") from error
+                expander = PlanExpander(await asyncio.to_thread(decode_plan, contents))
+            self._expanders[file] = expander
+            return expander

@@ -1,0 +1,70 @@
+"""Reads a release's manifests and published outputs, from the stores or from an export."""
+
+import asyncio
+import hashlib
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Protocol
+
+from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.release import AcceptedBlock
+from skyledger.release import layout
+from skyledger.release.layout import PublishedOutput
+from skyledger.store.client import StoreClient
+from skyledger.system.disk import Buffer
+from skyledger.system.errors import SkyledgerError
+
+
+class ReleaseSource(Protocol):
+    async def read_manifest(self, block: int) -> Buffer: ...
+
+    async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]: ...
+
+
+class StoreSource:
+    """Checks the SHA-256 of everything that it returns."""
+
+    def __init__(self, stores: StoreClient, blocks: Iterable[AcceptedBlock]) -> None:
+        self._stores = stores
+        self._blocks = {accepted.block: accepted for accepted in blocks}
+
+    async def read_manifest(self, block: int) -> Buffer:
+        accepted = self._blocks[block]
+        return await self._stores.read_file(accepted.seal.manifest, accepted.holders)
+
+    async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]:
+        return await read_outputs(self._stores, outputs, self._blocks[block].holders)
+
+
+class DirectorySource:
+    """Checks no digest. It collects those that the manifests give, for a caller that hashes every file."""
+
+    def __init__(self, directory: Path, graph: BlockGraph) -> None:
+        self.expected_checksums: dict[str, bytes] = {}
+        self._directory = directory
+        self._graph = graph
+
+    async def read_manifest(self, block: int) -> Buffer:
+        path = layout.format_manifest_path(block, self._graph.is_patch_block(block))
+        return (self._directory / path).read_bytes()
+
+    async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]:
+        self.expected_checksums.update((output.path, output.digest) for output in outputs)
+        return [(self._directory / output.path).read_bytes() for output in outputs]
+
+
+async def read_outputs(
+    stores: StoreClient, outputs: Sequence[PublishedOutput], holders: Sequence[str]
+) -> list[Buffer]:
+    """Read `outputs` from the client's site or else from `holders`, and check their digests."""
+    ranges = [output.pack_range for output in outputs if output.pack_range]
+    buffers = iter(await stores.read_ranges(ranges, holders))
+    values = [next(buffers) if output.size else b"" for output in outputs]
+    await asyncio.to_thread(_check_digests, outputs, values)
+    return values
+
+
+def _check_digests(outputs: Sequence[PublishedOutput], values: Sequence[Buffer]) -> None:
+    for output, value in zip(outputs, values, strict=True):
+        if hashlib.sha256(value).digest() != output.digest:
+            raise SkyledgerError(f"{output.path} was read with a SHA-256 other than {output.digest.hex()}")

@@ -1,0 +1,134 @@
+"""Decides which store runs which task: largest first, near its data, and elsewhere if it fails or is slow."""
+
+from collections import Counter, deque
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+MAX_FAILURES = 8  # Of one task.
+MAX_COPIES = 3  # Concurrent attempts of one task.
+MIN_STRAGGLER_S = 3.0
+STRAGGLER_FACTOR = 2.5
+MAX_BACKOFF_S = 16.0
+
+
+class Attempt(NamedTuple):
+    task_index: int
+    store: str
+    site: str
+    started_at: float
+
+
+@dataclass(eq=False)
+class _Task:
+    index: int
+    cost: int
+    holders: list[str]  # The stores that probably have its files.
+    failure_counts: dict[str, int]  # By site that may run it.
+    attempts: list[Attempt] = field(default_factory=list)  # Those that are running.
+    is_done: bool = False
+
+    def allows_site(self, site: str) -> bool:
+        """A site that is down would otherwise use up the attempts, one store after another."""
+        return self.failure_counts[site] == min(self.failure_counts.values())
+
+
+class TaskQueue:
+    """Each store runs one attempt at a time."""
+
+    def __init__(self, stores: Mapping[str, Sequence[str]], stale_sites: Collection[str] = ()) -> None:
+        """`stores` has each site's stores, with the preferred site first."""
+        self.remaining_count = 0
+        self._stale_sites = stale_sites
+        self._tasks: list[_Task] = []
+        self._running: dict[_Task, None] = {}
+        self._idle = {site: dict.fromkeys(names) for site, names in stores.items()}
+        self._backoffs: dict[Attempt, float] = {}  # The time at which the store of a failed attempt is idle.
+        self._store_failure_counts: Counter[str] = Counter()
+        # A task stays in these queues after it starts, and is dropped when it reaches the front.
+        self._by_site: dict[str, deque[_Task]] = {site: deque() for site in stores}
+        self._by_store: dict[str, deque[_Task]] = {name: deque() for site in stores for name in stores[site]}
+        self._finished_cost = 0
+        self._finished_seconds = 0.0
+
+    def add_task(self, cost: int, holders: Mapping[str, Sequence[str]]) -> None:
+        """Add tasks by descending `cost`. `holders` has the sites that may run it, and their best stores."""
+        stores = [store for site in holders for store in holders[site]]
+        task = _Task(
+            len(self._tasks), cost, stores, {site: int(site in self._stale_sites) for site in holders}
+        )
+        self._tasks.append(task)
+        self.remaining_count += 1
+        for site in holders:
+            self._by_site[site].append(task)
+        for store in stores:
+            self._by_store[store].append(task)
+
+    def start_attempts(self, now: float) -> Iterator[Attempt]:
+        for attempt in [attempt for attempt, idle_at in self._backoffs.items() if idle_at <= now]:
+            del self._backoffs[attempt]
+            self._idle[attempt.site][attempt.store] = None
+        for site, idle in self._idle.items():
+            while idle and (task := _find_pending_task(self._by_site[site], site)):
+                store = self._select_store(task, site)
+                if store not in task.holders:
+                    task = _find_pending_task(self._by_store[store], site) or task
+                yield self._start_attempt(task, store, site, now)
+        for task in [task for task in self._running if self._is_straggler(task, now)]:
+            if sites := [site for site in task.failure_counts if self._idle[site] and task.allows_site(site)]:
+                site = min(sites, key=[attempt.site for attempt in task.attempts].count)
+                yield self._start_attempt(task, self._select_store(task, site), site, now)
+
+    def record_success(self, attempt: Attempt, now: float) -> bool:
+        """Return whether this is the task's first result."""
+        task = self._end_attempt(attempt)
+        self._idle[attempt.site][attempt.store] = None
+        del self._store_failure_counts[attempt.store]
+        if task.is_done:
+            return False
+        task.is_done = True
+        self.remaining_count -= 1
+        self._finished_cost += task.cost
+        self._finished_seconds += now - attempt.started_at
+        return True
+
+    def record_failure(self, attempt: Attempt, now: float) -> bool:
+        """Return whether the task has exhausted its attempts."""
+        task = self._end_attempt(attempt)
+        self._backoffs[attempt] = now + min(2 ** self._store_failure_counts[attempt.store], MAX_BACKOFF_S)
+        self._store_failure_counts[attempt.store] += 1
+        task.failure_counts[attempt.site] += 1
+        for site in task.failure_counts:
+            self._by_site[site].appendleft(task)
+        for store in task.holders:
+            self._by_store[store].appendleft(task)
+        return not task.is_done and not task.attempts and sum(task.failure_counts.values()) >= MAX_FAILURES
+
+    def _select_store(self, task: _Task, site: str) -> str:
+        idle = self._idle[site]
+        return next((store for store in task.holders if store in idle), next(iter(idle)))
+
+    def _is_straggler(self, task: _Task, now: float) -> bool:
+        if task.is_done or len(task.attempts) == MAX_COPIES or not self._finished_cost:
+            return False
+        expected_s = task.cost * self._finished_seconds / self._finished_cost
+        return now - task.attempts[-1].started_at > max(MIN_STRAGGLER_S, STRAGGLER_FACTOR * expected_s)
+
+    def _start_attempt(self, task: _Task, store: str, site: str, now: float) -> Attempt:
+        del self._idle[site][store]
+        task.attempts.append(Attempt(task.index, store, site, now))
+        self._running[task] = None
+        return task.attempts[-1]
+
+    def _end_attempt(self, attempt: Attempt) -> _Task:
+        task = self._tasks[attempt.task_index]
+        task.attempts.remove(attempt)
+        if not task.attempts:
+            del self._running[task]
+        return task
+
+
+def _find_pending_task(queue: deque[_Task], site: str) -> _Task | None:
+    while queue and (queue[0].is_done or queue[0].attempts or not queue[0].allows_site(site)):
+        queue.popleft()
+    return queue[0] if queue else None

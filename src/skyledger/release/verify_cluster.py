@@ -1,0 +1,97 @@
+"""Verifies a release where it is stored. Each shard is one task, which a store near its files runs."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from skyledger.client.operator import OperatorClient
+from skyledger.protocol.release import AUDIT_SHARD, AcceptedBlock, AuditRequest, AuditResult
+from skyledger.release.accepted import (
+    build_summary,
+    get_release,
+    list_accepted_blocks,
+    list_root_checksums,
+    read_plan,
+)
+from skyledger.release.audit.comparison import VerificationError
+from skyledger.release.audit.release import (
+    ReleaseAuditor,
+    VerificationReport,
+    check_root_digest,
+    parse_root_digest,
+)
+from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.release.pipelining import gather_pair
+from skyledger.system.clock import get_time
+
+# Keepalives detect a dead store, and a slow one gets a speculative copy, so this is only a bound.
+AUDIT_TIMEOUT_S = 6 * 3600.0
+# Costs in bytes of catalog that take as long to verify (journal/cluster-verification.md).
+COST_PER_MANIFEST_BYTE = 2
+COST_PER_SHARD = 8 << 20
+
+
+class Progress(msgspec.Struct):
+    shard_count: int = 0
+    verified_shard_count: int = 0
+    store_count: int = 0  # Stores that have returned a result.
+    patch_input_count: int = 0
+    catalog_row_count: int = 0
+    read_bytes: int = 0
+    elapsed_s: float = 0.0
+
+
+async def verify_stored_release(
+    client: OperatorClient,
+    campaign: str | None = None,
+    *,
+    root_digest: str | None = None,
+    report_progress: Callable[[Progress], object] = lambda _: None,
+) -> tuple[VerificationReport, Progress]:
+    """Raises `RpcError` if a file stays unreachable, since the release is then neither intact nor damaged."""
+    started_at, root_digest, progress = get_time(), parse_root_digest(root_digest), Progress()
+    records = await client.get_records(campaign)
+    spec, release, blocks = records.spec, get_release(records), list_accepted_blocks(records)
+    plan, contents = await gather_pair(
+        read_plan(client, spec),
+        client.stores.read_files(list(release.documents.values()), list(client.cluster.sites)),
+    )
+    summary, checksums = build_summary(records, plan), list_root_checksums(records, release.documents)
+    stores: set[str] = set()
+
+    def add_result(store: str, result: AuditResult) -> None:
+        auditor.add_result(result)
+        stores.add(store)
+        progress.verified_shard_count += 1
+        progress.store_count = len(stores)
+        progress.patch_input_count += result.patch_input_count
+        progress.catalog_row_count += result.catalog_row_count
+        progress.read_bytes += result.read_bytes
+        progress.elapsed_s = get_time() - started_at
+        report_progress(progress)
+
+    def build_task(shard: int) -> StoreTask[AuditRequest]:
+        audit = auditor.describe_shard(shard)
+        request = AuditRequest(audit, spec.plan, [blocks[block] for block in audit.blocks])
+        return StoreTask(request, blocks[shard], _estimate_cost(request.blocks))
+
+    progress.shard_count = plan.graph.shard_count
+    try:
+        check_root_digest(checksums, summary.root_digest, root_digest)
+        auditor = ReleaseAuditor(
+            summary, plan, checksums, dict(zip(release.documents, contents, strict=True))
+        )
+        tasks = map(build_task, range(progress.shard_count))
+        await run_store_tasks(client, AUDIT_SHARD, tasks, add_result, timeout_s=AUDIT_TIMEOUT_S)
+        auditor.check_totals()
+        report = VerificationReport([], summary)
+    except VerificationError as error:
+        report = VerificationReport(list(error.args), None)
+    progress.elapsed_s = get_time() - started_at
+    return report, progress
+
+
+def _estimate_cost(blocks: list[AcceptedBlock]) -> int:
+    return COST_PER_SHARD + sum(
+        seal.published_bytes + COST_PER_MANIFEST_BYTE * seal.manifest.size for _, seal, _ in blocks
+    )

@@ -1,0 +1,38 @@
+from skyledger.release.task_queue import MAX_BACKOFF_S, MAX_FAILURES, TaskQueue
+
+STORES = {"lyra": ["lyra-0", "lyra-1"], "westhaven": ["westhaven-0", "westhaven-1"]}
+
+
+def test_largest_tasks_start_first_on_their_holders_and_only_at_their_sites():
+    queue = TaskQueue(STORES)
+    for cost, holder in ((9, "lyra-1"), (8, "lyra-1"), (7, "lyra-0")):
+        queue.add_task(cost, {"lyra": [holder]})
+    first, second = queue.start_attempts(0)
+    assert (first[:2], second[:2]) == ((0, "lyra-1"), (2, "lyra-0"))
+    assert queue.record_success(second, 1)
+    assert [attempt[:2] for attempt in queue.start_attempts(1)] == [(1, "lyra-0")]
+
+
+def test_straggler_gets_a_copy_at_another_site_and_counts_once():
+    queue = TaskQueue(STORES)
+    for _ in range(2):
+        queue.add_task(1, STORES)
+    fast, slow = queue.start_attempts(0)
+    queue.record_success(fast, 10)
+    assert not list(queue.start_attempts(20))
+    (copy,) = queue.start_attempts(30)
+    assert (copy.task_index, copy.site) == (slow.task_index, "westhaven")
+    assert [queue.record_success(copy, 40), queue.record_success(slow, 41)] == [True, False]
+    assert queue.remaining_count == 0
+
+
+def test_failing_task_avoids_a_stale_site_first_and_has_bounded_attempts():
+    queue = TaskQueue(STORES, stale_sites=["lyra"])
+    queue.add_task(1, STORES)
+    sites, is_exhausted = [], False
+    while not is_exhausted:
+        now = len(sites) * MAX_BACKOFF_S
+        (attempt,) = queue.start_attempts(now)
+        sites.append(attempt.site)
+        is_exhausted = queue.record_failure(attempt, now)
+    assert sites[:3] == ["westhaven", "lyra", "westhaven"] and len(sites) <= MAX_FAILURES

@@ -1,0 +1,61 @@
+"""`release publish --wait` and `release verify` during faults."""
+
+import asyncio
+
+import pytest
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.release import AUDIT_SHARD
+from skyledger.release.publish import publish_release
+from skyledger.release.verify_cluster import verify_stored_release
+from skyledger.release.waiting import publish_when_complete
+from skyledger.system.errors import ReleaseRefusedError
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.5})
+async def test_waiting_publication_outlasts_the_isolation_of_its_site(cluster: SimulatedCluster) -> None:
+    client = cluster.operators[NORTHMOOR]
+    publication = asyncio.create_task(publish_when_complete(client, None, print))
+    await cluster.submit_campaign(site=NORTHMOOR)
+    cluster.isolate_site(NORTHMOOR)
+    with pytest.raises(ReleaseRefusedError, match="timeout of 10 s"):
+        await publish_when_complete(client, None, print, timeout_s=10)
+    with pytest.raises(ReleaseRefusedError, match="its view is stale") as refusal:
+        await publish_release(client)
+    assert not refusal.value.is_permanent and not publication.done()
+    cluster.heal_site(NORTHMOOR)
+    assert await publication == cluster.campaign.release
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_verification_tells_failed_stores_from_damaged_files(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    release = await cluster.finish_campaign()
+    client, graph = cluster.operators[LYRA], cluster.plan.graph
+
+    verification = asyncio.create_task(verify_stored_release(client, root_digest=release.root_digest.hex()))
+    event = await cluster.wait_for_event(lambda event: event.method is AUDIT_SHARD)
+    cluster.hosts[event.target].kill()
+    cluster.isolate_site(NORTHMOOR)
+    report, progress = await verification
+    assert (report.problems, progress.verified_shard_count) == ([], graph.shard_count)
+    assert progress.catalog_row_count == report.summary.catalog_row_count > 0
+
+    cluster.isolate_site(WESTHAVEN)
+    pack = cluster.monitor.files.list_packs(cluster.campaign.get_manifest(0), [FileKind.PUBLISHED])[0]
+    for host in cluster.list_hosts(role=Role.STORE):
+        if path := host.disk.paths.get(pack):
+            host.disk.flip_bytes(path, pack.size)
+    with pytest.raises(RpcError):
+        await verify_stored_release(client)
+
+    cluster.hosts[event.target].start()
+    for site in (WESTHAVEN, NORTHMOOR):
+        cluster.heal_site(site)
+    (problem,) = (await verify_stored_release(client))[0].problems
+    assert str(pack) in problem
