@@ -12,6 +12,7 @@ from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.healpix import compute_cylindrical_positions
 from skyledger.plan.images import convert_to_ra_dec
+from skyledger.plan.projection import MAX_PADDING, MAX_POLAR_GRADIENT
 from skyledger.plan.sphere import (
     ARCSECOND,
     compute_dot_products,
@@ -27,12 +28,17 @@ from skyledger.plan.sphere import (
 # within 1 / sin(26 degrees) = 2.3 radii of its centre.
 _EXTENT_RADII = 2.6
 _NEAR_MISS_DISTANCE = 60 * ARCSECOND
-_SAMPLES_PER_EDGE = 64
-_CHUNK_IMAGES = 100_000
+# Nearer to a pole than this many image widths, the grid cannot be continued beyond a cell's face.
+_MIN_POLE_DISTANCE = 8
+_SAMPLES_PER_EDGE = 128
+_CHUNK_IMAGES = 40_000  # Small enough that BLAS uses one thread.
 
 
 class _CellBounds(NamedTuple):
-    """A circle and four half-spaces, `dot(normal, point) >= offset`, that each contain a cell."""
+    """A circle that contains a cell, and four half-spaces, `dot(normal, point) >= offset`.
+
+    They contain the centre of every image whose extent intersects the cell.
+    """
 
     center: FloatArray
     radius: float
@@ -52,23 +58,47 @@ class CandidateFinder:
         `cells` holds (cell, order) pairs in nested order.
         """
         # Around a vertex, the first and last cells are diagonally opposite, so the others exclude little.
-        bounds = [_compute_cell_bounds(cell, order) for cell, order in dict.fromkeys([cells[0], cells[-1]])]
+        bounds = [
+            self._compute_cell_bounds(cell, order) for cell, order in dict.fromkeys([cells[0], cells[-1]])
+        ]
         indexes = self._find_exposures(bounds)
         normals = np.concatenate([cell.normals for cell in bounds], axis=1)
-        offsets = np.concatenate([cell.offsets for cell in bounds]) - self._extent_radius
+        offsets = np.concatenate([cell.offsets for cell in bounds], dtype=np.float32)
         # Rotating a few normals into each camera frame costs less than rotating every detector to the sky.
         axes = self._exposures.compute_axes(indexes).swapaxes(0, 1)
-        camera_normals = compute_dot_products(axes, normals[:, :, None, None]).astype(np.float32)
+        camera_normals = (
+            compute_dot_products(axes, normals[:, :, None, None]).swapaxes(1, 2).astype(np.float32, "C")
+        )
         centers = self._camera.center_vectors.astype(np.float32)
-        # Exposures are the inner axis because numpy broadcasts much faster along a long one.
-        is_candidate = np.ones((self._camera.detector_count, len(indexes)), np.bool_)
-        chunk_size = _CHUNK_IMAGES // (len(indexes) + 1) + 1
-        for start in range(0, self._camera.detector_count, chunk_size):
-            chunk = slice(start, start + chunk_size)
-            for normal, offset in zip(camera_normals, offsets.tolist(), strict=True):
-                is_candidate[chunk] &= compute_dot_products(centers[:, chunk, None], normal) >= offset
-        row, detector = np.divmod(np.flatnonzero(is_candidate.T), self._camera.detector_count)
+        images: list[IntArray] = [np.empty(0, np.int64)]
+        chunk_size = _CHUNK_IMAGES // self._camera.detector_count + 1
+        for start in range(0, len(indexes), chunk_size):
+            # A matrix product's rounding varies by machine, but by far less than the margin in `offsets`.
+            heights = camera_normals[:, start : start + chunk_size] @ centers
+            is_candidate = (heights >= offsets[:, None, None]).all(axis=0)
+            images.append(np.flatnonzero(is_candidate) + start * self._camera.detector_count)
+        row, detector = np.divmod(np.concatenate(images), self._camera.detector_count)
         return indexes[row], detector.astype(np.int16)
+
+    def _compute_cell_bounds(self, cell: int, order: int) -> _CellBounds:
+        boundary, sampling_error = _sample_rectangle(cell, order, np.zeros(4))
+        starts, ends = boundary[:, :, 0], boundary[:, :, -1]
+        center = compute_quad_centers(starts)
+        radius = float(compute_lengths(boundary - center[:, None, None]).max()) + sampling_error
+        normals = normalize_vectors(starts[[1, 2, 0]] * ends[[2, 0, 1]] - starts[[2, 0, 1]] * ends[[1, 2, 0]])
+        offsets = compute_dot_products(normals[:, :, None], boundary.reshape(3, -1)).min(axis=1)
+        offsets -= sampling_error + self._extent_radius
+
+        # An image whose box intersects the cell has a point on the inner side of each edge, within one image
+        # width of the cell. Its centre is thus within one radius of that rectangle, which is much tighter.
+        detector_radius = self._camera.detector_radius + ARCSECOND
+        width = 2 * (MAX_POLAR_GRADIENT * detector_radius + MAX_PADDING)  # In face coordinates.
+        if math.hypot(center[0], center[1]) - radius > _MIN_POLE_DISTANCE * width:
+            for edge, margins in enumerate(np.where(np.eye(4), 2 * MAX_PADDING, width) * (1 << order)):
+                boundary, sampling_error = _sample_rectangle(cell, order, margins)
+                offset = compute_dot_products(normals[:, edge], boundary).min()
+                offsets[edge] = max(offsets[edge], offset - sampling_error - detector_radius)
+        return _CellBounds(center, radius, normals, offsets)
 
     def _find_exposures(self, bounds: Sequence[_CellBounds]) -> IntArray:
         margin = self._camera.field_radius + self._extent_radius
@@ -105,17 +135,15 @@ def compute_cell_vectors(cells: ArrayLike, order: int, dx: ArrayLike, dy: ArrayL
     return np.array([axis_distance * cosine, axis_distance * sine, z])
 
 
-def _compute_cell_bounds(cell: int, order: int) -> _CellBounds:
+def _sample_rectangle(cell: int, order: int, margins: FloatArray) -> tuple[FloatArray, float]:
+    """Returns the counterclockwise boundary of a cell whose edges are moved out by `margins` cell sides.
+
+    It has the shape (3, edge, sample). The second result bounds a boundary point's distance from a sample.
+    """
     steps = np.arange(_SAMPLES_PER_EDGE + 1) / _SAMPLES_PER_EDGE
     zeros, ones = np.zeros_like(steps), np.ones_like(steps)
-    # The counterclockwise boundary, with shape (3, edge, sample).
-    boundary = compute_cell_vectors(
-        cell, order, [steps, ones, 1 - steps, zeros], [zeros, steps, ones, 1 - steps]
-    )
-    sampling_error = float(compute_lengths(np.diff(boundary)).max()) / 2
-    starts, ends = boundary[:, :, 0], boundary[:, :, -1]
-    center = compute_quad_centers(starts)
-    radius = float(compute_lengths(boundary - center[:, None, None]).max())
-    normals = normalize_vectors(starts[[1, 2, 0]] * ends[[2, 0, 1]] - starts[[2, 0, 1]] * ends[[1, 2, 0]])
-    offsets = compute_dot_products(normals[:, :, None], boundary.reshape(3, -1)).min(axis=1)
-    return _CellBounds(center, radius + sampling_error, normals, offsets - sampling_error)
+    bottom, right, top, left = margins
+    dx = np.array([steps, ones, 1 - steps, zeros]) * (1 + left + right) - left
+    dy = np.array([zeros, steps, ones, 1 - steps]) * (1 + bottom + top) - bottom
+    boundary = compute_cell_vectors(cell, order, dx, dy)
+    return boundary, float(compute_lengths(np.diff(boundary)).max()) / 2

@@ -161,12 +161,16 @@ class PlanExpander:
         detector = np.concatenate([jobs.detector for jobs in block_jobs])
         rows = np.argsort(exposure_index.astype(np.int64) * self.plan.camera.detector_count + detector)
 
-        overlaps = self._find_overlaps(shard, exposure_index[rows], detector[rows])
-        starts, stops = np.searchsorted(overlaps, np.array([patches, patches + 1]) << _INDEX_BITS)
+        cell, order = self.plan.shards.get_cell(shard)
+        first_patch = cell << (2 * (self.plan.patch_order - order))
+        image_bits = len(rows).bit_length()
+        overlaps = self._find_overlaps(shard, exposure_index[rows], detector[rows], image_bits)
+        first_keys = (np.array([patches, patches + 1]) - first_patch) << image_bits
+        starts, stops = overlaps.searchsorted(first_keys.astype(overlaps.dtype))
         if (stops - starts).sum() != len(overlaps) or (starts == stops).any():
             raise SkyledgerError(f"shard {shard} expands to other patches than those in the plan")
         # A block's readers come from bounding boxes, so some of its images may not overlap this shard.
-        images = overlaps & _INDEX_MASK
+        images = np.bitwise_and(overlaps, (1 << image_bits) - 1, out=overlaps)
         is_input = np.zeros(len(rows), np.bool_)
         is_input[images] = True
         rows = rows[is_input]
@@ -177,18 +181,22 @@ class PlanExpander:
             exposure_index=exposure_index[rows],
             detector=detector[rows],
             offsets=np.append(starts, len(overlaps)),
-            images=(np.cumsum(is_input, dtype=np.int32) - 1).take(images),
+            images=(np.cumsum(is_input, dtype=np.int32) - 1)[images],
         )
 
-    def _find_overlaps(self, shard: int, exposure_index: IntArray, detector: IntArray) -> IntArray:
-        """Returns ascending (patch, image) pairs, each packed into one integer."""
+    def _find_overlaps(
+        self, shard: int, exposure_index: IntArray, detector: IntArray, image_bits: int
+    ) -> IntArray:
+        """Returns ascending (patch's offset in the shard, image) pairs, each packed into one integer."""
         cell, order = self.plan.shards.get_cell(shard)
-        face = cell >> (2 * order)
-        overlaps: list[IntArray] = [np.empty(0, np.int64)]
+        face, patch_bits = cell >> (2 * order), 2 * (self.plan.patch_order - order)
+        dtype = np.int32 if patch_bits + image_bits < 31 else np.int64
+        overlaps: list[IntArray] = [np.empty(0, dtype)]
         for chunk, footprints in self._project_chunks(exposure_index, detector):
             if face in footprints.quads:
                 images, patches = rasterize_quads(footprints.quads[face], self.plan.patch_order, cell, order)
-                overlaps.append((patches << _INDEX_BITS) | (images + chunk.start))
+                patches -= cell << patch_bits
+                overlaps.append(((patches << image_bits) | (images + chunk.start)).astype(dtype))
         return sort_unique(np.concatenate(overlaps))
 
     def _project_chunks(

@@ -24,11 +24,11 @@ from skyledger.plan.sphere import (
 
 # A cell that a padded quadrilateral touches is within twice the padding of the image in face coordinates,
 # and one unit there is at most 2.2 radians on the sky. A near miss is therefore within 53 arcseconds.
-_MAX_PADDING = 12 * ARCSECOND
+MAX_PADDING = 12 * ARCSECOND
 _ROUNDING_ERROR = 0.6 * ARCSECOND  # Covers float32 rounding and the arctangent polynomial.
 # Bounds on the gradient of a face coordinate, per radian.
 _MAX_EQUATORIAL_GRADIENT = 1.1
-_MAX_POLAR_GRADIENT = 2.1
+MAX_POLAR_GRADIENT = 2.1
 
 # A least-squares fit of 4 / pi * atan(t) / t in powers of t * t, for t in [-1, 1].
 _ARCTANGENT_COEFFICIENTS = (
@@ -72,9 +72,9 @@ def find_candidate_faces(centers: FloatArray, radius: float) -> BoolArray:
     x, y, z = _rotate_to_face(centers[:, None], faces)
     coordinates = _project_points(x, y, z, np.sqrt(x * x + y * y), faces)
     is_equatorial = np.abs(z) + radius < POLAR_CAP_Z
-    margin = radius * np.where(is_equatorial, _MAX_EQUATORIAL_GRADIENT, _MAX_POLAR_GRADIENT) + _MAX_PADDING
+    margin = radius * np.where(is_equatorial, _MAX_EQUATORIAL_GRADIENT, MAX_POLAR_GRADIENT) + MAX_PADDING
     is_near_square = np.abs(coordinates - 0.5).max(axis=0) <= 0.5 + margin
-    return np.asarray(is_near_square & (np.abs(y) - x <= 1.5 * radius + _MAX_PADDING))
+    return np.asarray(is_near_square & (np.abs(y) - x <= 1.5 * radius + MAX_PADDING))
 
 
 def project_images(image: IntArray, corner_vectors: FloatArray, max_edge_length: float, face: int) -> Quads:
@@ -85,7 +85,7 @@ def project_images(image: IntArray, corner_vectors: FloatArray, max_edge_length:
     while True:
         quads = _project_quads(image, vectors, edge_length, face)
         is_near = _overlaps_lune(vectors) & ((quads.upper >= 0) & (quads.lower < 1)).all(axis=0)
-        is_accurate = quads.padding <= _MAX_PADDING
+        is_accurate = quads.padding <= MAX_PADDING
         levels.append(quads.select_rows(is_near & is_accurate))
         inaccurate = np.flatnonzero(is_near & ~is_accurate)
         if not len(inaccurate):
