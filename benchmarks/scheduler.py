@@ -5,11 +5,9 @@ The workers poll as real ones do, and run in the same event loop, so the CPU fig
 
 import argparse
 import asyncio
-import contextlib
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -28,7 +26,7 @@ from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import FileKind, FileRef, Seal, describe_document, hash_manifests
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
 from skyledger.protocol.work import Completion, DurationSample, HeldLease, Lease, PollRequest
-from skyledger.registry.entries import ENTRY_CODEC, BlockSealed, Entry, PlanHeld
+from skyledger.registry.entries import BlockSealed, PlanHeld
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.machine import RegistryMachine
@@ -40,6 +38,7 @@ PATCH_JOB_S = 20e-3
 CALL_S = 0.1
 COMMIT_S = 0.002
 SEAL_S = 0.2
+SETTLE_S = 1.0
 MAX_UNACCEPTED_BLOCKS = 1000
 NO_JOBS = BitMap().serialize()
 
@@ -62,6 +61,8 @@ class Site:
         )
         self.metrics: defaultdict[str, float] = defaultdict(float)
         self.patch_workers: defaultdict[int, set[str]] = defaultdict(set)
+        self.phase = "submission"
+        self._iteration_started_at = time.thread_time()
         self._indexes = itertools.count(1)
 
     async def propose(self, data: bytes) -> object:
@@ -71,31 +72,25 @@ class Site:
     def start_dispatcher(self) -> None:
         self.dispatcher = Dispatcher(self.context, SimpleNamespace(is_fresh=False), set())
 
-    async def commit_records(self, records: list[BlockRecord], metric: str, *, is_move: bool = False) -> None:
+    async def commit_records(self, records: list[BlockRecord], *, is_move: bool = False) -> None:
         self.ledger.sequence += 1
         for record in records:
             self.campaign.put_record(record, self.ledger.sequence)
         if is_move:
             self.campaign.append_event(OwnershipEvent(0, MoveReason.FENCE, "", records), self.ledger.sequence)
-        delta = self.ledger.build_delta(self.machine.ledger.sequence)
-        self.apply_entry(delta, metric)
+        self._iteration_started_at = time.thread_time()  # The ledger's replica is not measured.
+        await self.context.commit_entry(self.ledger.build_delta(self.machine.ledger.sequence))
 
-    def apply_entry(self, entry: Entry, metric: str) -> None:
-        data = ENTRY_CODEC.encode(entry)
-        with self.measure_stall(metric):
-            self.machine.apply(next(self._indexes), data)
+    def record_stall(self) -> None:
+        """Record the CPU time between two timers, so that other processes on the machine do not count."""
+        metric, now = f"longest stall, {self.phase}, ms", time.thread_time()
+        self.metrics[metric] = max(self.metrics[metric], 1000 * (now - self._iteration_started_at))
+        self._iteration_started_at = now
+        asyncio.get_running_loop().call_later(0.001, self.record_stall)
 
-    @contextlib.contextmanager
-    def measure_stall(self, metric: str) -> Iterator[None]:
-        """CPU time, so that other processes on the machine do not count."""
-        started_at = time.thread_time()
-        yield
-        self.metrics[metric] = max(self.metrics[metric], 1000 * (time.thread_time() - started_at))
-
-    async def watch_loop(self) -> None:
-        while True:
-            with self.measure_stall("longest event loop stall, ms"):
-                await asyncio.sleep(0.005)
+    async def start_phase(self, phase: str) -> None:
+        await asyncio.sleep(SETTLE_S)
+        self.phase = phase
 
     async def accept_blocks(self) -> None:
         progress = self.machine.campaigns[self.campaign.name].progress
@@ -105,7 +100,7 @@ class Site:
             records = [
                 replace(self.campaign.records[block], seal=item.seal) for block, item in oldest if item.seal
             ]
-            await self.commit_records(records, "checkpoint, ms")
+            await self.commit_records(records)
 
     async def complete_lease(self, lease: Lease) -> None:
         name, block, digest = self.campaign.name, lease.block, hash_manifests(lease.inputs)
@@ -173,19 +168,19 @@ class Worker:
 async def drive_site(site: Site, config: CampaignConfig, worker_count: int, duration_s: float) -> None:
     owners = assign_blocks(site.graph, config.shares)
     site.start_dispatcher()
-    await site.commit_records([BlockRecord(*item, 1) for item in enumerate(owners)], "submission, ms")
-    site.apply_entry(PlanHeld(config.name), "start, ms")
+    asyncio.get_running_loop().call_soon(site.record_stall)
+    await site.commit_records([BlockRecord(*item, 1) for item in enumerate(owners)])
+    await site.start_phase("start")
+    await site.context.commit_entry(PlanHeld(config.name))
+    await site.start_phase("registration")
     workers = [Worker(site, f"worker-{index}") for index in range(worker_count)]
     started_at = time.thread_time()
     for worker in workers:
         site.context.start_task(worker.poll_forever)
         site.context.start_task(worker.run_leases)
-    site.context.start_task(site.accept_blocks)
-    with site.measure_stall("registering all workers, ms"):
-        while len(site.dispatcher.leases.workers) < worker_count:
-            await asyncio.sleep(0.001)
-    site.context.start_task(site.watch_loop)
-    await asyncio.sleep(duration_s)
+    checkpoints = site.context.start_task(site.accept_blocks)
+    await site.start_phase("running")
+    await asyncio.sleep(duration_s - SETTLE_S)
     site.metrics["cores"] = (time.thread_time() - started_at) / duration_s
     site.metrics["polls/s"] = sum(worker.poll_count for worker in workers) / duration_s
     site.metrics["slot utilisation"] = sum(worker.busy_s for worker in workers) / worker_count / duration_s
@@ -194,9 +189,13 @@ async def drive_site(site: Site, config: CampaignConfig, worker_count: int, dura
     )
     lost_blocks = site.campaign.list_unaccepted_blocks(list(config.shares)[-1])
     moved = [BlockRecord(block, site.name, 2) for block in lost_blocks]
-    await site.commit_records(moved, "takeover of a whole site, ms", is_move=True)
-    with site.measure_stall("failover, ms"):
-        site.start_dispatcher()
+    checkpoints.cancel()
+    await site.start_phase("takeover")
+    await site.commit_records(moved, is_move=True)
+    await site.start_phase("failover")
+    site.machine.observers.clear()
+    site.start_dispatcher()
+    await asyncio.sleep(2 * SETTLE_S)
 
 
 async def run_benchmark(config: CampaignConfig, plan: Plan, worker_count: int, duration_s: float) -> None:
@@ -206,7 +205,7 @@ async def run_benchmark(config: CampaignConfig, plan: Plan, worker_count: int, d
         for task in asyncio.all_tasks() - {asyncio.current_task()}:
             task.cancel()
     for name, value in site.metrics.items():
-        print(f"{name:32}{value:10.2f}")
+        print(f"{name:36}{value:10.2f}")
 
 
 def main() -> None:

@@ -44,6 +44,11 @@ class SiteHarness:
         self.leases = LeaseTable()
         self.scheduler = Scheduler(self.campaign, self.leases, self._counter, set())
         self.machine.observers[:] = [self.scheduler.observe_entry]
+        self.finish_rebuild()
+
+    def finish_rebuild(self):
+        while self.scheduler.queue.is_rebuilding:
+            self.scheduler.queue.advance_rebuild()
 
     def apply_entry(self, entry):
         return self.machine.apply(next(self._counter), ENTRY_CODEC.encode(entry))
@@ -78,6 +83,7 @@ class SiteHarness:
         self.scheduler.durations.add_sample(DurationSample(block, slot_seconds, 100))
 
     def poll_work(self, name, slot_count, held=(), now=0.0, samples=(), **fields):
+        self.finish_rebuild()
         request = PollRequest(name, next(self._counter), slot_count, CAMPAIGN, [], [], [], **fields)
         worker = self.leases.update_worker(request, now)
         self.scheduler.record_samples(worker, samples, now)

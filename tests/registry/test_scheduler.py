@@ -108,3 +108,17 @@ def test_straggler_is_copied_again_when_its_copy_fails():
     assert site.scheduler.detect_stragglers()
     (second_copy,) = site.poll_work("c", 1, now=25.0)
     assert (second_copy.block, second_copy.jobs, second_copy.attempt) == (slow.block, slow.jobs, 3)
+
+
+@pytest.mark.parametrize("step_count", range(7))
+def test_entries_between_the_steps_of_a_rebuild_take_effect(step_count, monkeypatch):
+    monkeypatch.setattr("skyledger.registry.scheduling.queue.BLOCKS_PER_REBUILD_STEP", 2)
+    site = SiteHarness()
+    site.scheduler.queue.start_rebuild()
+    for _ in range(step_count):
+        site.scheduler.queue.advance_rebuild()
+    site.seal_block(I0)
+    site.seal_block(BORDER)
+    site.apply_entry(Donation(site.campaign.name, [site.campaign.describe_move(I1, LYRA)]))
+    assert [lease.block for lease in site.poll_work("a", 1000)] == [P0]
+    assert (site.scheduler.queue.image_job_count, site.scheduler.queue.patch_job_count) == (0, 0)

@@ -34,6 +34,7 @@ SMALL_CONSTANTS = {
     "skyledger.registry.leader.publishing.CONFIRM_BATCH_BYTES": 12 << 17,
     "skyledger.registry.leader.reassignment.MIN_STALL_S": 5.0,
     "skyledger.registry.leader.stores.REPLACE_COPIES_AFTER_S": 4.0,
+    "skyledger.registry.scheduling.queue.BLOCKS_PER_REBUILD_STEP": 4,
     "skyledger.store.cleanup.SWEEP_INTERVAL_S": 3.0,
     "skyledger.store.scrub.PASS_INTERVAL_S": 6.0,
     "skyledger.store.staging.PROBE_BYTES": 4096,

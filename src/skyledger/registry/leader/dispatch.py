@@ -19,7 +19,9 @@ WORKER_TIMEOUT_S = 5.0
 TICK_INTERVAL_S = 0.25
 USAGE_INTERVAL_S = 0.5
 MAX_BUSY_HOLD_S = 0.5
-POLLS_PER_ITERATION = 32  # Of the event loop, which must also send Raft's heartbeats.
+# Limits for one iteration of the event loop, which must also send Raft's heartbeats.
+POLLS_PER_ITERATION = 32
+LEASES_PER_ITERATION = 64
 
 
 @dataclass(slots=True)
@@ -41,6 +43,7 @@ class Dispatcher:
         self._held_polls: dict[str, _HeldPoll] = {}  # By worker, oldest first.
         self._may_have_work = asyncio.Event()
         self._must_offer_all = False  # Something has changed that concerns every held poll.
+        self._iteration_lease_count = 0
         # Nothing is leased until these workers have said what they are running, or have timed out (R3).
         self._awaited_workers = set(context.machine.workers)
         for name in sorted(self._awaited_workers):
@@ -102,8 +105,17 @@ class Dispatcher:
             return [] if self.scheduler else None
         if self.is_paused or not self.knows_all_leases:
             return None
+        if self._iteration_lease_count >= LEASES_PER_ITERATION:
+            self._may_have_work.set()
+            return None
         granted = scheduler.grant_leases(worker, get_time())
+        if granted and not self._iteration_lease_count:
+            asyncio.get_running_loop().call_soon(self._end_iteration)
+        self._iteration_lease_count += len(granted)
         return granted if granted or scheduler.queue.can_lease() else None
+
+    def _end_iteration(self) -> None:
+        self._iteration_lease_count = 0
 
     def _build_reply(self, worker: WorkerState, request: PollRequest, granted: list[Lease]) -> PollReply:
         if self.scheduler is None:
@@ -138,11 +150,15 @@ class Dispatcher:
         )
 
     def _announce_work(self) -> None:
-        if self._held_polls and (self._must_offer_all or self._can_lease()):
+        is_rebuilding = self.scheduler and self.scheduler.queue.is_rebuilding
+        if is_rebuilding or (self._held_polls and (self._must_offer_all or self._can_lease())):
             self._may_have_work.set()
 
     async def _answer_held_polls(self) -> None:
         """Offer work to the oldest polls until it runs out."""
+        while self.scheduler and self.scheduler.queue.is_rebuilding:
+            self.scheduler.queue.advance_rebuild()
+            await asyncio.sleep(0)
         must_offer_all, self._must_offer_all = self._must_offer_all, False
         for count, name in enumerate(list(self._held_polls), 1):
             if not (must_offer_all or self._can_lease()):
@@ -151,7 +167,7 @@ class Dispatcher:
                 poll.leases = self._grant_leases(poll.worker, poll.request)
                 if poll.leases is not None:
                     self._release_poll(name)
-            if count % POLLS_PER_ITERATION == 0:
+            if count % POLLS_PER_ITERATION == 0 or self._iteration_lease_count >= LEASES_PER_ITERATION:
                 await asyncio.sleep(0)
 
     def _observe_entry(self, entry: Entry) -> None:

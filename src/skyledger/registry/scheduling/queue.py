@@ -2,12 +2,15 @@
 
 import bisect
 from collections import deque
+from collections.abc import Iterator
 
 from pyroaring import BitMap
 
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.ordering import order_blocks
+
+BLOCKS_PER_REBUILD_STEP = 4096
 
 
 class RunQueue:
@@ -31,13 +34,15 @@ class RunQueue:
         self._open: list[int] = []  # The keys of `unleased`, by rank.
         self._unopened: deque[int] = deque()
         self._excludable: dict[int, None] = {}  # Blocks that may have an exclusion to record.
-        self.rebuild()
+        self.start_rebuild()
 
     @property
     def has_jobs(self) -> bool:
-        return self.can_lease() or bool(self._unopened)
+        return self.is_rebuilding or self.can_lease() or bool(self._unopened)
 
     def can_lease(self) -> bool:
+        if self.is_rebuilding:
+            return False
         return self.find_next_block() is not None or any(map(self._can_start, self._excludable))
 
     def is_waiting_for_inputs(self) -> bool:
@@ -52,30 +57,28 @@ class RunQueue:
 
     def count_jobs_before(self, block: int, job: int) -> int:
         """Return the number of runnable jobs that will be leased before `job`."""
-        rank, job_counts = self.ranks[block], self._graph.job_counts
+        rank, job_counts = self.ranks.get(block, len(self.ranks)), self._graph.job_counts
         return (
             sum(len(jobs) for other, jobs in self.unleased.items() if self.ranks[other] < rank)
             + sum(job_counts[other] for other in self._unopened if self.ranks[other] < rank)
             + (self.unleased[block].range_cardinality(0, job) if block in self.unleased else job)
         )
 
-    def rebuild(self) -> None:
-        """Start again from the replicated state, after ownership has changed."""
-        self.ranks = {block: rank for rank, block in enumerate(order_blocks(self._campaign))}
-        self.unleased, self._open, self._unopened, self._excludable = {}, [], deque(), {}
-        self.image_job_count = self.patch_job_count = 0
-        for block in self.ranks:
-            if self._graph.is_patch_block(block) or block in self._campaign.progress:
-                self.refresh_block(block)
-            else:
-                self._unopened.append(block)
-                self.image_job_count += self._graph.job_counts[block]
+    def start_rebuild(self) -> None:
+        """Start again from the replicated state. A large plan then needs calls of `advance_rebuild`."""
+        self.is_rebuilding, self._rebuild_steps = True, self._iterate_rebuild_steps()
+        while self.is_rebuilding and self._graph.block_count <= BLOCKS_PER_REBUILD_STEP:
+            self.advance_rebuild()
+
+    def advance_rebuild(self) -> None:
+        """Do a few milliseconds of work. Entries may be applied between calls."""
+        next(self._rebuild_steps, None)
 
     def withhold_blocks(self, blocks: set[int]) -> None:
         """Replace the set of blocks that must not be leased, because they are about to leave the site."""
         previous, self.withheld_blocks = self.withheld_blocks, blocks
         if any(map(self._campaign.is_assigned, previous - blocks)):
-            self.rebuild()
+            self.start_rebuild()
         for block in sorted(self.unleased.keys() & blocks):
             self.refresh_block(block)
 
@@ -120,6 +123,21 @@ class RunQueue:
             if self._is_runnable(block):
                 return block
         return None
+
+    def _iterate_rebuild_steps(self) -> Iterator[None]:
+        blocks = yield from order_blocks(self._campaign)
+        self.ranks = {block: rank for rank, block in enumerate(blocks)}
+        self.unleased, self._open, self._unopened, self._excludable = {}, [], deque(), {}
+        self.image_job_count = self.patch_job_count = 0
+        for rank, block in enumerate(blocks):
+            if rank % BLOCKS_PER_REBUILD_STEP == 0:
+                yield
+            if self._graph.is_patch_block(block) or block in self._campaign.progress:
+                self.refresh_block(block)
+            else:
+                self._unopened.append(block)
+                self.image_job_count += self._graph.job_counts[block]
+        self.is_rebuilding = False
 
     def _is_runnable(self, block: int) -> bool:
         campaign = self._campaign

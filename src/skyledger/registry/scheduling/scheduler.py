@@ -116,7 +116,11 @@ class Scheduler:
 
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:
         """A worker that cannot run the current pipeline gets only exclusions."""
-        if worker.slot_count == 0 or not (self._stragglers or self.queue.can_lease()):
+        if (
+            worker.slot_count == 0
+            or self.queue.is_rebuilding
+            or not (self._stragglers or self.queue.can_lease())
+        ):
             return []
         budget = self.compute_budget(worker)
         grant = GrantBuilder(
@@ -161,7 +165,7 @@ class Scheduler:
         ledger, readers = self.campaign.ledger, self.campaign.graph.readers
         if self._ownership_sequence != ledger.ownership_sequence:
             self._ownership_sequence = ledger.ownership_sequence
-            self.queue.rebuild()
+            self.queue.start_rebuild()
             return
         # The site's own blocks were readable before they were accepted.
         records = [
