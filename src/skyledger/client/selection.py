@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 from pyroaring import BitMap
 
-from skyledger.client.lookup import find_exposure, find_image_blocks, find_patch_job, select_detectors
+from skyledger.client.lookup import find_exposure, find_patch_job, select_detectors
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
@@ -77,7 +77,9 @@ def select_jobs(plan: Plan, job_filter: JobFilter, within: Mapping[int, BitMap] 
     if job_filter.has_image_criteria:
         matcher, graph = _ImageMatcher(plan, job_filter), plan.graph
         blocks = (
-            matcher.find_blocks() if within is None else [block for block in within if graph.readers[block]]
+            matcher.find_blocks(expander)
+            if within is None
+            else [block for block in within if graph.readers[block]]
         )
         # Expanding an interior block also caches the border blocks that follow it in this order.
         for block in sorted(blocks, key=graph.readers.__getitem__):
@@ -92,7 +94,6 @@ def select_jobs(plan: Plan, job_filter: JobFilter, within: Mapping[int, BitMap] 
 
 class _ImageMatcher:
     def __init__(self, plan: Plan, job_filter: JobFilter) -> None:
-        self._plan = plan
         self._detector_count = plan.camera.detector_count
         self._is_detector_allowed = np.full(self._detector_count, not job_filter.detectors)
         for detector in job_filter.detectors:
@@ -116,7 +117,7 @@ class _ImageMatcher:
         )
         return is_match
 
-    def find_blocks(self) -> list[int]:
+    def find_blocks(self, expander: PlanExpander) -> list[int]:
         exposures = np.flatnonzero(self._is_whole_exposure & self._is_band_allowed)
         detectors = np.flatnonzero(self._is_detector_allowed)
         if (job_count := len(exposures) * len(detectors) + len(self._image_keys)) > MAX_SELECTED_JOBS:
@@ -128,7 +129,7 @@ class _ImageMatcher:
         blocks = BitMap()
         for start in range(0, len(keys), _CHUNK_IMAGES):
             chunk = np.divmod(keys[start : start + _CHUNK_IMAGES], self._detector_count)
-            blocks.update(find_image_blocks(self._plan, *chunk).tolist())
+            blocks.update(expander.find_image_blocks(*chunk).tolist())
         return list(blocks)
 
 
