@@ -76,7 +76,7 @@ def test_invalid_value_is_rejected_with_its_key(tmp_path, line, message):
         ('"dr1"', '"../dr1"', "name = '../dr1'"),
         ('name = "dr1"', "", "missing key name"),
         ("my:stack", "stack", "pipeline.patch: function"),
-        ('function = "my:stack",', "", "exactly one of function and batch_function"),
+        ('function = "my:stack",', "", "exactly one of function, batch_function and command"),
         ('"mask"', '"image"', "duplicate"),
         ('"mask"', '"a/b"', "pipeline.image: outputs"),
         ('inputs = ["image"]', 'inputs = ["psf"]', "patch.inputs: 'psf'"),

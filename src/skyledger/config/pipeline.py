@@ -1,14 +1,18 @@
 """The `[pipeline]` table of a campaign file."""
 
 import re
+from pathlib import PurePosixPath
 from typing import Annotated, Any
 
 from msgspec import Meta
 from msgspec.structs import asdict
 
-from skyledger.config.schema import Fraction, Seconds, Section
+from skyledger.config.command import IMAGE_PLACEHOLDERS, PATCH_PLACEHOLDERS, validate_command
+from skyledger.config.schema import Fraction, PositiveSeconds, Seconds, Section
 
+LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
+_FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
 _FUNCTION_REFERENCE = re.compile(r"\w+(\.\w+)*:\w+")
 _SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 
@@ -26,17 +30,28 @@ class SyntheticPipeline(Section, frozen=True):
 
 
 class StageConfig(Section, frozen=True):
-    """One stage. Exactly one of `function` and `batch_function` is set, as "module:name"."""
+    """One stage. It has a `command`, or else a `function` or a `batch_function` as "module:name"."""
 
     outputs: Annotated[tuple[str, ...], Meta(min_length=1, max_length=64)]
     function: str | None = None
     batch_function: str | None = None
     inputs: tuple[str, ...] = ()  # Patch stage only.
     publish: tuple[str, ...] = ()  # Patch stage only.
+    command: Annotated[tuple[str, ...], Meta(min_length=1, max_length=1024)] | None = None
+    timeout_s: PositiveSeconds | None = None  # A function with a timeout runs in a child process.
+    max_file_bytes: Annotated[int, Meta(ge=1, le=1 << 60)] = (
+        16 << 30
+    )  # Of any file that a child process writes.
+    file_names: dict[str, str] = {}  # Of a command's outputs and inputs. The default is their names.
+    exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
+
+    @property
+    def module_name(self) -> str:
+        return (self.function or self.batch_function or "").partition(":")[0]
 
     def __post_init__(self) -> None:
-        if (self.function is None) == (self.batch_function is None):
-            raise ValueError("set exactly one of function and batch_function")
+        if [self.function, self.batch_function, self.command].count(None) != 2:
+            raise ValueError("set exactly one of function, batch_function and command")
         for key, reference in (("function", self.function), ("batch_function", self.batch_function)):
             if reference is not None and not _FUNCTION_REFERENCE.fullmatch(reference):
                 raise ValueError(f'{key} = {reference!r} must have the form "module:name"')
@@ -49,6 +64,22 @@ class StageConfig(Section, frozen=True):
         for name in self.publish:
             if name not in self.outputs:
                 raise ValueError(f"publish: {name!r} is not in outputs")
+        self._validate_command_keys()
+
+    def get_file_name(self, name: str) -> str:
+        return self.file_names.get(name, name)
+
+    def _validate_command_keys(self) -> None:
+        if self.command is None and (self.file_names or self.exclude_exit_code):
+            raise ValueError("file_names and exclude_exit_code require command")
+        for name, file_name in self.file_names.items():
+            if name not in self.outputs + self.inputs:
+                raise ValueError(f"file_names: {name!r} is not in outputs or inputs")
+            if not _FILE_NAME.fullmatch(file_name):
+                raise ValueError(f"file_names.{name} = {file_name!r} must match {_FILE_NAME.pattern}")
+        for names in (self.outputs, self.inputs):
+            if len(set(map(self.get_file_name, names))) != len(names):
+                raise ValueError(f"file_names gives two of {list(names)} the same file name")
 
 
 class PipelineSpec(Section, frozen=True):
@@ -58,6 +89,15 @@ class PipelineSpec(Section, frozen=True):
     image: StageConfig
     patch: StageConfig
     parameters: dict[str, Any] = {}  # Passed to jobs as `job.parameters`.
+    files: tuple[str, ...] = ()  # More files or directories that `code_digest` covers.
+    code_digest: str = ""  # SHA-256 in hexadecimal, from `pipeline.versions.pin_pipeline`.
+
+    def __post_init__(self) -> None:
+        _validate_files(self.files)
+
+    @property
+    def stages(self) -> dict[str, StageConfig]:
+        return {"image": self.image, "patch": self.patch}
 
 
 class PipelineConfig(Section, frozen=True):
@@ -66,11 +106,12 @@ class PipelineConfig(Section, frozen=True):
     patch: StageConfig | None = None
     parameters: dict[str, Any] = {}
     synthetic: SyntheticPipeline | None = None
+    files: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         if self.synthetic is not None:
-            if self.image or self.patch or self.parameters:
-                raise ValueError("synthetic cannot be combined with image, patch or parameters")
+            if self.image or self.patch or self.parameters or self.files:
+                raise ValueError("synthetic cannot be combined with image, patch, parameters or files")
             return
         if self.image is None or self.patch is None:
             raise ValueError("set [pipeline.synthetic], or both [pipeline.image] and [pipeline.patch]")
@@ -81,13 +122,26 @@ class PipelineConfig(Section, frozen=True):
         for name in self.patch.inputs:
             if name not in self.image.outputs:
                 raise ValueError(f"patch.inputs: {name!r} is not in image.outputs")
+        _validate_files(self.files)
+        self._validate_command("image", self.image, IMAGE_PLACEHOLDERS)
+        self._validate_command("patch", self.patch, PATCH_PLACEHOLDERS)
+
+    def _validate_command(self, key: str, stage: StageConfig, job_placeholders: tuple[str, ...]) -> None:
+        if stage.command is not None:
+            placeholders = [
+                *job_placeholders,
+                *(f"parameters.{name}" for name in self.parameters),
+                *(f"output.{name}" for name in stage.outputs if name != LOG_OUTPUT),
+                *(f"{kind}.{name}" for kind in ("inputs", "input_list") for name in stage.inputs),
+            ]
+            validate_command(f"{key}.command", stage.command, placeholders)
 
 
 def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:
     synthetic = config.synthetic
     if synthetic is None:
         assert config.image is not None and config.patch is not None
-        return PipelineSpec(config.version, config.image, config.patch, config.parameters)
+        return PipelineSpec(config.version, config.image, config.patch, config.parameters, config.files)
     image = StageConfig(
         outputs=("image", "variance", "mask", "psf", "sources"),
         batch_function=_format_synthetic_reference("calibrate_images", synthetic.image_seconds),
@@ -99,6 +153,12 @@ def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:
         publish=("catalog",),
     )
     return PipelineSpec(config.version, image, patch, asdict(synthetic))
+
+
+def _validate_files(files: tuple[str, ...]) -> None:
+    for path in map(PurePosixPath, files):
+        if path.is_absolute() or ".." in path.parts:
+            raise ValueError(f"files: {str(path)!r} must be a relative path without '..'")
 
 
 def _format_synthetic_reference(function_name: str, sleep_s: float) -> str:

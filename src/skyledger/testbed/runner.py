@@ -5,12 +5,14 @@ import contextlib
 import logging
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from skyledger.config.cluster import Role
 from skyledger.config.scenario import Scenario
 from skyledger.dashboard.server import run_dashboard
+from skyledger.pipeline.versions import pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.protocol.operator import Status
 from skyledger.release.verify import verify_release
@@ -177,6 +179,7 @@ class ScenarioRun:
         campaign = self._scenario.campaign
         with _time_phase(self.report, "plan_s"):
             plan = await asyncio.to_thread(build_plan, campaign)
+            plan = replace(plan, pipeline=pin_pipeline(plan.pipeline, self._scenario.directory))
         self.report.image_job_count = plan.graph.image_job_count
         self.report.patch_job_count = plan.graph.patch_job_count
         with _time_phase(self.report, "submit_s"):

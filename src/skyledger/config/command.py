@@ -1,0 +1,54 @@
+"""The syntax of a stage's `command`: a list of arguments with `{placeholders}`."""
+
+import re
+from collections.abc import Callable, Collection, Sequence
+
+PIPELINE_PREFIX = "{pipeline}/"
+# The worker's own installation decides these, so they alone may be part of the program's name.
+SITE_PLACEHOLDERS = ("pipeline", "python")
+_COMMON_PLACEHOLDERS = (*SITE_PLACEHOLDERS, "scratch", "job_file", "site", "attempt", "ra", "dec")
+IMAGE_PLACEHOLDERS = (
+    *_COMMON_PLACEHOLDERS,
+    "exposure_id",
+    "detector",
+    "band",
+    "rotation",
+    "mjd",
+    "row.COLUMN",
+)
+PATCH_PLACEHOLDERS = (*_COMMON_PLACEHOLDERS, "patch", "order")
+
+_TOKEN = re.compile(r"\{\{|\}\}|\{([^{}]*)\}")
+
+
+def list_placeholders(argument: str) -> list[str]:
+    return [match[1] for match in _TOKEN.finditer(argument) if match[1] is not None]
+
+
+def expand_placeholders(argument: str, get_value: Callable[[str], object]) -> str:
+    """Substitute in one pass, so that braces in a value stay text. A doubled brace is a literal one."""
+    return _TOKEN.sub(lambda match: match[0][0] if match[1] is None else str(get_value(match[1])), argument)
+
+
+def qualify_program(command: Sequence[str]) -> list[str]:
+    """Return `command` with a relative program path, such as "./stack.sh", in the pipeline's directory."""
+    program, *arguments = command
+    is_relative = "/" in program and not program.startswith(("/", "{"))
+    return [PIPELINE_PREFIX + program if is_relative else program, *arguments]
+
+
+def validate_command(key: str, command: Sequence[str], placeholders: Collection[str]) -> None:
+    if not command[0] or not set(list_placeholders(command[0])) <= set(SITE_PLACEHOLDERS):
+        raise ValueError(
+            f"{key}[0] = {command[0]!r} must name a program, "
+            f"with no placeholder but {{pipeline}} or {{python}}"
+        )
+    for index, argument in enumerate(command):
+        for name in list_placeholders(argument):
+            if ("row.COLUMN" if name.startswith("row.") else name) not in placeholders:
+                raise ValueError(
+                    f"{key}[{index}]: unknown placeholder {{{name}}}; expected one of "
+                    f"{', '.join(placeholders)}, or a doubled brace for a literal one"
+                )
+            if name.startswith("inputs.") and argument != f"{{{name}}}":
+                raise ValueError(f"{key}[{index}]: {{{name}}} must be a whole argument")
