@@ -3,8 +3,9 @@ import sys
 
 import pytest
 
-from skyledger.config.pipeline import StageConfig
-from skyledger.pipeline.loader import CallStyle, load_stage
+from skyledger.config.pipeline import PipelineSpec, StageConfig
+from skyledger.pipeline.loader import CallStyle, load_pipeline
+from skyledger.pipeline.versions import pin_pipeline
 from skyledger.system.errors import InputError
 
 SOURCE = """
@@ -24,8 +25,12 @@ def install_package(tmp_path, monkeypatch):
     (tmp_path / "survey_other.py").write_text(SOURCE)
     monkeypatch.syspath_prepend(tmp_path)
     yield
-    for name in ("survey", "survey.stages"):
+    for name in ("survey", "survey.stages", "survey.constants"):
         sys.modules.pop(name, None)
+
+
+def load_stage(config, allowed, directory=None):
+    return load_pipeline(PipelineSpec("1", config, config), allowed, directory).stages["image"]
 
 
 @pytest.mark.parametrize(
@@ -37,8 +42,8 @@ def install_package(tmp_path, monkeypatch):
     ],
 )
 def test_submodule_of_an_allowed_package_is_loaded(name, expected):
-    stage = load_stage("image", StageConfig(("image",), batch_function=f"survey.stages:{name}"), ["survey"])
-    assert (stage.function.__name__, stage.is_batch, stage.style) == (name, True, expected)
+    stage = load_stage(StageConfig(("image",), batch_function=f"survey.stages:{name}"), ["survey"])
+    assert (stage.function.__name__, stage.config.is_batch, stage.style) == (name, True, expected)
 
 
 @pytest.mark.parametrize(
@@ -53,9 +58,55 @@ def test_submodule_of_an_allowed_package_is_loaded(name, expected):
     ],
 )
 def test_invalid_reference_names_the_key_and_the_cause(reference, expected):
-    with pytest.raises(InputError, match=f"pipeline.patch.function = '{reference}'.*{expected}"):
-        load_stage("patch", StageConfig(("coadd",), function=reference), ["survey"])
+    with pytest.raises(InputError, match=f"pipeline.image.function = '{reference}'.*{expected}"):
+        load_stage(StageConfig(("coadd",), function=reference), ["survey"])
     assert "survey_other" not in sys.modules
+
+
+@pytest.mark.parametrize(
+    "allowed", ["sh", ("sh",), ("sh", "-c"), ("sh", "-c", "false"), ("sh", "-c", "true", "")]
+)
+def test_command_is_allowed_only_with_exactly_its_arguments(allowed):
+    config = StageConfig(("image",), command=("sh", "-c", "true"))
+    with pytest.raises(InputError, match="not in this site's allowed_pipelines"):
+        load_stage(config, [allowed])
+    assert load_stage(config, [allowed, config.command]).arguments == ["-c", "true"]
+
+
+@pytest.mark.parametrize("program", ["./survey_other.py", "skyledger-missing-program"])
+def test_program_must_be_executable(tmp_path, program):
+    with pytest.raises(InputError, match="is not an executable file"):
+        load_stage(StageConfig(("image",), command=(program,)), [(program,)], tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "is_covered"),
+    [
+        ("survey/broken.py", True),
+        ("stack.py", True),
+        ("settings/flat", True),
+        ("settings/.swp", False),
+        ("notes", False),
+    ],
+)
+def test_digest_covers_the_package_the_scripts_and_the_listed_files(tmp_path, name, is_covered):
+    (tmp_path / "settings").mkdir()
+    (tmp_path / "stack.py").touch()
+    image = StageConfig(("image",), function="survey.stages:run_sync")
+    patch = StageConfig(("coadd",), command=("{python}", "{pipeline}/stack.py"))
+    spec = pin_pipeline(PipelineSpec("1", image, patch, files=("settings",)), tmp_path)
+    (tmp_path / name).write_text("changed")
+    assert (pin_pipeline(spec, tmp_path) != spec) == is_covered
+
+
+def test_new_version_reloads_every_module_of_the_package(tmp_path):
+    (tmp_path / "survey/stages.py").write_text("from . import constants\ndef run(job): return constants.GAIN")
+    config, functions = StageConfig(("image",), function="survey.stages:run"), []
+    for gain in (1, 2):
+        (tmp_path / "survey/constants.py").write_text(f"GAIN = {gain}")
+        spec = pin_pipeline(PipelineSpec(str(gain), config, config), tmp_path)
+        functions.append(load_pipeline(spec, ["survey"], tmp_path).stages["image"].function)
+    assert [function(None) for function in functions] == [1, 2]
 
 
 def test_public_names_are_imported_lazily():

@@ -19,7 +19,12 @@ MANUAL_PATH = Path(__file__).parents[2] / "docs" / "pipelines.md"
 
 
 def read_examples(language):
-    return "\n".join(re.findall(f"```{language}\n(.*?)```", MANUAL_PATH.read_text(), re.DOTALL))
+    return re.findall(f"```{language}\n(.*?)```", MANUAL_PATH.read_text(), re.DOTALL)
+
+
+def test_command_example_is_a_valid_pipeline():
+    config = msgspec.convert(tomllib.loads(read_examples("toml")[1])["pipeline"], PipelineConfig)
+    assert config.image.command and config.patch.command
 
 
 @pytest.mark.parametrize("is_batch", [False, True])
@@ -29,9 +34,9 @@ def test_example_pipeline_stacks_all_images_but_the_excluded_one(monkeypatch, is
             return await site.run_block(IMAGE_BLOCK), await site.run_block(PATCH_BLOCK)
 
     module = ModuleType(PIPELINE_MODULE)
-    exec(read_examples("python"), vars(module))
+    exec("\n".join(read_examples("python")), vars(module))
     monkeypatch.setitem(sys.modules, PIPELINE_MODULE, module)
-    config = tomllib.loads(read_examples("toml").replace("my_pipeline", PIPELINE_MODULE))["pipeline"]
+    config = tomllib.loads(read_examples("toml")[0].replace("my_pipeline", PIPELINE_MODULE))["pipeline"]
     if is_batch:
         config["image"]["batch_function"] = config["image"].pop("function") + "_batch"
     pipeline = resolve_pipeline(msgspec.convert(config, PipelineConfig))

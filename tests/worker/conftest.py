@@ -3,8 +3,10 @@ from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
+from msgspec import structs
 
 from skyledger.config.pipeline import PipelineSpec, StageConfig
+from skyledger.pipeline.versions import pin_pipeline
 from tests.worker.pipelines import calibrate_image, concatenate_inputs
 from tests.worker.site import PIPELINE_MODULE, FakeSite, build_one_shard_plan
 
@@ -31,3 +33,21 @@ def create_site(monkeypatch):
         return FakeSite(replace(build_one_shard_plan(exposure_count), pipeline=pipeline))
 
     return create
+
+
+@pytest.fixture
+def install_pipeline(create_site, tmp_path, monkeypatch):
+    """Return a factory of sites whose pinned pipeline is the module `source`, with the given stage keys."""
+
+    def install(source, **stage_keys):
+        plan = create_site().plan
+        del sys.modules[PIPELINE_MODULE]
+        (tmp_path / f"{PIPELINE_MODULE}.py").write_text(source)
+        stages = {
+            name: structs.replace(plan.pipeline.stages[name], **keys) for name, keys in stage_keys.items()
+        }
+        pipeline = pin_pipeline(structs.replace(plan.pipeline, **stages), tmp_path)
+        return FakeSite(replace(plan, pipeline=pipeline), tmp_path)
+
+    monkeypatch.syspath_prepend(tmp_path)
+    return install

@@ -5,6 +5,7 @@ import itertools
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from functools import cache
+from pathlib import Path
 from random import Random
 
 import pyarrow as pa
@@ -18,6 +19,7 @@ from skyledger.formats.manifest import build_manifest, read_output_locations
 from skyledger.formats.rows_header import validate_completion
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, RpcError
 from skyledger.plan.builder import build_plan
+from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, encode_plan
 from skyledger.protocol.files import FileRef, describe_document
 from skyledger.protocol.storage import SealRequest
@@ -51,9 +53,6 @@ from skyledger.worker.service import run_worker
 
 PIPELINE_MODULE = "pipeline_under_test"
 _ADDRESSES = tuple(f"127.0.0.1:{port}" for port in range(1, 6))  # Never dialled.
-CLUSTER = ClusterConfig(
-    {"lyra": SiteConfig(_ADDRESSES[:3], _ADDRESSES[3:], allowed_pipelines=(PIPELINE_MODULE,))}
-)
 PATCH_BLOCK, IMAGE_BLOCK = 0, 1
 
 
@@ -82,8 +81,10 @@ class FakeSite:
 
     identity = Identity("lyra", Role.WORKER)
 
-    def __init__(self, plan: Plan) -> None:
+    def __init__(self, plan: Plan, pipeline_path: Path | None = None) -> None:
         self.plan = plan
+        self.pipeline = plan.pipeline  # The current version.
+        self._pipeline_path = pipeline_path
         self.files: dict[FileRef, bytearray] = {}
         self.manifests: dict[int, FileRef] = {}
         self.errors: dict[str, ErrorCode] = {}
@@ -105,18 +106,31 @@ class FakeSite:
         self.files[self.plan_file] = bytearray(contents)
 
     @asynccontextmanager
-    async def start_worker(self, slot_count: int) -> AsyncIterator[None]:
+    async def start_worker(
+        self, slot_count: int, drain: asyncio.Event | None = None
+    ) -> AsyncIterator[asyncio.Task[None]]:
+        allowed = self.plan.pipeline.list_permissions()
+        cluster = ClusterConfig(
+            {"lyra": SiteConfig(_ADDRESSES[:3], _ADDRESSES[3:], allowed_pipelines=allowed)}
+        )
+        options = {"drain": drain, "pipeline_path": self._pipeline_path}
         async with asyncio.TaskGroup() as tasks:
-            self._locations = LocationServer(tasks, StoreClient(self, CLUSTER))
-            worker = tasks.create_task(run_worker("lyra-worker-0", CLUSTER, self, Random(0), slot_count))
-            yield
+            self._locations = LocationServer(tasks, StoreClient(self, cluster))
+            worker = tasks.create_task(
+                run_worker("lyra-worker-0", cluster, self, Random(0), slot_count, **options)
+            )
+            yield worker
             worker.cancel()
 
-    def grant_lease(self, block: int, jobs: Iterable[int] | None = None, *, attempt: int = 1) -> int:
+    def grant_lease(
+        self, block: int, jobs: Iterable[int] | None = None, *, attempt: int = 1, **fields: object
+    ) -> int:
         bitmap = BitMap(range(self.plan.graph.job_counts[block]) if jobs is None else jobs)
         inputs = [self.manifests[source] for source in self.plan.graph.inputs[block]]
         lease_id = next(self._lease_ids)
-        self._grants.append(Lease(lease_id, block, 1, bitmap.serialize(), attempt, inputs, attempt > 1))
+        self._grants.append(
+            Lease(lease_id, block, 1, bitmap.serialize(), attempt, inputs, attempt > 1, **fields)
+        )
         self._has_grants.set()
         return lease_id
 
@@ -192,8 +206,8 @@ class FakeSite:
 
     async def answer_poll(self, request: PollRequest) -> PollReply:
         self.polls.append(request)
-        if request.campaign != self.plan_file.campaign:
-            return PollReply(self.plan_file, [], [])
+        if (request.campaign, request.pipeline_version) != (self.plan_file.campaign, self.pipeline.version):
+            return PollReply(self.plan_file, [], [], self.pipeline)
         if not self._grants and not request.leases:
             self._has_grants.clear()
             await wait_for_event(self._has_grants, POLL_INTERVAL_S)
@@ -226,3 +240,8 @@ class FakeSite:
         view = memoryview(self.files[ranges.file])
         bounds = zip(ranges.offsets, ranges.sizes, strict=True)
         return b"".join(view[offset : offset + size] for offset, size in bounds)
+
+
+def list_detectors(site: FakeSite) -> list[int]:
+    """Return the detector of each image job."""
+    return PlanExpander(site.plan).expand_image_block(IMAGE_BLOCK).detector.tolist()

@@ -1,24 +1,18 @@
 """Polls and reports: pacing, retries and back-pressure."""
 
 import asyncio
-from dataclasses import replace
-from random import Random
 
-import msgspec
 import pytest
 from pyroaring import BitMap
 
-from skyledger.config.pipeline import StageConfig
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.store import PUT_PIECES, FileState
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, POLL_WORK, REPORT_WORK
 from skyledger.system.clock import get_time
-from skyledger.system.errors import InputError
 from skyledger.worker import outbox
-from skyledger.worker.service import run_worker
 from tests.simulation.loop import run_simulation
 from tests.worker.pipelines import calibrate_image
-from tests.worker.site import CLUSTER, IMAGE_BLOCK, FakeSite, build_one_shard_plan, wait_until
+from tests.worker.site import IMAGE_BLOCK, wait_until
 
 
 def create_sleeping_function(duration_s, started_jobs):
@@ -151,11 +145,3 @@ def test_worker_follows_the_next_campaign(create_site):
     run_simulation(run_campaigns())
     assert [item.campaign for item in site.completions] == ["next"]
     assert site.list_done_jobs() == [7]
-
-
-def test_pipeline_that_is_not_allowed_stops_the_worker_with_an_input_error():
-    plan = build_one_shard_plan()
-    pipeline = msgspec.structs.replace(plan.pipeline, image=StageConfig(("image",), "unlisted:calibrate"))
-    site = FakeSite(replace(plan, pipeline=pipeline))
-    with pytest.raises(InputError, match="'unlisted' is not in this site's allowed_pipelines"):
-        run_simulation(run_worker("lyra-worker-0", CLUSTER, site, Random(0), 1))

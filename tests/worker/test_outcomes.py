@@ -8,11 +8,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from skyledger import BatchResult, ExcludeJob
-from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from tests.simulation.loop import run_simulation
 from tests.worker.pipelines import calibrate_image, concatenate_inputs, parametrize_forms
-from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, wait_until
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, list_detectors, wait_until
 
 
 def run_images(site, jobs=None, run=run_simulation):
@@ -22,10 +21,6 @@ def run_images(site, jobs=None, run=run_simulation):
             await site.wait_until_idle()
 
     run(run_lease())
-
-
-def list_detectors(site):
-    return PlanExpander(site.plan).expand_image_block(IMAGE_BLOCK).detector.tolist()
 
 
 @parametrize_forms

@@ -120,14 +120,17 @@ def serve_worker(
     if pipeline_path is None and (site_path := cluster.sites[site].pipeline_path) is not None:
         pipeline_path = cluster_path.parent / site_path
     if pipeline_path is not None:
-        sys.path.append(str(pipeline_path.resolve()))
+        pipeline_path = pipeline_path.resolve()
+        sys.path.append(str(pipeline_path))
     _serve_node(
         cluster,
         cluster_path,
         Identity(site, Role.WORKER),
         worker_name,
         as_json,
-        lambda network: run_worker(worker_name, cluster, network, Random(), slots),
+        lambda network: run_worker(
+            worker_name, cluster, network, Random(), slots, pipeline_path=pipeline_path
+        ),
     )
 
 

@@ -1,8 +1,10 @@
 """`run` and `demo`: a whole campaign on one machine."""
 
 import asyncio
+import contextlib
 import importlib.resources
 import signal
+import sys
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Annotated, Any
@@ -10,7 +12,10 @@ from typing import Annotated, Any
 import typer
 
 from skyledger.cli.common import JsonOption, print_json, run_coroutine
-from skyledger.config.scenario import load_scenario
+from skyledger.config.pipeline import resolve_pipeline
+from skyledger.config.scenario import Scenario, load_scenario
+from skyledger.pipeline.loader import load_pipeline
+from skyledger.pipeline.versions import pin_pipeline
 from skyledger.testbed.cluster import TestbedOptions
 from skyledger.testbed.output import OutputPaths
 from skyledger.testbed.progress import open_progress_display
@@ -52,6 +57,7 @@ def run_scenario_file(
     """Start three sites on this machine, run a scenario with its faults, and export the release."""
     scenario = load_scenario(scenario_path)
     options = TestbedOptions(keep_data=keep_data, serve_dashboards=dashboard)
+    _check_pipeline(scenario)
     with open_progress_display() as display:
         run = run_scenario(scenario, output_directory, options, display.show_status)
         report = run_coroutine(_cancel_on_signal(run))
@@ -61,6 +67,14 @@ def run_scenario_file(
         print_json(report)
     else:
         _print_summary(report, OutputPaths(output_directory))
+
+
+def _check_pipeline(scenario: Scenario) -> None:
+    """Raise `InputError` if the pipeline cannot be loaded, since the workers would wait for its code."""
+    spec = pin_pipeline(resolve_pipeline(scenario.campaign.pipeline), scenario.directory)
+    sys.path.append(scenario.directory)
+    with contextlib.redirect_stdout(sys.stderr):
+        load_pipeline(spec, spec.list_permissions(), Path(scenario.directory))
 
 
 async def _cancel_on_signal(run: Coroutine[Any, Any, Report]) -> Report:

@@ -1,6 +1,7 @@
 """`skyledger submit`."""
 
 import asyncio
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -16,6 +17,8 @@ from skyledger.cli.common import (
     run_coroutine,
 )
 from skyledger.config.campaign import load_campaign
+from skyledger.config.pipeline import resolve_pipeline
+from skyledger.pipeline.versions import pin_pipeline
 from skyledger.plan.builder import build_plan
 
 app = typer.Typer()
@@ -30,11 +33,12 @@ def submit_campaign(
 ) -> None:
     """Plan a campaign and start it on a running cluster. Safe to repeat."""
     config = load_campaign(campaign_path)
+    pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
     async def submit_plan() -> int:
         async with open_operator(cluster_path, site) as client:
             plan = await asyncio.to_thread(build_plan, config)
-            await client.submit_campaign(config, plan)
+            await client.submit_campaign(config, replace(plan, pipeline=pipeline))
             return sum(plan.graph.job_counts)
 
     job_count = run_coroutine(submit_plan())

@@ -11,6 +11,7 @@ import msgspec
 
 from skyledger.config.hosts import expand_ranges, split_address, validate_address, validate_host
 from skyledger.config.loading import load_toml
+from skyledger.config.pipeline import AllowedPipeline
 from skyledger.system.errors import InputError
 
 SITE_COUNT = 3
@@ -47,7 +48,7 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     registry: tuple[str, ...]  # "host:port" of each node
     stores: tuple[str, ...]
     pack_copies: int | None = None
-    allowed_pipelines: tuple[str, ...] = ()  # Modules that workers may import, besides the synthetic one.
+    allowed_pipelines: tuple[AllowedPipeline, ...] = ()  # What workers may run, besides the synthetic one.
     pipeline_path: str | None = None  # A directory of pipeline modules, relative to the cluster file.
     workers: tuple[WorkerGroup, ...] = ()
 

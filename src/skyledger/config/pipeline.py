@@ -10,6 +10,8 @@ from msgspec.structs import asdict
 from skyledger.config.command import IMAGE_PLACEHOLDERS, PATCH_PLACEHOLDERS, validate_command
 from skyledger.config.schema import Fraction, PositiveSeconds, Seconds, Section
 
+AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
+
 LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
 _FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
@@ -44,6 +46,14 @@ class StageConfig(Section, frozen=True):
     )  # Of any file that a child process writes.
     file_names: dict[str, str] = {}  # Of a command's outputs and inputs. The default is their names.
     exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
+
+    @property
+    def is_batch(self) -> bool:
+        return self.batch_function is not None
+
+    @property
+    def runs_in_child(self) -> bool:
+        return self.command is not None or self.timeout_s is not None
 
     @property
     def module_name(self) -> str:
@@ -98,6 +108,10 @@ class PipelineSpec(Section, frozen=True):
     @property
     def stages(self) -> dict[str, StageConfig]:
         return {"image": self.image, "patch": self.patch}
+
+    def list_permissions(self) -> tuple[AllowedPipeline, ...]:
+        """Return the entries that a site's `allowed_pipelines` needs for this pipeline."""
+        return tuple(dict.fromkeys(stage.command or stage.module_name for stage in self.stages.values()))
 
 
 class PipelineConfig(Section, frozen=True):

@@ -24,6 +24,7 @@ from skyledger.formats.rows_header import (
 )
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
+from skyledger.system.disk import Buffer
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,7 +65,7 @@ def build_completion(
     worker: str,
     pipeline: PipelineSpec,
     home: int | None = None,
-) -> tuple[Completion, list[tuple[FileRef, bytes]]]:
+) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
     """Return the completion and the packs to store before reporting it. Empty packs are omitted."""
     is_patch_block = isinstance(outcomes.provenance, PatchProvenance)
     kinds = get_output_kinds(pipeline, is_patch_block)
@@ -94,9 +95,9 @@ def build_completion(
         if data:
             segments.setdefault(kind, []).append(data)
 
-    packs = []
+    packs: list[tuple[FileRef, Buffer]] = []
     for kind, pack_segments in segments.items():
-        contents = b"".join(pack_segments)
+        contents = pack_segments[0].cast("B") if len(pack_segments) == 1 else b"".join(pack_segments)
         digest = hashlib.sha256(contents).digest()
         packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents), home), contents))
     exclusions = {int(job): _truncate_reason(reason) for job, reason in outcomes.exclusions.items()}

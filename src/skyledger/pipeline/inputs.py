@@ -5,9 +5,12 @@ network and cannot fail, in a thread or on the event loop.
 """
 
 import mmap
+import os
+import weakref
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, overload
+from pathlib import Path
+from typing import Any, BinaryIO, overload
 
 import numpy as np
 import pyarrow as pa
@@ -27,31 +30,60 @@ def build_binary_array(data: bytes | bytearray | mmap.mmap, offsets: IntArray) -
     return pa.Array.from_buffers(pa.large_binary(), len(offsets) - 1, buffers)
 
 
+class Spool:
+    """A read-only mapping of a temporary file. A child process that unpickles it maps the same file."""
+
+    def __init__(self, path: str) -> None:
+        self.descriptor = os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, self.descriptor)
+        self.mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Spool, (get_descriptor_path(self.descriptor),)
+
+
+def get_descriptor_path(descriptor: int) -> str:
+    return f"/proc/{os.getpid()}/fd/{descriptor}"
+
+
 class InputColumn:
     """One output of many images. Image `i` has value `value_indexes[i]` of those that `offsets` delimit."""
 
-    def __init__(self, data: bytearray | mmap.mmap, offsets: IntArray, value_indexes: IntArray) -> None:
+    def __init__(self, data: bytearray | Spool, offsets: IntArray, value_indexes: IntArray) -> None:
         self._data = data
         self._offsets = offsets
         self._value_indexes = value_indexes
-        self._values = build_binary_array(data, offsets)
+        self._buffer = data.mapping if isinstance(data, Spool) else data
+        self._values = build_binary_array(self._buffer, offsets)
         self.sizes = np.diff(offsets)[value_indexes]
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return InputColumn, (self._data, self._offsets, self._value_indexes)
+
     def read_value(self, image: int) -> bytes:
-        index = self._value_indexes.item(image)
-        value = bytes(memoryview(self._data)[self._offsets.item(index) : self._offsets.item(index + 1)])
+        value = bytes(self._view_value(image))
         self._release_pages()
         return value
+
+    def write_value(self, image: int, file: BinaryIO) -> None:
+        view = self._view_value(image)
+        for start in range(0, len(view), MAX_BATCH_BYTES):
+            file.write(view[start : start + MAX_BATCH_BYTES])
+            self._release_pages()
 
     def read_values(self, images: IntArray) -> pa.LargeBinaryArray:
         values = self._values.take(convert_to_arrow(self._value_indexes.take(images)))
         self._release_pages()
         return values
 
+    def _view_value(self, image: int) -> memoryview:
+        index = self._value_indexes.item(image)
+        return memoryview(self._buffer)[self._offsets.item(index) : self._offsets.item(index + 1)]
+
     def _release_pages(self) -> None:
         """Keep a spooled column out of the resident set, which batch systems limit."""
-        if isinstance(self._data, mmap.mmap):
-            self._data.madvise(mmap.MADV_DONTNEED)
+        if isinstance(self._data, Spool):
+            self._data.mapping.madvise(mmap.MADV_DONTNEED)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -82,6 +114,11 @@ class PatchInput:
     def read(self, name: str) -> bytes:
         """Return the image job's output `name`."""
         return self._table.get_column(name).read_value(self._image)
+
+    def copy_to_file(self, name: str, path: str | Path) -> None:
+        """Write the image job's output `name` to `path`, without holding all of it in memory."""
+        with open(path, "wb") as file:
+            self._table.get_column(name).write_value(self._image, file)
 
 
 @dataclass(frozen=True, slots=True, eq=False)

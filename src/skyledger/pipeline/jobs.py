@@ -1,14 +1,15 @@
 """What a pipeline's functions receive and return. Angles are in degrees."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any, TypeAlias
+from dataclasses import dataclass, field
+from typing import Any, ClassVar, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from skyledger.pipeline.inputs import InputBatch, PatchInputs
+from skyledger.pipeline.rows import ExposureRows
 from skyledger.plan.arrays import IntArray
 
 OutputColumn: TypeAlias = "Sequence[bytes | pa.Table | None] | NDArray[Any] | pa.Array"
@@ -32,12 +33,14 @@ class ImageJob:
     site: str
     attempt: int  # From 1.
     parameters: Mapping[str, Any]
+    row: Mapping[str, Any] = field(default_factory=dict)  # Of the exposure table, by column name.
 
 
 @dataclass(slots=True, eq=False)
 class ImageBatch:
     """The fields of many `ImageJob`s, as columns."""
 
+    stage_name: ClassVar[str] = "image"
     exposure_id: NDArray[Any]  # int64 or str.
     detector: NDArray[np.int16]
     band: NDArray[np.str_]
@@ -48,13 +51,14 @@ class ImageBatch:
     site: str
     attempt: int
     parameters: Mapping[str, Any]
+    row: ExposureRows | NDArray[np.object_] | None = None
 
     def __len__(self) -> int:
         return len(self.detector)
 
     def __getitem__(self, index: int) -> ImageJob:
         values = [column.item(index) for column in self._list_columns()]
-        return ImageJob(*values, *self._list_scalars())
+        return ImageJob(*values, *self._list_other_fields(index))
 
     def __iter__(self) -> Iterator[ImageJob]:
         return map(self.__getitem__, range(len(self)))
@@ -62,13 +66,15 @@ class ImageBatch:
     def select_jobs(self, indexes: IntArray) -> "ImageBatch":
         """Return a copy that has only the jobs at `indexes`."""
         columns = [column[indexes] for column in self._list_columns()]
-        return ImageBatch(*columns, *self._list_scalars())
+        return ImageBatch(*columns, *self._list_other_fields(indexes))
 
     def _list_columns(self) -> list[Any]:
         return [self.exposure_id, self.detector, self.band, self.ra, self.dec, self.rotation, self.mjd]
 
-    def _list_scalars(self) -> list[Any]:
-        return [self.site, self.attempt, self.parameters]
+    def _list_other_fields(self, selection: int | IntArray) -> list[Any]:
+        if self.row is None:
+            return [self.site, self.attempt, self.parameters]
+        return [self.site, self.attempt, self.parameters, self.row[selection]]
 
 
 @dataclass(slots=True, eq=False)
@@ -93,6 +99,7 @@ class PatchJob:
 class PatchBatch:
     """The fields of many `PatchJob`s, as columns."""
 
+    stage_name: ClassVar[str] = "patch"
     patch: NDArray[np.int64]
     ra: NDArray[np.float64]
     dec: NDArray[np.float64]

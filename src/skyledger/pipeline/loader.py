@@ -1,13 +1,21 @@
-"""Imports a pipeline's functions, if the site allows their modules."""
+"""Loads a version of a pipeline, if the site allows it and has its code."""
 
+import contextlib
 import enum
 import importlib
+import importlib.util
 import inspect
-from collections.abc import Callable, Sequence
+import json
+import shutil
+import sys
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
-from skyledger.config.pipeline import StageConfig
+from skyledger.config.command import expand_placeholders, qualify_program
+from skyledger.config.pipeline import AllowedPipeline, PipelineSpec, StageConfig
+from skyledger.pipeline.versions import InstalledCode
 from skyledger.system.errors import InputError
 
 SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
@@ -20,26 +28,49 @@ class CallStyle(enum.Enum):
 
 
 @dataclass(frozen=True, slots=True)
-class Stage:
+class FunctionStage:
+    config: StageConfig
     function: Callable[[Any], Any]
-    is_batch: bool
     style: CallStyle
-    outputs: tuple[str, ...]
 
 
-def load_stage(name: str, config: StageConfig, allowed_modules: Sequence[str]) -> Stage:
-    """Import the function of `[pipeline.NAME]`. An allowed package includes its submodules."""
-    is_batch = config.batch_function is not None
-    reference = config.batch_function or config.function or ""
-    setting = f"pipeline.{name}.{'batch_function' if is_batch else 'function'} = {reference!r}"
-    module_name, _, function_name = reference.partition(":")
-    if module_name != SYNTHETIC_MODULE and not any(
-        f"{module_name}.".startswith(f"{allowed}.") for allowed in allowed_modules
-    ):
-        raise InputError(
-            f"{setting}: module {module_name!r} is not in this site's "
-            f"allowed_pipelines = {list(allowed_modules)}"
-        )
+@dataclass(frozen=True, slots=True)
+class CommandStage:
+    config: StageConfig
+    program: str  # An absolute path.
+    arguments: list[str]  # With placeholders.
+    site_values: dict[str, str]  # Of `SITE_PLACEHOLDERS`.
+
+
+Stage = FunctionStage | CommandStage
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Pipeline:
+    spec: PipelineSpec
+    code: InstalledCode
+    stages: dict[str, Stage]
+
+
+def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None) -> Pipeline:
+    """Raises `InputError`. Modules are imported from `sys.path`, which should include `directory`."""
+    for name, config in spec.stages.items():
+        _check_permission(name, config, allowed)
+    code = InstalledCode(spec, directory)
+    code.verify_digest()
+    _unload_modules({str(path) for path in code.files.values() if path.suffix == ".py"})
+    stages = {
+        name: _load_command(name, config, directory) if config.command else load_function(name, config)
+        for name, config in spec.stages.items()
+    }
+    code.verify_digest()  # An installation may have been in progress.
+    return Pipeline(spec, code, stages)
+
+
+def load_function(name: str, config: StageConfig) -> FunctionStage:
+    """Import the function of `[pipeline.NAME]`."""
+    setting = _format_setting(name, config)
+    module_name, _, function_name = (config.batch_function or config.function or "").partition(":")
     try:
         module = importlib.import_module(module_name)
     except (Exception, SystemExit) as error:
@@ -48,12 +79,64 @@ def load_stage(name: str, config: StageConfig, allowed_modules: Sequence[str]) -
     if not callable(function):
         raise InputError(f"{setting}: module {module_name!r} has no function {function_name!r}")
     style = _detect_style(function)
-    if inspect.isgeneratorfunction(function) or (style is CallStyle.ASYNC_GENERATOR and not is_batch):
-        raise InputError(f"{setting}: only an `async def` batch_function may be a generator")
-    return Stage(function, is_batch, style, config.outputs)
+    may_yield = config.is_batch and not config.runs_in_child
+    if inspect.isgeneratorfunction(function) or (style is CallStyle.ASYNC_GENERATOR and not may_yield):
+        raise InputError(
+            f"{setting}: only an `async def` batch_function without timeout_s may be a generator"
+        )
+    return FunctionStage(config, function, style)
+
+
+def _check_permission(name: str, config: StageConfig, allowed: Sequence[AllowedPipeline]) -> None:
+    """An allowed package includes its submodules. A command must be allowed with exactly its arguments."""
+    if config.command is None:
+        packages = [SYNTHETIC_MODULE, *(entry for entry in allowed if isinstance(entry, str))]
+        is_allowed = any(f"{config.module_name}.".startswith(f"{package}.") for package in packages)
+    else:
+        is_allowed = config.command in allowed
+    if not is_allowed:
+        subject = "the same list of arguments" if config.command else f"module {config.module_name!r}"
+        raise InputError(
+            f"{_format_setting(name, config)}: {subject} is not in this site's "
+            f"allowed_pipelines = {json.dumps(allowed)}"
+        )
+
+
+def _load_command(name: str, config: StageConfig, directory: Path | None) -> Stage:
+    setting, command = _format_setting(name, config), qualify_program(config.command or ())
+    if directory is None and any("{pipeline}" in argument for argument in command):
+        raise InputError(f"{setting} requires the worker option --pipeline-path")
+    site_values = {"pipeline": str(directory), "python": sys.executable}
+    program_name = expand_placeholders(command[0], site_values.get)
+    if (program := shutil.which(program_name)) is None:
+        raise InputError(f"{setting}: {program_name!r} is not an executable file, or is not on PATH")
+    return CommandStage(config, str(Path(program).absolute()), command[1:], site_values)
+
+
+def _format_setting(name: str, config: StageConfig) -> str:
+    if config.command is not None:
+        return f"pipeline.{name}.command = {json.dumps(config.command)}"
+    key = "batch_function" if config.is_batch else "function"
+    return f"pipeline.{name}.{key} = {getattr(config, key)!r}"
 
 
 def _detect_style(function: Callable[..., Any]) -> CallStyle:
     if inspect.isasyncgenfunction(function):
         return CallStyle.ASYNC_GENERATOR
     return CallStyle.ASYNC if inspect.iscoroutinefunction(function) else CallStyle.SYNC
+
+
+def _unload_modules(sources: Collection[str]) -> None:
+    """Make the next import read `sources` again. Running jobs keep their references to the old modules."""
+    for name, module in list(sys.modules.items()):
+        if name != "__main__" and inspect.getattr_static(module, "__file__", None) in sources:
+            del sys.modules[name]
+            parent_name, _, child_name = name.rpartition(".")
+            if parent_name in sys.modules:
+                vars(sys.modules[parent_name]).pop(child_name, None)
+    for source in sources:
+        # Python compares whole seconds, so it would use the old bytecode after a quick edit of equal size.
+        bytecode = Path(importlib.util.cache_from_source(source))
+        with contextlib.suppress(OSError):
+            if bytecode.stat().st_mtime_ns <= Path(source).stat().st_ctime_ns:
+                bytecode.unlink()

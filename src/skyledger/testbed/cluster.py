@@ -12,6 +12,7 @@ from typing import Any
 
 from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, write_cluster
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Action, Scenario
 from skyledger.deploy.assignment import NodeCommand
 from skyledger.deploy.processes import SKYLEDGER_COMMAND, ProcessGroup, open_process_group
@@ -118,16 +119,11 @@ async def open_testbed(
 
 
 def _build_cluster(scenario: Scenario, allocate_address: Callable[[], str]) -> ClusterConfig:
-    pipeline = scenario.campaign.pipeline
-    references = [
-        stage.function or stage.batch_function for stage in (pipeline.image, pipeline.patch) if stage
-    ]
-    modules = sorted({reference.partition(":")[0] for reference in references if reference})
     sites = {
         site: SiteConfig(
             registry=tuple(allocate_address() for _ in range(scenario.testbed.registry_nodes)),
             stores=tuple(allocate_address() for _ in range(scenario.testbed.store_nodes)),
-            allowed_pipelines=tuple(modules),
+            allowed_pipelines=resolve_pipeline(scenario.campaign.pipeline).list_permissions(),
         )
         for site in scenario.sites
     }

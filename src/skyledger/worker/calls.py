@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
 from contextlib import aclosing
@@ -12,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from skyledger.pipeline import ImageBatch, PatchBatch
-from skyledger.pipeline.loader import CallStyle, Stage
+from skyledger.pipeline.loader import CallStyle, FunctionStage, Pipeline, Stage
 from skyledger.plan.arrays import IntArray
 from skyledger.system.clock import get_time
 from skyledger.worker.leases import LeaseState
@@ -32,48 +33,46 @@ class JobGroup:
     """Runnable jobs of one lease."""
 
     lease: LeaseState
-    stage: Stage
+    pipeline: Pipeline
     batch: ImageBatch | PatchBatch  # The whole lease.
     indexes: IntArray
 
+    @property
+    def stage(self) -> Stage:
+        return self.pipeline.stages[self.batch.stage_name]
+
+    @property
+    def is_generator(self) -> bool:
+        stage = self.stage
+        return isinstance(stage, FunctionStage) and stage.style is CallStyle.ASYNC_GENERATOR
+
     def select_jobs(self, indexes: IntArray) -> "JobGroup":
-        return JobGroup(self.lease, self.stage, self.batch, indexes)
+        return JobGroup(self.lease, self.pipeline, self.batch, indexes)
 
 
-class Call:
+ResultsCallback = Callable[["Call", Results], None]
+
+
+class Call(ABC):
     """Runs a group in one slot, or in one slot per job if the function is an async generator."""
 
-    def __init__(
-        self, group: JobGroup, executor: Executor, on_results: Callable[["Call", Results], None]
-    ) -> None:
+    is_cancellable = True
+
+    def __init__(self, group: JobGroup, on_results: ResultsCallback) -> None:
         self.group = group
-        self.is_generator = group.stage.style is CallStyle.ASYNC_GENERATOR
+        self.is_generator = group.is_generator
         self.slot_count = len(group.indexes) if self.is_generator else 1  # Those that it still holds.
-        self._executor = executor
         self._on_results = on_results
-        self._converter = ResultConverter(group.batch, group.stage.outputs)
+        self._converter = ResultConverter(group.batch, group.stage.config.outputs)
         self._is_pending = np.ones(len(group.indexes), np.bool_)
-        self._is_slice_over = False
         self._started_at = get_time()
 
     def measure_elapsed_seconds(self) -> float:
         return max(get_time() - self._started_at, MIN_CALL_S)
 
+    @abstractmethod
     async def run(self) -> list[IntArray]:
         """Pass results to `on_results`, and return the indexes of the jobs to run again, in groups."""
-        stage = self.group.stage
-        try:
-            if self.is_generator:
-                await self._run_generator()
-            elif stage.style is CallStyle.SYNC:
-                self._emit_prefix(await self._run_in_thread())
-            else:
-                self._emit_prefix(await (self._await_batch() if stage.is_batch else self._await_jobs()))
-        except BaseException as error:
-            _reraise_interruption(error)
-            return self._isolate_error(error)
-        pending = self.group.indexes[self._is_pending]
-        return [pending] if len(pending) else []
 
     def _isolate_error(self, error: BaseException) -> list[IntArray]:
         """Bisect a batch that raised. Only a job that raises in a batch of its own gets the error."""
@@ -90,9 +89,38 @@ class Call:
         self._is_pending[: len(results.indexes)] = False
         self._on_results(self, results)
 
+
+class FunctionCall(Call):
+    """Calls a function in the worker's own process."""
+
+    def __init__(self, group: JobGroup, executor: Executor, on_results: ResultsCallback) -> None:
+        super().__init__(group, on_results)
+        assert isinstance(group.stage, FunctionStage)
+        self.is_cancellable = group.stage.style is not CallStyle.SYNC
+        self._stage = group.stage
+        self._executor = executor
+        self._is_slice_over = False
+
+    async def run(self) -> list[IntArray]:
+        stage = self._stage
+        try:
+            if self.is_generator:
+                await self._run_generator()
+            elif stage.style is CallStyle.SYNC:
+                self._emit_prefix(await self._run_in_thread())
+            else:
+                self._emit_prefix(
+                    await (self._await_batch() if stage.config.is_batch else self._await_jobs())
+                )
+        except BaseException as error:
+            _reraise_interruption(error)
+            return self._isolate_error(error)
+        pending = self.group.indexes[self._is_pending]
+        return [pending] if len(pending) else []
+
     async def _run_in_thread(self) -> Results:
         loop = asyncio.get_running_loop()
-        if self.group.stage.is_batch:
+        if self._stage.config.is_batch:
             outcome = await loop.run_in_executor(self._executor, self._try_batch)
             if isinstance(outcome, BaseException):
                 raise outcome
@@ -107,7 +135,7 @@ class Call:
         self._is_slice_over = True
 
     def _call_jobs(self) -> Results:
-        function, batch = self.group.stage.function, self.group.batch
+        function, batch = self._stage.function, self.group.batch
         returned = []
         for index in self.group.indexes.tolist():
             try:
@@ -119,7 +147,7 @@ class Call:
         return self._convert_jobs(returned)
 
     async def _await_jobs(self) -> Results:
-        function, batch = self.group.stage.function, self.group.batch
+        function, batch = self._stage.function, self.group.batch
         loop = asyncio.get_running_loop()
         deadline = loop.time() + TIME_SLICE_S
         returned = []
@@ -134,7 +162,7 @@ class Call:
         return await self._run_conversion(self._convert_jobs, returned)
 
     def _call_batch(self) -> Any:
-        return self.group.stage.function(self.group.batch.select_jobs(self.group.indexes))
+        return self._stage.function(self.group.batch.select_jobs(self.group.indexes))
 
     def _try_batch(self) -> Results | BaseException:
         """Return an exception as a value: a future that is given `StopIteration` never completes."""
@@ -168,10 +196,7 @@ class Call:
         return self._converter.convert_job_results(self.group.indexes[: len(returned)], returned)
 
     def _convert_batch(self, returned: object) -> Results:
-        result, rows = parse_batch_result(returned, self._is_pending)
-        if len(rows) != len(self.group.indexes):
-            raise OutputError("the batch function returned no result for this job")
-        return self._converter.convert_batch_result(self.group.indexes[rows], result)
+        return self._converter.convert_whole_batch(self.group.indexes, returned)
 
 
 def _copy_outputs(outputs: object) -> object:

@@ -5,8 +5,8 @@ import logging
 
 import numpy as np
 
-from skyledger.pipeline import PatchBatch
-from skyledger.pipeline.loader import load_stage
+from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
+from skyledger.pipeline.loader import Pipeline
 from skyledger.plan.plan import Plan
 from skyledger.protocol.work import PollReply, PollRequest
 from skyledger.system.clock import get_time
@@ -16,47 +16,65 @@ from skyledger.worker.fetching import UnreadableInputError
 from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.preparation import LeasePreparer
-from skyledger.worker.results import Results
-from skyledger.worker.slots import SlotPool
+from skyledger.worker.results import ResultConverter, Results
+from skyledger.worker.slots import LOCAL_FAULT_DELAY_S, MAX_CALL_JOBS, SlotPool
+from skyledger.worker.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
 
-SPOOL_FAILURE_DELAY_S = 5.0
 # Expansion, hashing and delivery run outside the slot, but limit the rate of very short jobs.
 JOB_OVERHEAD_S = 20e-6
 
 
 class CampaignRunner:
-    """Runs under `tasks`. Raises `InputError` if the plan's pipeline is not allowed or cannot be imported."""
+    """Runs under `tasks`. It is the `SlotListener` of its slots."""
 
-    def __init__(self, context: WorkerContext, name: str, plan: Plan, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self,
+        context: WorkerContext,
+        name: str,
+        plan: Plan,
+        versions: VersionTracker,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
         self._context = context
         self._name = name
         self._tasks = tasks
-        self._image_stage = load_stage("image", plan.pipeline.image, context.allowed_pipelines)
-        self._patch_stage = load_stage("patch", plan.pipeline.patch, context.allowed_pipelines)
+        self._versions = versions
+        self._is_draining = False
         self._table = LeaseTable()
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
         self._preparer = LeasePreparer(plan, context.site, context.stores)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
-        self._outbox = Outbox(context, name, plan.pipeline, self._table)
-        self._slots = SlotPool(context.slot_count, context.executor, self._outbox, self._accept_results)
+        self._outbox = Outbox(context, name, self._table)
+        self._slots = SlotPool(context.slot_count, context.executor, self._outbox, self)
+
+    @property
+    def has_leases(self) -> bool:
+        return bool(self._table.leases)
 
     async def run(self) -> None:
         self._tasks.create_task(self._outbox.run())
+        self._tasks.create_task(self._versions.run())
         await self._slots.run()
 
-    def build_poll(self, sequence: int) -> PollRequest:
+    def start_drain(self) -> None:
+        self._is_draining = True
+        self._return_unstarted_jobs()
+
+    def build_poll(self, sequence: int, slot_count: int) -> PollRequest:
         now = get_time()
         return PollRequest(
             worker=self._context.worker_id,
             sequence=sequence,
-            slot_count=self._context.slot_count,
+            slot_count=slot_count,
             campaign=self._name,
             leases=[lease.describe_jobs(now) for lease in self._table.leases.values()],
             samples=self._durations.take_samples(),
             unreadable_blocks=list(self._unreadable_blocks),
+            pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
+            problem=self._versions.problem,
         )
 
     def apply_reply(self, request: PollRequest, reply: PollReply) -> None:
@@ -68,16 +86,57 @@ class CampaignRunner:
                     self._preparations[lease].cancel()
         if reply.cancelled_lease_ids:
             self._slots.drop_cancelled_jobs()
+        versions = self._versions
+        if reply.pipeline is not None and reply.pipeline.version != versions.spec.version:
+            versions.reload_pipeline(reply.pipeline)
+            self._return_unstarted_jobs()
         for grant in reply.leases:
-            if grant.lease_id not in self._table.leases:
-                self._start_preparation(self._table.add_lease(grant, get_time()))
+            can_start = versions.pipeline is not None or grant.exclusion_reason is not None
+            if can_start and not self._is_draining and grant.lease_id not in self._table.leases:
+                self._start_preparation(self._table.add_lease(grant, versions.spec, get_time()))
+
+    def accept_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
+        self._table.finish_jobs(lease, results.indexes)
+        self._outbox.add_results(lease, results, job_seconds)
+        if success_count := len(results.indexes) - len(results.failures) - len(results.exclusions):
+            self._durations.add_jobs(lease.grant.block, job_seconds + JOB_OVERHEAD_S, success_count)
+        self._announce_progress(lease)
+
+    def enqueue_jobs(self, group: JobGroup, *, is_first: bool) -> None:
+        if (
+            group.pipeline is self._versions.pipeline
+            and not self._is_draining
+            and not group.lease.is_cancelled
+        ):
+            self._slots.enqueue_jobs(group, is_first=is_first)
+        else:
+            self.return_jobs(group)
+
+    def return_jobs(self, group: JobGroup) -> None:
+        if not group.lease.is_cancelled:
+            self._table.return_jobs(group.lease, group.indexes)
+            self._announce_progress(group.lease)
+
+    def reject_pipeline(self, pipeline: Pipeline) -> None:
+        if pipeline is self._versions.pipeline:
+            self._versions.reload_pipeline(pipeline.spec)
+            self._return_unstarted_jobs()
+
+    def _return_unstarted_jobs(self) -> None:
+        for lease, task in self._preparations.items():
+            if not lease.is_cancelled and task.cancel():
+                self._cancel_lease(lease)
+        for group in self._slots.take_queued_jobs():
+            self.return_jobs(group)
 
     def _start_preparation(self, lease: LeaseState) -> None:
-        self._preparations[lease] = self._tasks.create_task(self._prepare_lease(lease))
+        self._preparations[lease] = self._tasks.create_task(
+            self._prepare_lease(lease, self._versions.pipeline)
+        )
         self._preparations[lease].add_done_callback(lambda _: self._preparations.pop(lease))
         self._context.poll_timer.request_poll()  # One reply may not have filled the worker.
 
-    async def _prepare_lease(self, lease: LeaseState) -> None:
+    async def _prepare_lease(self, lease: LeaseState, pipeline: Pipeline | None) -> None:
         try:
             batch = await self._preparer.prepare_batch(lease)
         except UnreadableInputError as error:
@@ -86,19 +145,19 @@ class CampaignRunner:
             self._cancel_lease(lease)
         except OSError as error:
             logger.error("cannot spool the inputs of block %d under TMPDIR: %s", lease.grant.block, error)
-            await asyncio.sleep(SPOOL_FAILURE_DELAY_S)  # The leader may grant the same jobs again at once.
+            await asyncio.sleep(LOCAL_FAULT_DELAY_S)
             self._cancel_lease(lease)
         else:
-            stage = self._patch_stage if isinstance(batch, PatchBatch) else self._image_stage
-            group = JobGroup(lease, stage, batch, np.arange(len(batch)))
-            self._slots.enqueue_jobs(group)
+            if lease.grant.exclusion_reason is not None:
+                self._exclude_jobs(lease, batch, lease.grant.exclusion_reason)
+            elif pipeline is not None:
+                self.enqueue_jobs(JobGroup(lease, pipeline, batch, np.arange(len(batch))), is_first=False)
 
-    def _accept_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
-        self._table.finish_jobs(lease, results.indexes)
-        self._outbox.add_results(lease, results, job_seconds)
-        if success_count := len(results.indexes) - len(results.failures) - len(results.exclusions):
-            self._durations.add_jobs(lease.grant.block, job_seconds + JOB_OVERHEAD_S, success_count)
-        self._announce_progress(lease)
+    def _exclude_jobs(self, lease: LeaseState, batch: ImageBatch | PatchBatch, reason: str) -> None:
+        converter = ResultConverter(batch, lease.pipeline.stages[batch.stage_name].outputs)
+        for indexes in np.split(np.arange(len(batch)), range(MAX_CALL_JOBS, len(batch), MAX_CALL_JOBS)):
+            result = BatchResult({}, [ExcludeJob(reason)] * len(indexes))
+            self.accept_results(lease, converter.convert_batch_result(indexes, result), 0.0)
 
     def _cancel_lease(self, lease: LeaseState) -> None:
         self._table.cancel_lease(lease)

@@ -1,5 +1,6 @@
 """Collects the finished jobs of one block, and turns them into packs and reports."""
 
+import hashlib
 from collections import defaultdict
 from itertools import chain
 from typing import Any, NamedTuple
@@ -8,13 +9,13 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.formats.columns import convert_to_arrow
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
 from skyledger.pipeline.inputs import build_binary_array
 from skyledger.plan.arrays import IntArray
-from skyledger.protocol.files import FileRef
+from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.work import Completion, Failure
+from skyledger.system.disk import Buffer
 from skyledger.worker.leases import LeaseState, encode_jobs
 from skyledger.worker.results import ByteColumn, Results
 
@@ -26,8 +27,19 @@ class _Part(NamedTuple):
     finished_at: float  # Unix seconds.
 
 
+class FailedJobs(NamedTuple):
+    failure: Failure
+    log: bytes  # The contents of `failure.log`.
+    lease: LeaseState
+    indexes: IntArray
+
+    @property
+    def byte_count(self) -> int:
+        return len(self.failure.message) + len(self.log)
+
+
 class CompletionBuffer:
-    """Results that share a block, an epoch and input manifests. Their failed rows are skipped."""
+    """Results that share a block, an epoch, input manifests and a version. Failed rows are skipped."""
 
     def __init__(self) -> None:
         self.row_count = 0
@@ -55,8 +67,8 @@ class CompletionBuffer:
         ]
 
     def build_completion(
-        self, campaign: str, worker: str, pipeline: PipelineSpec, home: int | None
-    ) -> tuple[Completion, list[tuple[FileRef, bytes]]]:
+        self, campaign: str, worker: str, home: int | None
+    ) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
         lease = next(iter(self._parts))
         return build_completion(
             self._merge_outcomes(),
@@ -66,7 +78,7 @@ class CompletionBuffer:
             inputs_digest=lease.inputs_digest,
             slot_seconds=self._slot_seconds,
             worker=worker,
-            pipeline=pipeline,
+            pipeline=lease.pipeline,
             home=home,
         )
 
@@ -103,9 +115,12 @@ class CompletionBuffer:
 
 
 def build_failures(
-    campaign: str, lease: LeaseState, results: Results, job_seconds: float
-) -> list[tuple[Failure, IntArray]]:
-    """Return one `Failure` for each distinct message, with the indexes of its jobs in `lease`."""
+    campaign: str, worker: str, lease: LeaseState, results: Results, job_seconds: float
+) -> list[FailedJobs]:
+    """Return one item for each distinct message."""
+    grant, log = lease.grant, results.log.encode()
+    digest = hashlib.sha256(log).digest()
+    log_file = FileRef(campaign, grant.block, grant.epoch, FileKind.INTERMEDIATE, digest, len(log))
     rows_by_message = defaultdict(list)
     for row, message in results.failures.items():
         rows_by_message[message].append(row)
@@ -121,8 +136,11 @@ def build_failures(
             slot_seconds=job_seconds * len(rows),
             message=message,
             job_labels=[_format_label(lease.provenance, index) for index in indexes],
+            worker=worker,
+            pipeline_version=lease.pipeline.version,
+            log=log_file if log else None,
         )
-        failures.append((failure, indexes))
+        failures.append(FailedJobs(failure, log, lease, indexes))
     return failures
 
 

@@ -3,7 +3,9 @@
 import asyncio
 from concurrent.futures import Executor
 from dataclasses import dataclass
+from pathlib import Path
 
+from skyledger.config.pipeline import AllowedPipeline
 from skyledger.net.leader import LeaderClient
 from skyledger.protocol.work import POLL_INTERVAL_S
 from skyledger.store.client import StoreClient
@@ -42,7 +44,8 @@ class WorkerContext:
     worker_id: str  # Unique to one start of the process.
     site: str
     slot_count: int
-    allowed_pipelines: tuple[str, ...]
+    allowed_pipelines: tuple[AllowedPipeline, ...]
+    pipeline_path: Path | None
     leader: LeaderClient
     stores: StoreClient
     home: int | None  # Of the packs that it writes.

@@ -1,7 +1,7 @@
 """Reads patch inputs from the stores: coalesced, verified, and spooled to disk if they are large."""
 
 import asyncio
-import mmap
+import hashlib
 import tempfile
 import weakref
 from collections.abc import Awaitable, Callable, Sequence
@@ -16,7 +16,7 @@ from skyledger.formats.columns import convert_to_arrow
 from skyledger.formats.digests import get_value_buffers, hash_ranges
 from skyledger.formats.manifest import OutputColumns
 from skyledger.net.rpc import RpcError
-from skyledger.pipeline.inputs import InputColumn, build_binary_array
+from skyledger.pipeline.inputs import InputColumn, Spool, build_binary_array, get_descriptor_path
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
 from skyledger.store.client import StoreClient
@@ -63,19 +63,21 @@ class InputFetcher:
         # A column is freed with the last job that refers to it, which may be a cancelled one in a thread.
         self._resident_sizes = weakref.WeakKeyDictionary[InputColumn, int]()
 
-    async def fetch_column(self, packs: Sequence[FileRef], locations: OutputColumns) -> InputColumn:
+    async def fetch_column(
+        self, packs: Sequence[FileRef], locations: OutputColumns, *, must_spool: bool
+    ) -> InputColumn:
         """Raises `UnreadableInputError`, or `OSError` if the temporary directory is full."""
         order, chunks = await asyncio.to_thread(_plan_reads, packs, locations)
         offsets = np.append(0, locations.size[order].cumsum())
         value_indexes = np.empty_like(order)
         value_indexes[order] = np.arange(len(order))
         size = int(offsets[-1])
-        if size and size + self._fetching_bytes + sum(self._resident_sizes.values()) > MAX_RESIDENT_BYTES:
+        resident_bytes = self._fetching_bytes + sum(self._resident_sizes.values())
+        if size and (must_spool or resident_bytes + size > MAX_RESIDENT_BYTES):
             with tempfile.TemporaryFile(prefix="skyledger-inputs-") as file:
                 await self._copy_chunks(packs, locations, chunks, file.write)
                 file.flush()
-                mapping = mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ)
-            return InputColumn(mapping, offsets, value_indexes)
+                return InputColumn(Spool(get_descriptor_path(file.fileno())), offsets, value_indexes)
 
         data = bytearray()
         self._fetching_bytes += size
@@ -98,12 +100,33 @@ class InputFetcher:
             write(_extract_values(packs, locations, chunk, b"".join(chain.from_iterable(buffers))))
 
         for chunk in chunks:
+            if len(chunk.images) == 1 and locations.size[chunk.images[0]] > MAX_CHUNK_BYTES:
+                await self._copy_large_value(
+                    chunk.ranges[0], locations.sha256[chunk.images[0]].tobytes(), write
+                )
+                continue
             # One read per block, so that a failure names its block.
             buffers = await gather_results(
                 retry_read(block, partial(self._stores.read_ranges, list(ranges)))
                 for block, ranges in groupby(chunk.ranges, lambda item: item[0].block)
             )
             await asyncio.to_thread(write_values, chunk, buffers)
+
+    async def _copy_large_value(
+        self, value: _Range, expected_digest: bytes, write: Callable[[memoryview], object]
+    ) -> None:
+        def write_part(data: Buffer) -> None:
+            digest.update(data)
+            write(memoryview(data))
+
+        (pack, offset, size), digest = value, hashlib.sha256()
+        for start in range(0, size, MAX_CHUNK_BYTES):
+            part = (pack, offset + start, min(MAX_CHUNK_BYTES, size - start))
+            await asyncio.to_thread(
+                write_part, *await retry_read(pack.block, partial(self._stores.read_ranges, [part]))
+            )
+        if digest.digest() != expected_digest:
+            raise _describe_mismatch(pack, offset)
 
 
 def _plan_reads(packs: Sequence[FileRef], locations: OutputColumns) -> tuple[IntArray, list[_Chunk]]:
@@ -115,7 +138,8 @@ def _plan_reads(packs: Sequence[FileRef], locations: OutputColumns) -> tuple[Int
         return order, []
     gaps, _ = _measure_gaps(locations, images)
     chunk_indexes = (locations.size[images] + gaps).cumsum() // MAX_CHUNK_BYTES
-    groups = np.split(images, np.flatnonzero(np.diff(chunk_indexes)) + 1)
+    is_last = (np.diff(chunk_indexes) > 0) | (locations.size[images[:-1]] > MAX_CHUNK_BYTES)
+    groups = np.split(images, np.flatnonzero(is_last) + 1)
     return order, [_coalesce_ranges(packs, locations, group) for group in groups]
 
 
@@ -150,7 +174,11 @@ def _extract_values(
     digests, expected = hash_ranges(data, offsets), locations.sha256.take(chunk.images)
     if digests.tobytes() != expected.tobytes():
         image = chunk.images[(digests != expected).argmax()]
-        pack = packs[locations.pack_index[image]]
-        reason = f"the value at offset {locations.offset[image]} of {pack} does not match its SHA-256"
-        raise UnreadableInputError(pack.block, reason)
+        raise _describe_mismatch(packs[locations.pack_index[image]], locations.offset[image])
     return data
+
+
+def _describe_mismatch(pack: FileRef, offset: int) -> UnreadableInputError:
+    return UnreadableInputError(
+        pack.block, f"the value at offset {offset} of {pack} does not match its SHA-256"
+    )

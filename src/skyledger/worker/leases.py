@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import hash_manifests
@@ -32,8 +33,9 @@ def encode_jobs(jobs: IntArray) -> bytes:
 class LeaseState:
     """Inside a worker, a job is identified by its lease and its index in `jobs`."""
 
-    def __init__(self, grant: Lease, now: float) -> None:
+    def __init__(self, grant: Lease, pipeline: PipelineSpec, now: float) -> None:
         self.grant = grant
+        self.pipeline = pipeline  # The only version that may run its jobs.
         self.received_at = now
         self.inputs_digest = hash_manifests(grant.inputs)
         self.jobs = np.array(BitMap.deserialize(grant.jobs).to_array(), np.int64)
@@ -62,8 +64,8 @@ class LeaseTable:
     def has_unfinished_jobs(self, block: int) -> bool:
         return block in self._unfinished_counts
 
-    def add_lease(self, grant: Lease, now: float) -> LeaseState:
-        lease = self.leases[grant.lease_id] = LeaseState(grant, now)
+    def add_lease(self, grant: Lease, pipeline: PipelineSpec, now: float) -> LeaseState:
+        lease = self.leases[grant.lease_id] = LeaseState(grant, pipeline, now)
         self._unfinished_counts[grant.block] += lease.unfinished_count
         return lease
 
@@ -76,6 +78,12 @@ class LeaseTable:
         """Stop listing finished jobs, because their report was answered or their epoch is revoked."""
         lease.job_states[indexes] = _JobState.RELEASED.value
         lease.unreported_count -= len(indexes)
+        self._remove_if_empty(lease)
+
+    def return_jobs(self, lease: LeaseState, indexes: IntArray) -> None:
+        """Stop listing unfinished jobs, so that the leader leases them again."""
+        lease.job_states[indexes] = _JobState.RELEASED.value
+        self._subtract_unfinished(lease, len(indexes))
         self._remove_if_empty(lease)
 
     def cancel_lease(self, lease: LeaseState) -> None:

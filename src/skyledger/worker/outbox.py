@@ -4,16 +4,15 @@ import asyncio
 import logging
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from functools import partial
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.plan.arrays import IntArray
 from skyledger.protocol.store import FIRST_BULK_LANE
-from skyledger.protocol.work import MAX_COMPLETION_JOBS, REPORT_WORK, Failure, ReportRequest
-from skyledger.worker.completions import CompletionBuffer, build_failures
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, REPORT_WORK, ReportRequest
+from skyledger.worker.completions import CompletionBuffer, FailedJobs, build_failures
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.leases import LeaseState, LeaseTable
 from skyledger.worker.results import Results
@@ -33,36 +32,41 @@ REPORT_TIMEOUT_S = 300.0
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 1.0
 
-_BufferKey = tuple[int, int, bytes]  # Block, epoch and digest of the input manifests.
+_BufferKey = tuple[int, int, bytes, str]  # Block, epoch, digest of the input manifests and pipeline version.
 
 
 class Outbox:
-    def __init__(
-        self, context: WorkerContext, campaign: str, pipeline: PipelineSpec, leases: LeaseTable
-    ) -> None:
+    def __init__(self, context: WorkerContext, campaign: str, leases: LeaseTable) -> None:
         self._context = context
         self._campaign = campaign
-        self._pipeline = pipeline
         self._leases = leases
         self._buffers: dict[_BufferKey, tuple[CompletionBuffer, asyncio.TimerHandle]] = {}
         self._flushed_buffers = asyncio.Queue[CompletionBuffer]()
-        self._failures: deque[tuple[Failure, LeaseState, IntArray]] = deque()
+        self._failures: deque[FailedJobs] = deque()
         self._cancelled_seconds = 0.0
         self._has_unsuccessful_work = asyncio.Event()
         self._unreported_bytes = 0
         self._unreported_job_count = 0
         self.has_capacity = asyncio.Event()
         self.has_capacity.set()
+        self._capacity_lock = asyncio.Lock()
+
+    @asynccontextmanager
+    async def reserve_capacity(self) -> AsyncIterator[None]:
+        """Let one caller at a time load results into memory and add them, once there is capacity."""
+        async with self._capacity_lock:
+            await self.has_capacity.wait()
+            yield
 
     def add_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
         if results.failures:
-            for failure, indexes in build_failures(self._campaign, lease, results, job_seconds):
-                self._failures.append((failure, lease, indexes))
-                self._add_backlog(len(indexes), len(failure.message))
+            for item in build_failures(self._campaign, self._context.worker_id, lease, results, job_seconds):
+                self._failures.append(item)
+                self._add_backlog(len(item.indexes), item.byte_count)
             self._has_unsuccessful_work.set()
         if len(results.failures) == len(results.indexes):
             return
-        key = (lease.grant.block, lease.grant.epoch, lease.inputs_digest)
+        key = (lease.grant.block, lease.grant.epoch, lease.inputs_digest, lease.pipeline.version)
         buffer = self._open_buffer(key)
         if buffer.row_count + len(results.indexes) > MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
@@ -113,7 +117,6 @@ class Outbox:
             buffer.build_completion,
             self._campaign,
             self._context.worker_id,
-            self._pipeline,
             self._context.home,
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
@@ -129,12 +132,14 @@ class Outbox:
             items = [self._failures.popleft() for _ in range(min(len(self._failures), MAX_REPORT_FAILURES))]
             if not self._failures:
                 self._has_unsuccessful_work.clear()
-            request = ReportRequest([], [failure for failure, _, _ in items], self._cancelled_seconds)
+            if logs := {item.failure.log: item.log for item in items if item.failure.log}:
+                await _retry_call("storing logs", partial(self._context.stores.put_files, list(logs.items())))
+            request = ReportRequest([], [item.failure for item in items], self._cancelled_seconds)
             self._cancelled_seconds = 0.0
             await self._send_report("failed and cancelled jobs", request)
-            for failure, lease, indexes in items:
-                self._leases.release_jobs(lease, indexes)
-                self._add_backlog(-len(indexes), -len(failure.message))
+            for item in items:
+                self._leases.release_jobs(item.lease, item.indexes)
+                self._add_backlog(-len(item.indexes), -item.byte_count)
             # The leader retries a failed job once a poll no longer lists it.
             self._context.poll_timer.request_poll()
 

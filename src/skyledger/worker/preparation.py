@@ -9,6 +9,7 @@ from skyledger.formats.digests import compute_input_digests
 from skyledger.formats.manifest import OutputLocations
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.inputs import InputColumn, InputTable, PatchInputs
+from skyledger.pipeline.rows import ExposureRows
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.healpix import compute_centers
@@ -50,8 +51,12 @@ class LeasePreparer:
             locations = await self._locate_inputs(lease, inputs)
             columns: dict[str, InputColumn] = {}
             batch = await asyncio.to_thread(self._describe_patches, lease, inputs, locations, columns)
-            for name, output in locations.outputs.items():
-                columns[name] = await self._fetcher.fetch_column(locations.packs, output)
+            if lease.grant.exclusion_reason is None:
+                must_spool = lease.pipeline.patch.runs_in_child
+                for name, output in locations.outputs.items():
+                    columns[name] = await self._fetcher.fetch_column(
+                        locations.packs, output, must_spool=must_spool
+                    )
             return batch
 
     def _select_inputs(self, lease: LeaseState) -> _LeaseInputs:
@@ -72,10 +77,16 @@ class LeasePreparer:
 
     def _describe_images(self, lease: LeaseState) -> ImageBatch:
         jobs = self._expander.expand_image_block(lease.grant.block)
-        images = self._expander.describe_images(jobs.exposure_index[lease.jobs], jobs.detector[lease.jobs])
+        exposure_index, detector = jobs.exposure_index[lease.jobs], jobs.detector[lease.jobs]
+        images = self._expander.describe_images(exposure_index, detector)
         lease.provenance = {"exposure_id": images.exposure_id, "detector": images.detector}
-        parameters = self._plan.pipeline.parameters
-        return ImageBatch(**vars(images), site=self._site, attempt=lease.grant.attempt, parameters=parameters)
+        return ImageBatch(
+            **vars(images),
+            site=self._site,
+            attempt=lease.grant.attempt,
+            parameters=lease.pipeline.parameters,
+            row=ExposureRows(self._expander.get_exposure_row, exposure_index, detector),
+        )
 
     def _describe_patches(
         self,
@@ -108,5 +119,5 @@ class LeasePreparer:
             plan.patch_order,
             self._site,
             grant.attempt,
-            plan.pipeline.parameters,
+            lease.pipeline.parameters,
         )

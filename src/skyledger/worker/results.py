@@ -24,6 +24,14 @@ class OutputError(Exception):
     """A pipeline function returned something other than its stage's outputs."""
 
 
+class ProcessError(Exception):
+    """An attempt failed in a child process. The first line of `message` is the cause."""
+
+    def __init__(self, message: str, log: str = "") -> None:
+        super().__init__(message)
+        self.log = log
+
+
 class ByteColumn(NamedTuple):
     """Cheaper than an Arrow array to create and to concatenate, which matters for results of one job."""
 
@@ -40,10 +48,13 @@ class Results:
     failures: dict[int, str] = field(default_factory=dict)
     exclusions: dict[int, str] = field(default_factory=dict)
     leaves: dict[int, tuple[int, int]] = field(default_factory=dict)  # Catalog row count and schema id.
+    log: str = ""  # The child process's stdout and stderr, if there are `failures`.
 
     def add_error(self, row: int, error: object) -> None:
         if isinstance(error, ExcludeJob):
             self.exclusions[row] = str(error) or "excluded by the pipeline"
+        elif isinstance(error, ProcessError):
+            self.failures[row], self.log = format_failure(str(error)), error.log
         else:
             self.failures[row] = format_failure(error)
 
@@ -85,6 +96,13 @@ class ResultConverter:
         for name in self.output_names:
             results.outputs[name] = self._convert_values(results, name, [value[name] for value in rows])
         return results
+
+    def convert_whole_batch(self, indexes: IntArray, returned: object) -> Results:
+        """Convert what a `batch_function` returned for the jobs at `indexes`."""
+        result, rows = parse_batch_result(returned, np.ones(len(indexes), np.bool_))
+        if len(rows) != len(indexes):
+            raise OutputError("the batch function returned no result for this job")
+        return self.convert_batch_result(indexes[rows], result)
 
     def convert_batch_result(self, indexes: IntArray, returned: BatchResult) -> Results:
         """Raises `OutputError` for a fault that cannot be attributed to one job."""

@@ -1,12 +1,15 @@
 """The worker's main loop: polls the registry leader, and follows the campaign that it names."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.leader import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.plan.plan import Plan, decode_plan
@@ -16,11 +19,13 @@ from skyledger.store.client import StoreClient
 from skyledger.system.errors import InputError, find_first_error
 from skyledger.worker.campaign import CampaignRunner
 from skyledger.worker.context import PollTimer, WorkerContext
+from skyledger.worker.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
 
 POLL_TIMEOUT_S = POLL_INTERVAL_S + 2.0
 PLAN_RETRY_DELAY_S = 1.0
+DRAIN_CHECK_INTERVAL_S = 0.1
 
 
 async def run_worker(
@@ -30,8 +35,14 @@ async def run_worker(
     random: Random,
     slot_count: int,
     home_store: str | None = None,
+    *,
+    drain: asyncio.Event | None = None,
+    pipeline_path: Path | None = None,
 ) -> None:
-    """Run jobs until cancelled. Raises `InputError` if a campaign's pipeline cannot be loaded."""
+    """Run jobs until cancelled. Once `drain` is set, give back queued jobs, report running ones, and return.
+
+    `pipeline_path` is the absolute path of a directory with pipeline code, and must be in `sys.path`.
+    """
     if slot_count < 1:
         raise InputError(f"slot_count = {slot_count} must be at least 1")
     site = network.identity.site
@@ -42,6 +53,7 @@ async def run_worker(
         site=site,
         slot_count=slot_count,
         allowed_pipelines=cluster.sites[site].allowed_pipelines,
+        pipeline_path=pipeline_path,
         leader=LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)),
         stores=stores,
         home=placement.get_home(home_store) if home_store else None,
@@ -51,7 +63,7 @@ async def run_worker(
     )
     try:
         async with asyncio.TaskGroup() as tasks:
-            await _Worker(context, tasks).run()
+            await _Worker(context, tasks).run(drain or asyncio.Event())
     except* InputError as group:
         error = find_first_error(group)
         raise error from error.__cause__
@@ -67,12 +79,28 @@ class _Worker:
         self._plan_file: FileRef | None = None
         self._campaign_task: asyncio.Task[None] | None = None
         self._runner: CampaignRunner | None = None  # Set once the plan is loaded.
+        self._is_draining = False
 
-    async def run(self) -> None:
+    async def run(self, drain: asyncio.Event) -> None:
+        polling_task = self._tasks.create_task(self._poll_forever())
+        await drain.wait()
+        logger.info("%s is draining", self._context.worker_id)
+        self._is_draining = True
+        if self._runner is not None:
+            self._runner.start_drain()
+        while self._runner is not None and self._runner.has_leases:
+            await asyncio.sleep(DRAIN_CHECK_INTERVAL_S)
+        polling_task.cancel()
+        # A last poll frees its jobs at once. Without an answer, the leader frees them after its timeout.
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._poll_leader(), POLL_TIMEOUT_S)
+        self._switch_campaign(None, None)
+
+    async def _poll_forever(self) -> None:
         while True:
             request, reply = await self._poll_leader()
             if reply.plan != self._plan_file:
-                self._switch_campaign(reply.plan)
+                self._switch_campaign(reply.plan, reply.pipeline)
             elif self._runner is not None:
                 self._runner.apply_reply(request, reply)
             await self._context.poll_timer.wait_until_due()
@@ -94,20 +122,24 @@ class _Worker:
             delay_s = min(delay_s + RETRY_DELAY_S, MAX_RETRY_DELAY_S)
 
     def _build_poll(self, sequence: int) -> PollRequest:
+        slot_count = 0 if self._is_draining else self._context.slot_count
         if self._runner is not None:
-            return self._runner.build_poll(sequence)
-        return PollRequest(self._context.worker_id, sequence, self._context.slot_count, None, [], [], [])
+            return self._runner.build_poll(sequence, slot_count)
+        return PollRequest(self._context.worker_id, sequence, slot_count, None, [], [], [])
 
-    def _switch_campaign(self, plan_file: FileRef | None) -> None:
+    def _switch_campaign(self, plan_file: FileRef | None, pipeline: PipelineSpec | None) -> None:
         if self._campaign_task is not None:
             self._campaign_task.cancel()
         self._plan_file, self._runner = plan_file, None
-        self._campaign_task = self._tasks.create_task(self._run_campaign(plan_file)) if plan_file else None
+        if plan_file is not None and not self._is_draining:
+            self._campaign_task = self._tasks.create_task(self._run_campaign(plan_file, pipeline))
 
-    async def _run_campaign(self, plan_file: FileRef) -> None:
+    async def _run_campaign(self, plan_file: FileRef, pipeline: PipelineSpec | None) -> None:
         plan = await self._load_plan(plan_file)
+        versions = VersionTracker(self._context, pipeline or plan.pipeline)
+        await versions.load_version()
         async with asyncio.TaskGroup() as tasks:
-            runner = self._runner = CampaignRunner(self._context, plan_file.campaign, plan, tasks)
+            runner = self._runner = CampaignRunner(self._context, plan_file.campaign, plan, versions, tasks)
             logger.info("%s loaded campaign %s", self._context.worker_id, plan_file.campaign)
             self._context.poll_timer.request_poll(is_urgent=True)
             await runner.run()

@@ -1,39 +1,54 @@
 """Starts queued jobs as slots become free."""
 
 import asyncio
+import logging
 from collections import deque
-from collections.abc import Callable
 from concurrent.futures import Executor
+from contextlib import aclosing
 from functools import partial
+from typing import Protocol
 
-from skyledger.pipeline.loader import CallStyle
-from skyledger.worker.calls import Call, JobGroup
+from skyledger.pipeline.loader import Pipeline
+from skyledger.pipeline.versions import CodeMismatchError
+from skyledger.worker.calls import TIME_SLICE_S, Call, FunctionCall, JobGroup
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.outbox import Outbox
+from skyledger.worker.processes.calls import ProcessCall
+from skyledger.worker.processes.functions import FunctionPool
 from skyledger.worker.results import Results
 
+logger = logging.getLogger(__name__)
+
 MAX_CALL_JOBS = 4096
+LOCAL_FAULT_DELAY_S = 5.0  # Before jobs are given back, since the leader may grant them again at once.
 # An async generator frees slots one by one, and each call has a fixed cost. Slots are therefore refilled
 # together, at intervals of this share of a job's duration.
 REFILL_INTERVAL_SHARE = 0.02
 MAX_REFILL_INTERVAL_S = 0.008
 
 
-class SlotPool:
-    """`on_results` receives the lease, the results and the slot-seconds of each of their jobs."""
+class SlotListener(Protocol):
+    def accept_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
+        """`job_seconds` is the slot time of each job."""
 
-    def __init__(
-        self,
-        slot_count: int,
-        executor: Executor,
-        outbox: Outbox,
-        on_results: Callable[[LeaseState, Results, float], None],
-    ) -> None:
+    def enqueue_jobs(self, group: JobGroup, *, is_first: bool) -> None:
+        """Queue jobs that a call left unfinished, if they may still start."""
+
+    def return_jobs(self, group: JobGroup) -> None:
+        """Give jobs back to the leader."""
+
+    def reject_pipeline(self, pipeline: Pipeline) -> None:
+        """Start no more jobs of `pipeline`, whose files have changed."""
+
+
+class SlotPool:
+    def __init__(self, slot_count: int, executor: Executor, outbox: Outbox, listener: SlotListener) -> None:
         self._slot_count = slot_count
         self._free_slot_count = slot_count
         self._executor = executor
         self._outbox = outbox
-        self._on_results = on_results
+        self._listener = listener
+        self._functions = FunctionPool()
         self._urgent_queue: deque[JobGroup] = deque()
         self._normal_queue: deque[JobGroup] = deque()
         self._calls: dict[Call, asyncio.Task[None]] = {}
@@ -44,9 +59,16 @@ class SlotPool:
     def queue_length(self) -> int:
         return len(self._urgent_queue) + len(self._normal_queue)
 
-    def enqueue_jobs(self, group: JobGroup) -> None:
-        self._get_queue(group.lease).append(group)
+    def enqueue_jobs(self, group: JobGroup, *, is_first: bool) -> None:
+        queue = self._urgent_queue if group.lease.grant.is_urgent else self._normal_queue
+        queue.insert(0 if is_first else len(queue), group)
         self._has_changed.set()
+
+    def take_queued_jobs(self) -> list[JobGroup]:
+        groups = [*self._urgent_queue, *self._normal_queue]
+        self._urgent_queue.clear()
+        self._normal_queue.clear()
+        return groups
 
     def drop_cancelled_jobs(self) -> None:
         """Free the slots of cancelled leases. A thread keeps its slot until its function returns."""
@@ -55,12 +77,11 @@ class SlotPool:
             for queue in (self._urgent_queue, self._normal_queue)
         )
         for call, task in self._calls.items():
-            is_async = call.group.stage.style is not CallStyle.SYNC
-            if call.group.lease.is_cancelled and is_async and not task.cancelling():
+            if call.group.lease.is_cancelled and call.is_cancellable and not task.cancelling():
                 task.cancel()
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
+        async with aclosing(self._functions), asyncio.TaskGroup() as tasks:
             while True:
                 await self._has_changed.wait()
                 await self._outbox.has_capacity.wait()
@@ -69,14 +90,16 @@ class SlotPool:
                     interval_s = REFILL_INTERVAL_SHARE * self._last_job_seconds
                     await asyncio.sleep(min(interval_s, MAX_REFILL_INTERVAL_S))
 
-    def _get_queue(self, lease: LeaseState) -> deque[JobGroup]:
-        return self._urgent_queue if lease.grant.is_urgent else self._normal_queue
+    def _create_call(self, group: JobGroup) -> Call:
+        if group.stage.config.runs_in_child:
+            return ProcessCall(group, self._functions, self._outbox, self._accept_results)
+        return FunctionCall(group, self._executor, self._accept_results)
 
     def _start_calls(self, tasks: asyncio.TaskGroup) -> bool:
         """Fill the free slots, and return whether an async generator was started."""
         has_generator = False
         while self.queue_length and self._free_slot_count:
-            call = Call(self._take_jobs(), self._executor, self._accept_results)
+            call = self._create_call(self._take_jobs())
             self._free_slot_count -= call.slot_count
             self._calls[call] = tasks.create_task(self._run_call(call))
             # Unlike `finally`, a callback also runs if the task is cancelled before its first step.
@@ -87,10 +110,12 @@ class SlotPool:
     def _take_jobs(self) -> JobGroup:
         queue = self._urgent_queue or self._normal_queue
         group = queue.popleft()
-        if group.stage.style is CallStyle.ASYNC_GENERATOR:
+        if group.is_generator:
             job_count = self._free_slot_count
-        elif group.stage.is_batch:
+        elif group.stage.config.is_batch:
             job_count = len(group.lease.jobs) // self._slot_count
+        elif group.stage.config.runs_in_child or not 0 < self._last_job_seconds < TIME_SLICE_S:
+            job_count = 1  # Further jobs would wait inside the call, where a drain cannot give them back.
         else:
             job_count = len(group.indexes) // self._slot_count
         job_count = min(max(job_count, 1), MAX_CALL_JOBS)
@@ -100,17 +125,24 @@ class SlotPool:
         return group.select_jobs(group.indexes[:job_count])
 
     async def _run_call(self, call: Call) -> None:
-        for indexes in reversed(await call.run()):
-            if not call.group.lease.is_cancelled:
-                self._get_queue(call.group.lease).appendleft(call.group.select_jobs(indexes))
-                self._has_changed.set()
+        group = call.group
+        try:
+            for indexes in reversed(await call.run()):
+                self._listener.enqueue_jobs(group.select_jobs(indexes), is_first=True)
+        except CodeMismatchError:
+            self._listener.reject_pipeline(group.pipeline)
+            self._listener.return_jobs(group)
+        except OSError as error:
+            logger.error("cannot start a job of block %d under TMPDIR: %s", group.lease.grant.block, error)
+            await asyncio.sleep(LOCAL_FAULT_DELAY_S)
+            self._listener.return_jobs(group)
 
     def _accept_results(self, call: Call, results: Results) -> None:
         if call.group.lease.is_cancelled:
             return
         job_count = len(results.indexes)
         self._last_job_seconds = self._free_slots(call, job_count if call.is_generator else 1) / job_count
-        self._on_results(call.group.lease, results, self._last_job_seconds)
+        self._listener.accept_results(call.group.lease, results, self._last_job_seconds)
 
     def _end_call(self, call: Call, _task: asyncio.Task[None]) -> None:
         del self._calls[call]

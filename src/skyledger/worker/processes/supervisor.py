@@ -1,0 +1,112 @@
+"""The parent of a job's processes. It outlives a killed worker, to kill them and remove their directory.
+
+It runs as a script once per command, so it imports little. Its stdin is a socket to the worker, on which each
+message is one line of JSON:
+
+1. It sends the path of a new directory, in which the worker then writes the job's inputs.
+2. It receives the arguments, and starts the program with its own stdout and stderr.
+3. When the program exits, it kills the remaining descendants and sends the exit code.
+4. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
+"""
+
+import contextlib
+import ctypes
+import json
+import os
+import resource
+import select
+import signal
+import sys
+import tempfile
+
+SCRATCH_NAME = "scratch"
+EXEC_FAILURE_EXIT_CODE = 127
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
+
+
+def supervise_program(parent_directory: str, max_file_bytes: int) -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)  # Orphaned descendants become its children.
+    signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.set_wakeup_fd(signal_writer, warn_on_full_buffer=False)
+    # A batch system signals every process of a pilot, and this one must still clean up.
+    for signal_number in (signal.SIGCHLD, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1):
+        signal.signal(signal_number, lambda *_: None)
+    with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
+        scratch_directory = os.path.join(directory, SCRATCH_NAME)
+        os.mkdir(scratch_directory)
+        _send_message(directory)
+        if not (line := sys.stdin.readline()):
+            return
+        if (pid := os.fork()) == 0:
+            _execute_program(line, scratch_directory, max_file_bytes)
+        try:
+            exit_code = _wait_for_exit(pid, signal_reader)
+        finally:
+            _kill_descendants()
+        _send_message(exit_code)
+        sys.stdin.read()
+
+
+def _send_message(value: object) -> None:
+    os.write(sys.stdin.fileno(), json.dumps(value).encode() + b"\n")
+
+
+def _execute_program(encoded_arguments: str, scratch_directory: str, max_file_bytes: int) -> None:
+    try:
+        arguments = json.loads(encoded_arguments)
+        os.setsid()  # Its signals to its own process group must not reach the supervisor.
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        for signal_number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores these, which exec preserves.
+            signal.signal(signal_number, signal.SIG_DFL)
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would be deleted with the directory.
+        with contextlib.suppress(ValueError):  # The site's own limit is lower.
+            resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_bytes, max_file_bytes))
+        with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
+            file.write("1000")  # When memory runs out, the kernel kills a job rather than the worker.
+        os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
+        os.chdir(scratch_directory)
+        os.execve(
+            arguments[0], arguments, os.environ | {"TMPDIR": scratch_directory, "PWD": scratch_directory}
+        )
+    except (OSError, ValueError) as error:
+        print(f"cannot start the program: {error}", file=sys.stderr, flush=True)
+    finally:
+        os._exit(EXEC_FAILURE_EXIT_CODE)
+
+
+def _wait_for_exit(pid: int, signal_reader: int) -> int | None:
+    """Return the exit code, which is negative after a signal, or None if the socket closed first."""
+    while True:
+        exited_pid, status = os.waitpid(-1, os.WNOHANG)
+        if exited_pid == pid:
+            return os.waitstatus_to_exitcode(status)
+        if sys.stdin in select.select([sys.stdin, signal_reader], [], [], 0 if exited_pid else None)[0]:
+            return None
+        with contextlib.suppress(BlockingIOError):
+            os.read(signal_reader, select.PIPE_BUF)
+
+
+def _kill_descendants() -> None:
+    """Kill one generation at a time. Killing whole groups also stops processes that fork continuously."""
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            if os.waitpid(-1, os.WNOHANG)[0] == 0:
+                for group in _list_child_groups():
+                    with contextlib.suppress(ProcessLookupError):
+                        os.killpg(group, signal.SIGKILL)
+                select.select([], [], [], 0.005)
+
+
+def _list_child_groups() -> set[int]:
+    groups = set()
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError, ValueError), open(f"/proc/{name}/stat", "rb") as file:
+            parent, group = map(int, file.read().rpartition(b")")[2].split()[1:3])
+            if parent == os.getpid():
+                groups.add(group)
+    return groups - {os.getpgrp()}  # A new child is in this group until its `setsid`.
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(ConnectionError):
+        supervise_program(sys.argv[1], int(sys.argv[2]))
