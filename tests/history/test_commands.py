@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import json
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
@@ -11,15 +11,20 @@ from skyledger.cli.common import run_coroutine
 from skyledger.config.cluster import Role
 from skyledger.config.scenario import load_scenario
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.operator import Status
 from skyledger.testbed import cluster
 from skyledger.testbed.nodes import Effect
-from tests.end_to_end.commands import run_command, runs_cluster, write_scenario
+from tests.end_to_end.commands import (
+    POLL_INTERVAL_S,
+    run_command,
+    runs_cluster,
+    wait_for_nodes,
+    wait_for_status,
+    write_scenario,
+)
 
 pytestmark = runs_cluster
 
 TIMEOUT_S = 300
-POLL_INTERVAL_S = 0.1
 SCENARIO = """
 name = "commands"
 exposures.synthetic = { count = 8, seed = 1, ra = [358, 2], dec = [-28, -24] }
@@ -37,26 +42,9 @@ async def open_campaign(directory: Path) -> AsyncIterator[cluster.Testbed]:
         cluster.open_testbed(load_scenario(path), directory / "output") as testbed,
         asyncio.timeout(TIMEOUT_S),
     ):
-        await wait_for_status(
-            testbed,
-            "lyra",
-            lambda status: (
-                not status.stale
-                and all(site.store_count == 2 and site.worker_count for site in status.sites.values())
-            ),
-        )
+        await wait_for_nodes(testbed)
         await run_at_lyra(testbed, "submit", path)
         yield testbed
-
-
-async def wait_for_status(
-    testbed: cluster.Testbed, site: str, condition: Callable[[Status], object]
-) -> Status:
-    while True:
-        with contextlib.suppress(RpcError):
-            if condition(status := await testbed.operators[site].get_status()):
-                return status
-        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def wait_for_listener(testbed: cluster.Testbed, node: str) -> None:

@@ -60,4 +60,5 @@ class LedgerServer:
 
     def _check_sites(self, sites: list[str]) -> None:
         if unknown_sites := sorted(set(sites) - set(self._cluster.sites)):
-            raise RpcError(ErrorCode.INVALID, f"{unknown_sites} are not sites of this cluster")
+            expected = ", ".join(self._cluster.sites)
+            raise RpcError(ErrorCode.INVALID, f"site {unknown_sites[0]!r} is not one of {expected}")
