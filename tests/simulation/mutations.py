@@ -27,6 +27,11 @@ _plan_demand = Balancer.plan_demand
 _record_completion = BlockProgress.record_completion
 
 
+def _donate_unconditionally(campaign, moves):
+    for move in moves:
+        campaign._open_block(move.block).donated_to = move.owner
+
+
 def _create_single_copy_client(network, cluster):
     sites = {name: replace(site, pack_copies=1) for name, site in cluster.sites.items()}
     return StoreClient(network, replace(cluster, sites=sites))
@@ -138,6 +143,11 @@ MUTATIONS = {
         )
     },
     "digest_receipts": {f"{_RULES}.is_held_elsewhere": _has_receipt_of_any_epoch},
+    "drain_moves_started_blocks": {
+        "skyledger.registry.scheduling.draining.find_started_blocks": lambda *_: set(),
+        "skyledger.registry.campaign.SiteCampaign.record_donation": _donate_unconditionally,
+    },
+    "drain_waits_for_nothing": {"skyledger.ledger.outages.describe_drain_blockers": lambda *_: ()},
     "idle_takeover": {
         "skyledger.registry.scheduling.balancing.Balancer.plan_demand": _take_over_only_when_all_is_sealed
     },

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from tests.simulation import test_outages, test_publication, test_recovery
+from tests.simulation import test_operations, test_outages, test_publication, test_recovery
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.mutations import apply_mutations
 
@@ -21,6 +21,8 @@ CASES = [
     ("no_r9_stale", "R9", test_outages.test_a_cut_off_site_keeps_working_with_a_frozen_view),
     ("r10_trusts_receipts", "R10", test_publication.test_a_file_at_only_one_site_delays_the_release),
     ("no_repair", "liveness", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
+    ("drain_moves_started_blocks", "P1", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),
+    ("drain_waits_for_nothing", "drain", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),
     ("idle_takeover", "liveness", test_outages.test_sites_that_wait_for_a_silent_site_take_its_blocks),
 ]
 

@@ -26,8 +26,9 @@ async def drain_site(cluster: SimulatedCluster, site: str) -> None:
 
 
 @simulate_cluster(policy=NO_AUTOMATIC_FENCE, pipeline={"job_seconds": 0.3})
-async def test_a_drained_site_can_be_switched_off_and_no_job_runs_twice(cluster: SimulatedCluster) -> None:
-    await start_campaign(cluster, done_job_count=1)
+async def test_a_drain_repeats_no_job_and_frees_the_site(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_until(lambda: count_done_jobs(cluster, LYRA), "lyra has done a job")
     await drain_site(cluster, LYRA)
     assert count_done_jobs(cluster, LYRA) > 0 and MoveReason.DRAIN in list_move_reasons(cluster)
     cluster.destroy_site(LYRA)

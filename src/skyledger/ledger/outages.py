@@ -37,6 +37,8 @@ def describe_drain_blockers(ledger: Ledger, report: SiteReport, sites: Sites) ->
         if done_job_count and (campaign.is_paused or report.capacity.is_paused):
             yield "started blocks cannot finish during a pause"
         has_no_workers = report.capacity.is_known and not report.capacity.worker_count
+        if done_job_count and has_no_workers:
+            yield "started blocks cannot finish without a worker"
         if immovable and not (report.is_quiescent or has_no_workers):
             yield "jobs that only this site can run may still be running"
     if block_count := sum(each.dependent_block_counts[site] for each in ledger.campaigns.values()):
