@@ -1,4 +1,4 @@
-"""Checks a running deployment: three calls to each node, and a sample of the links between stores."""
+"""Checks a running deployment: two calls to each node, and a sample of the links between stores."""
 
 import asyncio
 import functools
@@ -21,7 +21,7 @@ from skyledger.system.version import compute_build_id
 MAX_CONCURRENT_NODES = 256
 NODE_TIMEOUT_S = 5.0
 LINK_TIMEOUT_S = 60.0
-CALLS_PER_NODE = 3  # The first includes the TLS handshake.
+TIMED_CALL_INTERVAL_S = 0.002  # Spaces the calls, so that a round trip includes no queueing in this process.
 MIN_FREE_BYTES = 10**9
 MAX_CLOCK_OFFSET_S = 5.0
 
@@ -71,6 +71,13 @@ class ClusterChecker:
         """Measure `sample_count` links inside each site, and in each direction between two sites."""
         self._check_local_files()
         nodes = await asyncio.gather(*map(self._check_node, self._cluster.nodes.values()))
+        await asyncio.gather(
+            *(
+                self._time_node(node, index * TIMED_CALL_INTERVAL_S)
+                for index, node in enumerate(nodes)
+                if node.is_reachable
+            )
+        )
         reachable_names = {node.name for node in nodes if node.is_reachable}
         stores = [
             [name for name in self._cluster.list_nodes(site, Role.STORE) if name in reachable_names]
@@ -95,24 +102,36 @@ class ClusterChecker:
                     self._subjects["all users can read the private key"].append(str(path))
 
     async def _check_node(self, node: Node) -> NodeReport:
-        report, samples = NodeReport(node.name, node.site, node.address), []
+        report = NodeReport(node.name, node.site, node.address)
+        async with self._limit:
+            if description := await self._describe_node(report):
+                report.build_id, report.free_bytes = description.build_id, description.free_bytes
+                for problem in self._find_problems(report, description):
+                    self._subjects[problem].append(node.name)
+        return report
+
+    async def _time_node(self, report: NodeReport, delay_s: float) -> None:
+        await asyncio.sleep(delay_s)
+        sent_at = time.time()
+        if description := await self._describe_node(report):
+            round_trip_s = time.time() - sent_at
+            report.round_trip_ms = round_trip_s * 1e3
+            report.clock_offset_s = description.time - sent_at - round_trip_s / 2
+            if abs(report.clock_offset_s) - round_trip_s / 2 > MAX_CLOCK_OFFSET_S:
+                problem = f"the clock differs from this machine's by more than {MAX_CLOCK_OFFSET_S:g} s"
+                self._subjects[problem].append(report.name)
+
+    async def _describe_node(self, report: NodeReport) -> NodeDescription | None:
+        description = None
         try:
-            async with self._limit:
-                for _ in range(CALLS_PER_NODE):
-                    sent_at = time.time()
-                    reply = await self._network.call(node.name, DESCRIBE_NODE, None, timeout_s=NODE_TIMEOUT_S)
-                    round_trip_s = time.time() - sent_at
-                    samples.append((round_trip_s * 1e3, reply.time - sent_at - round_trip_s / 2))
+            description = await self._network.call(report.name, DESCRIBE_NODE, None, timeout_s=NODE_TIMEOUT_S)
         except RpcError as error:
             # Without the name and address, the nodes that fail for one cause share one message.
-            cause = str(error).replace(node.name, "NODE").replace(node.address, "ADDRESS")
-            self._subjects[f"no answer: {cause}"].append(node.name)
-            return report
-        report.is_reachable, report.build_id, report.free_bytes = True, reply.build_id, reply.free_bytes
-        report.round_trip_ms, report.clock_offset_s = min(samples)
-        for problem in self._find_problems(report, reply):
-            self._subjects[problem].append(node.name)
-        return report
+            self._subjects[str(error).removeprefix(f"{report.name} ({report.address}) is ")].append(
+                report.name
+            )
+        report.is_reachable = description is not None
+        return description
 
     def _find_problems(self, report: NodeReport, description: NodeDescription) -> Iterator[str]:
         if description.name != report.name:
@@ -123,8 +142,6 @@ class ClusterChecker:
             yield "the cluster file differs from this machine's in its nodes, addresses or pack_copies"
         if description.free_bytes < MIN_FREE_BYTES:
             yield f"the disk has less than {MIN_FREE_BYTES / 1e9:g} GB free"
-        if abs(report.clock_offset_s) - report.round_trip_ms / 2e3 > MAX_CLOCK_OFFSET_S:
-            yield f"the clock differs from this machine's by more than {MAX_CLOCK_OFFSET_S:g} s"
         yield from filter(
             None, (self._find_certificate_problem(description.certificate), description.problem)
         )
