@@ -54,3 +54,9 @@ def test_only_the_module_of_the_command_is_imported():
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert "skyledger.cli.node" in modules
     assert not {"skyledger.cli.run", "pyarrow", "astropy", "cryptography"}.intersection(modules)
+
+
+def test_frequent_commands_do_not_import_numpy():
+    calls = "main.build_app('status', '--json'); main.build_app('cluster', 'up')"
+    code = f"import sys, skyledger.cli.main as main, skyledger.client.operator; {calls}; print(*sys.modules)"
+    assert "numpy" not in subprocess.check_output([sys.executable, "-c", code], text=True).split()
