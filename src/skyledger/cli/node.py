@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import signal
 import sys
 import tempfile
 from collections.abc import Awaitable, Callable
@@ -109,7 +110,7 @@ def serve_worker(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Run jobs. Workers may start and stop at any time."""
+    """Run jobs. Workers may start and stop at any time. On SIGTERM, running jobs finish first."""
     if core is not None:
         pin_process(core)
     from skyledger.worker.service import run_worker
@@ -122,16 +123,15 @@ def serve_worker(
     if pipeline_path is not None:
         pipeline_path = pipeline_path.resolve()
         sys.path.append(str(pipeline_path))
-    _serve_node(
-        cluster,
-        cluster_path,
-        Identity(site, Role.WORKER),
-        worker_name,
-        as_json,
-        lambda network: run_worker(
-            worker_name, cluster, network, Random(), slots, pipeline_path=pipeline_path
-        ),
-    )
+
+    async def run_node(network: Network) -> None:
+        drain = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain.set)
+        await run_worker(
+            worker_name, cluster, network, Random(), slots, drain=drain, pipeline_path=pipeline_path
+        )
+
+    _serve_node(cluster, cluster_path, Identity(site, Role.WORKER), worker_name, as_json, run_node)
 
 
 def _find_node(cluster: ClusterConfig, name: str, role: Role) -> Node:
