@@ -10,9 +10,10 @@ from typing import Any
 
 import pytest
 
-from skyledger.deploy.processes import SKYLEDGER_COMMAND, Testbed
+from skyledger.deploy.processes import SKYLEDGER_COMMAND
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.operator import Status
+from skyledger.testbed.cluster import Testbed
 
 COMMAND_TIMEOUT_S = 360
 POLL_INTERVAL_S = 0.1

@@ -1,7 +1,6 @@
 """Options and helpers that several commands share."""
 
 import contextlib
-import logging
 import os
 from collections.abc import AsyncIterator, Coroutine
 from pathlib import Path
@@ -47,10 +46,6 @@ def create_directory(option: str, directory: Path) -> Path:
     except OSError as error:
         raise InputError(f"{option}: cannot create {directory}: {error.strerror}") from error
     return directory.resolve()
-
-
-def start_logging() -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(name)s: %(message)s")
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:

@@ -12,7 +12,6 @@ from skyledger.cli.common import (
     JsonOption,
     create_directory,
     print_json,
-    start_logging,
 )
 from skyledger.config.cluster import load_cluster
 from skyledger.deploy.assignment import list_commands, select_hosts
@@ -21,6 +20,7 @@ from skyledger.deploy.supervisor import DEFAULT_STOP_TIMEOUT_S, Supervisor
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials
 from skyledger.system.errors import SkyledgerError
+from skyledger.system.logs import configure_logging
 
 app = typer.Typer(name="cluster")
 
@@ -51,7 +51,7 @@ def start_machine(
     for identity in dict.fromkeys(Identity(command.site, command.role) for command in commands):
         Credentials(cluster, cluster_path.parent, identity)  # Reports a missing key here instead of in a log.
     if foreground:
-        start_logging()
+        configure_logging(f"supervisor-{hosts[0]}", None)
         asyncio.run(Supervisor(cluster_path, commands, log_directory).run())
         return
     status = call_supervisor(cluster_path, ControlRequest())

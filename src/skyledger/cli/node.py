@@ -20,7 +20,6 @@ from skyledger.cli.common import (
     JsonOption,
     print_json,
     run_coroutine,
-    start_logging,
 )
 from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
 from skyledger.net.rpc import Identity, Network
@@ -29,6 +28,7 @@ from skyledger.node.addresses import watch_addresses
 from skyledger.node.diagnostics import Diagnostics
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
+from skyledger.system.logs import configure_logging
 from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_process
 
 app = typer.Typer(name="node", help="Run one node of a cluster.", no_args_is_help=True)
@@ -40,7 +40,6 @@ DataOption = Annotated[Path | None, typer.Option(help="Default: data/NAME beside
 @app.callback()
 def prepare_process() -> None:
     tune_process()
-    start_logging()
 
 
 @app.command("registry")
@@ -177,5 +176,6 @@ def _serve_node(
             finally:
                 watcher.cancel()
 
+    configure_logging(name, identity.site)
     with contextlib.suppress(KeyboardInterrupt):
         run_coroutine(serve_forever())
