@@ -68,6 +68,10 @@ TEXT_VARIANTS = {
         "7.5,30.25", "0h30m,+30 15 00"
     ),
     "iso-date": CLEAN_CSV.replace("60000.25", "2023-02-25T06:00:00"),
+    "unit-row": CLEAN_CSV.replace("mjd\n", "mjd\n,h,deg,,d\n--,--,--,--,--\n")
+    .replace("150.5", "10.033333333")
+    .replace("7.5", "0.5"),
+    "short-rows": CLEAN_CSV.replace("mjd\n", "mjd,note\n"),
     "float-ids": CLEAN_CSV.replace("20,", "20.0,"),
 }
 
@@ -117,7 +121,10 @@ def test_two_sqlite_tables_need_the_table_key(tmp_path):
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("", "exposures.columns.id"),
+        ("", "the file is empty"),
+        ("id;ra;dec\n1.001;10;20\n", "line 2: id = .* plain integers"),
+        ("id,ra,dec,mjd\n1,10,20,3/4/2024\n", "line 2: mjd = .* ISO 8601"),
+        ("obs_id,s_ra,s_dec,s_fov\na,10,20,\n", "s_fov; set camera.detector_size_deg"),
         ("id,ra,dec\n", "no rows"),
         ("id,alpha,dec\n1,10,20\n", r"exposures.columns.ra to one of \['id', 'alpha', 'dec'\]"),
         ("id,ra,s_ra,dec\n1,10,11,20\n", "'s_ra'. are ambiguous.* exposures.columns.ra"),

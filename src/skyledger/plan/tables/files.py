@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from skyledger.plan.tables.columns import Column, Table, normalize_name
+from skyledger.plan.tables.columns import DEGREES_PER_UNIT, Column, Table, normalize_name
 from skyledger.system.errors import InputError
 
 _DELIMITERS = ",;\t| "
@@ -126,36 +126,53 @@ def _quote_identifier(name: str) -> str:
 
 
 def _read_delimited_text(path: Path, request: _Request) -> Table:
-    """Skips the lines above the header, and then empty rows, comments and repeated headers."""
+    """Skips the lines above the header. The first row below it may hold units, as in VizieR's tables."""
     with path.open(encoding="utf-8-sig", newline="") as file:
         header_line, delimiter, names = _find_header(itertools.islice(file, _MAX_HEADER_LINE), request)
+        if not names:
+            raise InputError(f"{path}: the file is empty or has no header line")
         values: dict[int, list[str]] = {
             index: [] for index, name in enumerate(names) if request.select_names([name])
         }
-        line_numbers = []
+        last_known_index = max(
+            (index for index in values if request.count_matches([names[index]])), default=0
+        )
+        units = [""] * len(names)
+        line_numbers: list[int] = []
         file.seek(0)
         reader = csv.reader(
             itertools.islice(file, header_line, None), delimiter=delimiter, skipinitialspace=True
         )
         for row in reader:
             fields = [field.strip() for field in row]
-            if (
-                not any(fields)
-                or fields == names
-                or (fields[0].startswith("#") and len(fields) != len(names))
-            ):
+            if _is_ignored_row(fields, names):
                 continue
             line_number = header_line + reader.line_num
-            if any(fields[len(names) :]) or len(fields) <= max(values, default=0):
+            if any(fields[len(names) :]) or len(fields) <= last_known_index:
                 raise InputError(
                     f"{path}: line {line_number} has {len(fields)} fields, but the header has {len(names)}"
                 )
+            fields += [""] * (len(names) - len(fields))
+            if not line_numbers and _is_unit_row(fields):
+                units = [field.strip("[]()") for field in fields]
+                continue
             line_numbers.append(line_number)
             for index, column_values in values.items():
                 column_values.append(fields[index])
-    return Table(
-        path, names, [Column(names[index], values[index]) for index in values], line_numbers, delimiter
-    )
+    columns = [Column(names[index], values[index], units[index]) for index in values]
+    return Table(path, names, columns, line_numbers, delimiter)
+
+
+def _is_ignored_row(fields: list[str], names: list[str]) -> bool:
+    """True for an empty row, a row of hyphens, a repeated header or a comment."""
+    if not "".join(fields).strip("-") or fields == names:
+        return True
+    return fields[0].startswith("#") and len(fields) != len(names)
+
+
+def _is_unit_row(fields: list[str]) -> bool:
+    has_unit = any(field.strip("[]()").lower() in (*DEGREES_PER_UNIT, "h:m:s") for field in fields)
+    return has_unit and not any(field.lstrip("+-.")[:1].isdigit() for field in fields)
 
 
 def _find_header(lines: Iterable[str], request: _Request) -> tuple[int, str, list[str]]:

@@ -32,7 +32,6 @@ _COLUMN_NAMES: dict[str, tuple[tuple[str, ...], ...]] = {
     "mjd": (
         ("mjd", "mjd_obs", "observationStartMJD", "expMJD", "image_mjd", "t_min"),
         ("expMidptMJD",),
-        ("date_obs",),
     ),
     "rotation": (("rotation", "rotSkyPos", "skyRotation", "sky_angle", "position_angle"),),
     "detector": (("detector", "detector_id", "ccdnum", "ccd"), ("detector_name", "ccdname")),

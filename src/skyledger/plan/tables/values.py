@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
 from functools import partial
 from typing import Any
@@ -62,10 +63,10 @@ def parse_mjd(value: Any) -> float:
         value = datetime.fromisoformat(value)
     if isinstance(value, datetime):
         return (value.replace(tzinfo=value.tzinfo or UTC) - _MJD_EPOCH) / timedelta(days=1)
-    mjd = parse_number(value)
-    if not 1000 <= mjd <= 200_000:
-        raise ValueError("is not a modified Julian date between 1000 and 200000")
-    return mjd
+    with suppress(ValueError):
+        if 1000 <= (mjd := parse_number(value)) <= 200_000:
+            return mjd
+    raise ValueError("is neither an ISO 8601 date nor a plain modified Julian date from 1000 to 200000")
 
 
 def parse_ids(table: Table, column: Column) -> NDArray[Any]:
@@ -73,6 +74,8 @@ def parse_ids(table: Table, column: Column) -> NDArray[Any]:
     ids = table.parse_column(column, parse_id)
     if all(isinstance(value, int) for value in ids):
         return np.array(ids, np.int64)
+    if table.delimiter == ";":  # Saved in a locale that may group digits with points.
+        table.parse_column(column, lambda text: parse_id(text.replace(".", ",")))
     return np.array(table.parse_column(column, str))
 
 
