@@ -161,6 +161,15 @@ def send_copies(directory: Path, workload: Workload) -> None:
             postgres.copy_rows(connection, job_ids, records["size"], records["sha256"])
 
 
+def measure_cpu_seconds(pids: list[int]) -> np.ndarray:
+    """Return one row for each process: its CPU time, and that of its main thread."""
+    rows = []
+    for process in map(psutil.Process, pids):
+        [main_thread] = (thread for thread in process.threads() if thread.id == process.pid)
+        rows.append((sum(process.cpu_times()[:2]), main_thread.user_time + main_thread.system_time))
+    return np.array(rows)
+
+
 async def measure_registry(
     scenario: Scenario, plan: Plan, options: argparse.Namespace, directory: Path
 ) -> Metrics:
@@ -176,19 +185,20 @@ async def measure_registry(
         epoch = (await operator.get_records()).blocks[0].epoch
         generator = partial(send_reports, scenario, testbed.paths.cluster_file, epoch, options.window)
         registries = testbed.list_nodes(site, Role.REGISTRY)
-        cpu_meters = [psutil.Process(node.process.pid) for node in registries]
-        for meter in cpu_meters:
-            meter.cpu_percent()  # Each call measures from the previous one.
+        pids = [node.process.pid for node in registries]
+        initial_cpu_s = measure_cpu_seconds(pids)
         await asyncio.to_thread(run_generators, generator, workload)
-        *_, follower_cores, leader_cores = sorted(meter.cpu_percent() / 100 for meter in cpu_meters)
+        cpu_ns_per_row = (measure_cpu_seconds(pids) - initial_cpu_s) * 1e9 / workload.row_count
+        *_, (follower_ns, _), (leader_ns, event_loop_ns) = sorted(cpu_ns_per_row.tolist())
         if (done_count := (await operator.get_status()).local_done_job_count) != workload.job_count:
             raise RuntimeError(f"the registry has {done_count} done jobs; expected {workload.job_count}")
         log_bytes = max(measure_disk_usage(node.data_directory) for node in registries)
         stores = testbed.list_nodes(site, Role.STORE)
         manifest_bytes = sum(measure_disk_usage(node.data_directory) for node in stores)
     return workload.compute_rates() | {
-        "leader cores": leader_cores,
-        "follower cores": follower_cores,
+        "leader CPU, ns/row": leader_ns,
+        "  in its event loop": event_loop_ns,
+        "follower CPU, ns/row": follower_ns,
         "bytes/row/replica": log_bytes / workload.row_count,
         "manifest bytes/row/copy": manifest_bytes
         / testbed.cluster.get_pack_copies(site)
