@@ -94,7 +94,10 @@ class Network(Protocol):
     def send(
         self, target: str, method: Method[RequestT, None], message: RequestT, *, lane: int = CONTROL_LANE
     ) -> None:
-        """Send a one-way message. It is dropped if the target is down or its bounded queue is full."""
+        """Send a one-way message. It is dropped if the target is down or its bounded queue is full.
+
+        Another thread may encode `message` later, so the caller must not modify it.
+        """
 
     def register_receiver(
         self, method: Method[RequestT, None], receiver: Callable[[Identity, RequestT], None]

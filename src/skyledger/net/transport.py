@@ -5,6 +5,7 @@ import contextlib
 import math
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 from skyledger.config.cluster import ClusterConfig, Node
@@ -14,6 +15,7 @@ from skyledger.net.dialer import Dialer
 from skyledger.net.dispatch import Dispatcher
 from skyledger.net.frames import FrameKind
 from skyledger.net.inbound import InboundConnection, ServerState
+from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.net.sockets import Connector
@@ -56,6 +58,8 @@ class TlsNetwork:
         relay = Relay(cluster, self.identity, connector)
         self._server = ServerState(credentials, self._dispatcher, relay, self._tasks)
         self._channels: dict[tuple[str, int, str | None], Channel] = {}
+        self._create_sender = partial(TlsNetwork, cluster, credentials, name)
+        self._sender_threads: dict[str, LoopThread[TlsNetwork]] = {}  # By target.
         self._is_closed = False
         self._tasks.start_task(self._close_idle_connections())
 
@@ -84,8 +88,15 @@ class TlsNetwork:
     def send(
         self, target: str, method: Method[RequestT, None], message: RequestT, *, lane: int = CONTROL_LANE
     ) -> None:
-        if not self._is_closed:
-            self._use_channel(target, lane, None).send_message(method.name.encode(), encode_body(message))
+        def send_message(network: TlsNetwork) -> None:
+            network._use_channel(target, lane, None).send_message(method.name.encode(), encode_body(message))
+
+        if self._is_closed:
+            return
+        if lane == CONTROL_LANE or self._get_node(target).site != self.identity.site:
+            send_message(self)
+        else:  # A registry leader's rows, of which it sends one copy to each follower.
+            self._use_sender_thread(target).submit_call(send_message)
 
     def register_handler(
         self, method: Method[RequestT, ReplyT], handler: Callable[[Identity, RequestT], Awaitable[ReplyT]]
@@ -110,7 +121,9 @@ class TlsNetwork:
         for channel in self._channels.values():
             channel.close("the network is closed")
         self._server.close_connections("the network is closed", inactive_since=math.inf)
-        await self._tasks.cancel_tasks()
+        await asyncio.gather(
+            self._tasks.cancel_tasks(), *(thread.close() for thread in self._sender_threads.values())
+        )
         # The loop reports a connection a few iterations after accepting it.
         self._server.close_connections("the network is closed", inactive_since=math.inf)
 
@@ -121,10 +134,18 @@ class TlsNetwork:
         channel.used_at = self._loop.time()
         return channel
 
-    def _create_channel(self, target: str, via_site: str | None) -> Channel:
-        node = self._cluster.nodes.get(target)
-        if node is None:
+    def _use_sender_thread(self, target: str) -> LoopThread["TlsNetwork"]:
+        if target not in self._sender_threads:
+            self._sender_threads[target] = LoopThread(f"sender-{target}", self._create_sender)
+        return self._sender_threads[target]
+
+    def _get_node(self, target: str) -> Node:
+        if (node := self._cluster.nodes.get(target)) is None:
             raise RpcError(ErrorCode.INVALID, f"target {target!r} is not a node of the cluster")
+        return node
+
+    def _create_channel(self, target: str, via_site: str | None) -> Channel:
+        node = self._get_node(target)
         if via_site is not None and via_site not in self._cluster.sites:
             raise RpcError(ErrorCode.INVALID, f"via_site {via_site!r} is not a site of the cluster")
         is_endpoint = via_site in (self.identity.site, node.site)  # Every route passes through these.
