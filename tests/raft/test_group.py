@@ -16,7 +16,7 @@ from skyledger.raft.quorum import Status
 from skyledger.system.clock import get_time
 from tests.raft.hosts import GROUP, start_cluster, start_hosts, wait_for_items, wait_for_leader, wait_until
 from tests.simulation.disk import SimulatedFile
-from tests.simulation.loop import run_simulation
+from tests.simulation.loop import get_current_process, run_simulation
 
 ITEMS = [bytes([number]) * 500 for number in range(60)]
 
@@ -45,9 +45,12 @@ def delay_disk_calls(monkeypatch, delay_s):
     monkeypatch.setattr(asyncio, "to_thread", run_delayed)
 
 
+def find_first_file(host, suffix):
+    return next(f"{GROUP}/{name}" for name in host.disk.list_directory(GROUP) if name.endswith(suffix))
+
+
 def corrupt_first_file(host, suffix):
-    path = next(f"{GROUP}/{name}" for name in host.disk.list_directory(GROUP) if name.endswith(suffix))
-    host.disk.flip_bytes(path, 3000)
+    host.disk.flip_bytes(find_first_file(host, suffix), 3000)
 
 
 @simulate_test
@@ -203,6 +206,61 @@ async def test_corruption_in_unread_files_is_repaired_node_by_node(suffix):
         await asyncio.sleep(15)
     assert [host.start_count for host in hosts] == [2, 2, 2]
     await wait_for_items(hosts, ITEMS)
+
+
+@pytest.mark.parametrize(("suffix", "bad_offset"), [("segment", 0), ("segment", 3000), ("snapshot", 3000)])
+@simulate_test
+async def test_unreadable_sector_is_repaired(suffix, bad_offset, monkeypatch):
+    leader, follower, _ = hosts = await start_cluster()
+    await propose_items(leader)
+    await wait_for_items(hosts, ITEMS)
+    if suffix == "snapshot":
+        await follower.compact_log()
+    bad_path, open_file = find_first_file(follower, suffix), follower.disk.open_file
+    is_sector_in_use = True
+
+    def open_with_bad_sector(path, *, create=False):
+        def read_or_fail(offset, size):
+            if is_sector_in_use and path == bad_path and offset <= bad_offset < offset + size:
+                raise OSError(errno.EIO, "Input/output error")
+            return SimulatedFile.read(file, offset, size)
+
+        nonlocal is_sector_in_use
+        is_sector_in_use &= len(follower.disk.read_file(bad_path) or b"") > bad_offset
+        file = open_file(path, create=create)
+        file.read = read_or_fail
+        return file
+
+    monkeypatch.setattr(follower.disk, "open_file", open_with_bad_sector)
+    await wait_until(lambda: not is_sector_in_use, timeout_s=15)
+    await wait_for_items(hosts, ITEMS)
+    assert follower.start_count == 2
+
+
+@simulate_test
+async def test_leader_with_a_hung_write_steps_down_and_later_catches_up(monkeypatch):
+    leader, *followers = hosts = await start_cluster()
+    disk_resumed, to_thread = asyncio.Event(), asyncio.to_thread
+
+    async def hang_on_leader(function, *arguments):
+        if get_current_process() is leader.process:
+            await disk_resumed.wait()
+        return await to_thread(function, *arguments)
+
+    monkeypatch.setattr(asyncio, "to_thread", hang_on_leader)
+    await propose_items(leader)
+    successor, _ = await wait_for_leader(followers, timeout_s=12)
+    await propose_items(successor)
+    disk_resumed.set()
+    await wait_for_items(hosts, ITEMS * 2)
+
+
+@simulate_test
+async def test_leader_stays_while_every_disk_hangs(monkeypatch):
+    leader, *_ = await start_cluster()
+    delay_disk_calls(monkeypatch, 30.01)
+    await leader.group.propose(b"")
+    assert leader.group.is_leader
 
 
 @pytest.mark.parametrize("attribute", ["disk", "runtime_disk"])

@@ -27,6 +27,8 @@ from skyledger.raft.messages import (
 from skyledger.raft.quorum import Status
 from skyledger.raft.state import HardState, NodeState, Write
 
+MAX_WRITE_DURATION = 20  # For a leader, in units of `Timing.election_timeout_s`.
+
 
 class RaftCore:
     def __init__(self, state: NodeState, random: Random) -> None:
@@ -40,6 +42,16 @@ class RaftCore:
     @property
     def needs_write(self) -> bool:
         return not (self.state.is_hard_state_durable and self.state.log.is_durable) or self._can_promote()
+
+    @property
+    def is_leader_with_hung_write(self) -> bool:
+        """Requires commits that bypass this disk: if all disks are slow, no other leader is faster."""
+        state = self.state
+        return (
+            self.leader is not None
+            and state.commit_index > state.log.durable_index
+            and state.clock_s - self._write_start_s > MAX_WRITE_DURATION * state.timing.election_timeout_s
+        )
 
     def handle_tick(self) -> None:
         self.state.clock_s += self.state.timing.heartbeat_s

@@ -155,6 +155,9 @@ class Driver:
             if not self._is_paused:
                 self.core.handle_tick()
                 self.notify_change()
+            if self.core.is_leader_with_hung_write:
+                logger.warning("%s: stepping down, and paused until a write to the disk returns", self._name)
+                self._pause_core()
             await asyncio.sleep(heartbeat_s)
 
     async def _run_writes(self) -> None:
@@ -182,13 +185,18 @@ class Driver:
                     raise
                 if not has_logged:
                     logger.warning("%s: paused until the disk has free space: %s", self._name, error)
-                self._is_paused = has_logged = True
-                self.core.step_down()
-                self.notify_change()
+                has_logged = True
+                self._pause_core()
                 await asyncio.sleep(DISK_FULL_RETRY_S)
             else:
                 self._is_paused = False
                 return result
+
+    def _pause_core(self) -> None:
+        """Leave the group until the storage call in progress succeeds."""
+        self._is_paused = True
+        self.core.step_down()
+        self.notify_change()
 
     async def _run_outputs(self, tasks: asyncio.TaskGroup) -> None:
         while self._failure is None:

@@ -3,6 +3,7 @@
 A frame is a fixed header, a MessagePack record with each payload's size and checksum, and the payloads.
 """
 
+import errno
 import struct
 from collections.abc import Sequence
 from contextlib import closing
@@ -81,14 +82,17 @@ def read_frame(file: File, path: str, offset: int, record_type: type[RecordT]) -
 
 def is_final_frame(file: File, path: str, offset: int) -> bool:
     """Return whether nothing was written after the invalid frame at `offset`."""
-    header = _read_header(file, path, offset)
-    if header is not None:
-        return header.end_offset >= file.get_size()
-    remainder = file.read(offset, file.get_size() - offset)
-    position = 0
-    while (position := remainder.find(MAGIC, position + 1)) > 0:
-        if _read_header(file, path, offset + position) is not None:
-            return False
+    try:
+        header = _read_header(file, path, offset)
+        if header is not None:
+            return header.end_offset >= file.get_size()
+        remainder = _read_bytes(file, path, offset, file.get_size() - offset)
+        position = 0
+        while (position := remainder.find(MAGIC, position + 1)) > 0:
+            if _read_header(file, path, offset + position) is not None:
+                return False
+    except CorruptionError:  # Unreadable bytes may hold later frames.
+        return False
     return True
 
 
@@ -108,15 +112,24 @@ def open_required_file(disk: Disk, path: str) -> File:
         raise CorruptionError(f"{path}: file is missing") from error
 
 
+def _read_bytes(file: File, path: str, offset: int, size: int) -> bytes:
+    try:
+        return file.read(offset, size)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        raise CorruptionError(f"{path}: cannot read {size} bytes at offset {offset}: {error}") from error
+
+
 def _read_location(file: File, location: Location) -> bytes:
-    data = file.read(location.offset, location.size)
+    data = _read_bytes(file, location.path, location.offset, location.size)
     if compute_checksum(data) != location.checksum:
         raise CorruptionError(f"{location.path}: checksum mismatch at offset {location.offset}")
     return data
 
 
 def _read_header(file: File, path: str, offset: int) -> Header | None:
-    data = file.read(offset, HEADER_BYTES)
+    data = _read_bytes(file, path, offset, HEADER_BYTES)
     fields = data[: FIELDS.size]
     if data[FIELDS.size :] != _compute_header_checksum(fields, offset):
         return None
