@@ -100,16 +100,17 @@ class LogStorage:
             return self._last_stored
 
     def scrub_batch(self) -> bool:
-        """Verify the next stored frames, or raise `CorruptionError`. Return whether a pass has finished."""
-        with self._lock:
-            self._check_open()
-            remaining_bytes = SCRUB_BATCH_BYTES
-            for frame_bytes in self._scrub_pass:
-                remaining_bytes -= max(frame_bytes, SCRUB_MIN_FRAME_BYTES)
-                if remaining_bytes <= 0:
-                    return False
-            self._scrub_pass = self._verify_frames()
-            return True
+        """Verify the next stored frames, or raise `CorruptionError`. Return whether a pass has finished.
+
+        Reads do not hold the lock, which would delay commits. Only one call may be in progress.
+        """
+        remaining_bytes = SCRUB_BATCH_BYTES
+        for frame_bytes in self._scrub_pass:
+            remaining_bytes -= max(frame_bytes, SCRUB_MIN_FRAME_BYTES)
+            if remaining_bytes <= 0:
+                return False
+        self._scrub_pass = self._verify_frames()
+        return True
 
     def set_blank(self) -> None:
         """Durably record that this node has lost data. Call it after `close`."""
@@ -127,20 +128,29 @@ class LogStorage:
             raise ValueError(f"the storage of Raft group {self._directory.name!r} is closed")
 
     def _verify_frames(self) -> Iterator[int]:
-        """Yield the size of each frame after verifying it. Writes and compactions run between frames."""
-        if self._snapshot_index:
-            yield self._verify_frame(SNAPSHOT, self._snapshot_index, 0, SnapshotRecord)
-        for number, segment in list(self._segments.items()):
-            offset = 0
-            while offset < segment.size and number in self._segments:
-                frame_bytes = self._verify_frame(SEGMENT, number, offset, LogRecord)
+        """Yield the size of each frame after verifying it. Writes and compactions run meanwhile."""
+        with self._lock:
+            snapshot_index, segments = self._snapshot_index, dict(self._segments)
+        if snapshot_index:
+            yield from self._verify_file(SNAPSHOT, snapshot_index, 1, SnapshotRecord)
+        for number, segment in segments.items():
+            yield from self._verify_file(SEGMENT, number, segment.size, LogRecord)
+
+    def _verify_file(
+        self, kind: str, number: int, end_offset: int, record_type: type[RecordT]
+    ) -> Iterator[int]:
+        """Verify the frames that start before `end_offset`, unless a compaction removes the file."""
+        path, offset = self._directory.get_path(kind, number), 0
+        try:
+            while offset < end_offset:
+                with closing(open_required_file(self._directory.disk, path)) as file:
+                    frame_bytes = read_frame(file, path, offset, record_type).end_offset - offset
                 offset += frame_bytes
                 yield frame_bytes
-
-    def _verify_frame(self, kind: str, number: int, offset: int, record_type: type[RecordT]) -> int:
-        path = self._directory.get_path(kind, number)
-        with closing(open_required_file(self._directory.disk, path)) as file:
-            return read_frame(file, path, offset, record_type).end_offset - offset
+        except CorruptionError:
+            with self._lock:
+                if number in (self._segments if kind == SEGMENT else [self._snapshot_index]):
+                    raise
 
     def _is_disk_current(self, runtime: RuntimeRecord, last_frame: Frame[LogRecord]) -> bool:
         """R12.7. A process killed during a write leaves one further frame, which no reply relied on."""
