@@ -11,10 +11,11 @@ INITIAL_WINDOW_BYTES = 512 << 10
 MAX_WINDOW_BYTES = 256 << 20
 MAX_REQUEST_BYTES = 1 << 20
 REQUESTS_PER_WINDOW = 16  # A reset loses partly received replies, so each is a small part of the window.
-ZERO_DELAY_WINDOW_BYTES = 64 << 20
-# At 150 ms, the target latency is 0.40 s for a window of 256 KiB and 0.28 s for 16 MiB.
+ZERO_DELAY_WINDOW_BYTES = 32 << 20
+# At 150 ms, the target latency is 0.52 s for a window of 256 KiB and 0.28 s for 16 MiB. With a lower
+# target for small windows, the scheduling delays of busy hosts would prevent their growth.
 BASE_LATENCY_FACTOR = 1.6
-DELAY_PER_HALVING_S = 0.02
+DELAY_PER_HALVING_S = 0.04
 MAX_GROWTH = 2.5
 STARTUP_GROWTH = 2.0
 FILTER_SAMPLE_COUNT = 4
