@@ -1,5 +1,6 @@
 import asyncio
 import random
+import threading
 
 import pytest
 
@@ -36,6 +37,18 @@ async def test_one_way_messages_keep_their_order_across_the_dial(harness):
         await asyncio.sleep(0)
     await client.check_echo("a-store-0")
     assert server.messages == list(range(500))
+
+
+@run_on_loop
+async def test_bulk_messages_keep_their_order_in_a_thread_that_ends_with_the_network(harness):
+    client, server = await harness.start_processes("a-worker", "a-store-0")
+    for index in range(500):
+        client.network.send("a-store-0", NOTIFY, index, lane=1)
+    await wait_until(lambda: len(server.messages) == 500)
+    assert server.messages == list(range(500))
+    [sender] = (thread for thread in threading.enumerate() if thread.name == "sender-a-store-0")
+    await client.network.close()
+    assert not sender.is_alive()
 
 
 @pytest.mark.parametrize(

@@ -121,9 +121,8 @@ class TlsNetwork:
         for channel in self._channels.values():
             channel.close("the network is closed")
         self._server.close_connections("the network is closed", inactive_since=math.inf)
-        await asyncio.gather(
-            self._tasks.cancel_tasks(), *(thread.close() for thread in self._sender_threads.values())
-        )
+        threads, self._sender_threads = self._sender_threads.values(), {}
+        await asyncio.gather(self._tasks.cancel_tasks(), *(thread.close() for thread in threads))
         # The loop reports a connection a few iterations after accepting it.
         self._server.close_connections("the network is closed", inactive_since=math.inf)
 
