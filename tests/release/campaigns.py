@@ -47,8 +47,11 @@ _get_expander = functools.cache(PlanExpander)
 
 def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalog")) -> Plan:
     path = directory / "exposures.csv"
-    rows = [f"{id_prefix}{11 - index},{ra},{dec}\n" for index, (ra, dec) in enumerate(POINTINGS)]
-    path.write_text("".join(["id,ra,dec\n", *rows]))
+    rows = [
+        f"{id_prefix}{11 - index},{ra},{dec},raw/{11 - index}.fits\n"
+        for index, (ra, dec) in enumerate(POINTINGS)
+    ]
+    path.write_text("".join(["id,ra,dec,raw\n", *rows]))
     pipeline = PipelineConfig(
         image=StageConfig(("mask", "image", "psf"), "pipeline:calibrate"),
         patch=StageConfig(("coadd", "catalog"), "pipeline:stack", inputs=("mask", "image"), publish=publish),

@@ -32,6 +32,8 @@ COMMAND_MODULES = {
     "release": "release",
     "release serve": "serve",
     "verify": "release",
+    "trace": "trace",
+    "jobs get": "download",
     "cluster": "cluster",
     "cluster up": "machine",
     "cluster down": "machine",

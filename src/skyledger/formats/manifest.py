@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import msgspec
@@ -22,6 +23,8 @@ from skyledger.system.disk import Buffer
 
 HEADER_KEY = b"skyledger.manifest.v1"
 OUTCOMES = ("succeeded", "excluded")
+# Reading one job's row decodes its whole row group (journal/trace.md).
+ROW_GROUP_JOBS = 16_384
 
 
 class ManifestHeader(msgspec.Struct, frozen=True):
@@ -100,9 +103,36 @@ class Manifest:
         )
         return exposure_ids, convert_to_numpy(detectors, np.int16)
 
+    def read_rows(self, jobs: Sequence[int]) -> list[dict[str, Any]]:
+        rows = {}
+        for group, group_jobs in self._group_jobs(jobs).items():
+            table = self._file.read_row_group(group, use_threads=False)
+            for job in group_jobs:
+                (rows[job],) = table.slice(job % self._group_size, 1).to_pylist()
+        return [rows[job] for job in jobs]
+
+    def locate_rows(self, jobs: Sequence[int]) -> list[tuple[int, int]]:
+        """Return the offset and size of each part of the file that `read_rows(jobs)` reads."""
+        ranges = []
+        for group in self._group_jobs(jobs):
+            start, _ = self._locate_chunk(group, 0)
+            ranges.append(
+                (start, sum(self._locate_chunk(group, self._file.metadata.num_columns - 1)) - start)
+            )
+        return ranges
+
+    def locate_columns(self, names: Sequence[str]) -> list[tuple[int, int]]:
+        """Return the offset and size of each part of the file that `read_columns(names)` reads."""
+        columns = [self._file.schema.names.index(name) for name in names]
+        return [
+            self._locate_chunk(group, column)
+            for group in range(self._file.num_row_groups)
+            for column in columns
+        ]
+
     def read_locations(self, names: Sequence[str]) -> OutputLocations:
         """Locate the outputs `names`, of which there is at least one."""
-        pack_columns = {name: _format_pack_column(self.header.outputs[name]) for name in names}
+        pack_columns = {name: format_pack_column(self.header.outputs[name]) for name in names}
         output_columns = [f"{name}_{suffix}" for name in names for suffix in ("offset", "size", "sha256")]
         table = self.read_columns([*dict.fromkeys(pack_columns.values()), *output_columns])
         outputs = {
@@ -115,6 +145,27 @@ class Manifest:
             for name in names
         }
         return OutputLocations(self.header.list_packs(), get_null_mask(table[f"{names[0]}_sha256"]), outputs)
+
+    def _group_jobs(self, jobs: Sequence[int]) -> dict[int, list[int]]:
+        groups: dict[int, list[int]] = {}
+        for job in jobs:
+            if not 0 <= job < self.job_count:
+                raise IndexError(f"job {job} is not one of the manifest's {self.job_count} jobs")
+            groups.setdefault(job // self._group_size, []).append(job)
+        return groups
+
+    @cached_property
+    def _group_size(self) -> int:
+        return int(self._file.metadata.row_group(0).num_rows)
+
+    def _locate_chunk(self, group: int, column: int) -> tuple[int, int]:
+        chunk = self._file.metadata.row_group(group).column(column)
+        return chunk.dictionary_page_offset or chunk.data_page_offset, chunk.total_compressed_size
+
+
+def get_footer_size(suffix: Buffer) -> int:
+    """A Parquet file ends with its metadata, the metadata's size in 4 bytes, and 4 magic bytes."""
+    return int.from_bytes(suffix[-8:-4], "little") + 8
 
 
 def list_packs(manifest: Buffer) -> list[FileRef]:
@@ -175,7 +226,7 @@ def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> t
     return seal, contents
 
 
-def _format_pack_column(kind: FileKind) -> str:
+def format_pack_column(kind: FileKind) -> str:
     return f"{kind.name.lower()}_pack"
 
 
@@ -230,7 +281,7 @@ def _build_output_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) ->
         columns[f"{name}_size"] = convert_to_arrow(merged.records["size"][:, index].astype(np.int64))
         columns[f"{name}_offset"] = convert_to_arrow(offsets)
     for kind, pack_index in merged.pack_index.items():
-        columns[_format_pack_column(kind)] = convert_to_arrow(pack_index)
+        columns[format_pack_column(kind)] = convert_to_arrow(pack_index)
     return columns
 
 
@@ -250,6 +301,6 @@ def _write_parquet(table: pa.Table, header: ManifestHeader) -> bytes:
         write_statistics=False,
         store_schema=False,
     ) as writer:
-        writer.write_table(table)
+        writer.write_table(table, row_group_size=ROW_GROUP_JOBS)
         writer.add_key_value_metadata({HEADER_KEY: msgspec.json.encode(header)})
     return bytes(sink.getvalue())

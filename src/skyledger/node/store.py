@@ -12,7 +12,9 @@ from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.protocol.storage import HEARTBEAT_INTERVAL_S, SEND_HEARTBEAT, StoreHeartbeat
 from skyledger.protocol.store import CACHE_DOCUMENT, HOLD_BLOCKS, HOLD_FILES, READ_LOCATIONS, SEAL_BLOCK
+from skyledger.protocol.trace import EXTRACT_ROWS
 from skyledger.release.service import ReleaseService
+from skyledger.release.trace.extraction import RowExtractor
 from skyledger.store.cleanup import Cleaner
 from skyledger.store.client import StoreClient
 from skyledger.store.documents import DocumentCache
@@ -52,6 +54,7 @@ async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: D
         network.register_handler(READ_LOCATIONS, LocationServer(tasks, client).read_locations)
         documents = DocumentCache(tasks, name, client, inventory, receiver)
         network.register_handler(CACHE_DOCUMENT, documents.cache_document)
+        network.register_handler(EXTRACT_ROWS, RowExtractor(network, client).extract_rows)
         releases = ReleaseService(name, client)
         releases.register_handlers(network)
 

@@ -9,7 +9,7 @@ import msgspec
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
-from skyledger.protocol import control, jobs, monitoring, operator, sites, storage, work
+from skyledger.protocol import control, jobs, monitoring, operator, sites, storage, trace, work
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
@@ -57,6 +57,8 @@ class RegistryServer:
         self._route_to_leader(sites.OFFER_BLOCK, lambda duties: duties.controller.receive_offer)
         self._route_to_leader(sites.PREFETCH_PACKS, lambda duties: duties.receiver.prefetch_packs)
         self._route_to_leader(sites.CONFIRM_FILES, lambda duties: duties.publisher.confirm_files)
+        self._route_to_leader(trace.GET_OUTLINE, lambda duties: duties.row_router.get_outline)
+        self._route_to_leader(trace.QUERY_ROWS, lambda duties: duties.row_router.query_rows)
         self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda duties: duties.publisher.submit_campaign)
         self._route_to_leader(operator.PUBLISH_RELEASE, lambda duties: duties.controller.publish_release)
         self._route_to_leader(control.COMMIT_ACTION, lambda duties: duties.controller.commit_action)

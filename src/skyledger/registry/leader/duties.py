@@ -23,6 +23,7 @@ from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.leader.sealing import Sealer
 from skyledger.registry.leader.stores import StoreMonitor
+from skyledger.registry.leader.tracing import RowRouter
 from skyledger.registry.leader.triage import TriageHandler
 
 
@@ -44,6 +45,7 @@ class Duties:
         self.controller = Controller(context, link, peers, self.receiver, self.publisher)
         self.triage = TriageHandler(context, peers, JobExplainer(link, self.dispatcher, self.reporter))
         self.sealer = Sealer(context)
+        self.row_router = RowRouter(context, peers)
         self.pusher = BorderPusher(context, peers)
         self.checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)
         self.reassigner = Reassigner(context, link, peers, self.dispatcher, self.reporter)

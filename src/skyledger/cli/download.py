@@ -1,0 +1,71 @@
+"""`skyledger jobs get`."""
+
+import shutil
+import sys
+import tempfile
+from contextlib import nullcontext
+from pathlib import Path
+from typing import IO, Annotated
+
+import typer
+
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    CampaignOption,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+    run_coroutine,
+)
+from skyledger.client.outputs import JobOutput, copy_output, find_output
+from skyledger.system.errors import InputError, SkyledgerError
+
+app = typer.Typer(name="jobs")
+
+
+@app.command("get")
+def download_output(
+    name: Annotated[str, typer.Argument(help="The output's name, such as image or catalog.")],
+    exposure_id: Annotated[str | None, typer.Option("--exposure", help="An image job's exposure id.")] = None,
+    detector: Annotated[int | None, typer.Option(help="An image job's detector index.")] = None,
+    patch: Annotated[int | None, typer.Option(help="A patch job's HEALPix index.")] = None,
+    output_path: Annotated[Path | None, typer.Option("--output", help="Default: standard output.")] = None,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Copy one output of a done job, after checking its SHA-256."""
+    key = _parse_job_key(exposure_id, detector, patch)
+    if output_path is None and (as_json or sys.stdout.isatty()):
+        raise InputError("--output is required with --json, and if standard output is a terminal")
+
+    async def download_to(file: IO[bytes]) -> JobOutput:
+        async with open_operator(cluster_path, site) as client:
+            output = await find_output(client, campaign, key, name)
+            await copy_output(client, output, file)
+            return output
+
+    try:
+        with tempfile.TemporaryFile() as unchecked:
+            output = run_coroutine(download_to(unchecked))
+            unchecked.seek(0)
+            with output_path.open("wb") if output_path else nullcontext(sys.stdout.buffer) as target:
+                shutil.copyfileobj(unchecked, target)
+    except OSError as error:
+        raise SkyledgerError(f"cannot write {output_path or 'to standard output'}: {error}") from error
+    digest, size = output.record.sha256.hex(), output.record.size
+    if as_json:
+        print_json({"path": output_path, "sha256": digest, "size": size, "state": output.state})
+    elif output_path:
+        print(f"Wrote {output_path}: {size:,} bytes, {output.state}, SHA-256 {digest}")
+
+
+def _parse_job_key(exposure_id: str | None, detector: int | None, patch: int | None) -> int | tuple[str, int]:
+    if patch is not None and exposure_id is None and detector is None:
+        return patch
+    if patch is None and exposure_id is not None and detector is not None:
+        return exposure_id, detector
+    raise InputError("pass either --patch, or both --exposure and --detector")

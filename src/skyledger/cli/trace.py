@@ -1,0 +1,149 @@
+"""`skyledger trace`."""
+
+import enum
+import sys
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    CampaignOption,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+    run_coroutine,
+)
+from skyledger.cli.jobs_output import print_lines
+from skyledger.release.trace.model import Trace, TracedImage, TracedPatch
+from skyledger.release.trace.prov import build_prov_document
+from skyledger.release.trace.tracer import Page, Tracer, connect_tracer
+from skyledger.system.errors import InputError
+
+DEFAULT_LIMIT = 10
+
+app = typer.Typer()
+
+
+class OutputFormat(enum.StrEnum):
+    TEXT = "text"
+    JSON = "json"
+    PROV_JSON = "prov-json"
+
+
+@app.command("trace")
+def show_trace(
+    object_id: Annotated[int | None, typer.Option("--object", help="An object_id of the catalog.")] = None,
+    patch: Annotated[int | None, typer.Option(help="A patch's HEALPix index.")] = None,
+    exposure_id: Annotated[str | None, typer.Option("--exposure", help="An exposure id.")] = None,
+    detector: Annotated[int | None, typer.Option(help="One detector of --exposure. Default: all.")] = None,
+    release_directory: Annotated[
+        Path | None, typer.Option("--release", help="An exported release to read instead of the cluster.")
+    ] = None,
+    limit: Annotated[
+        int | None,
+        typer.Option(
+            min=0, help=f"Image jobs to list; 0 for all. Default: {DEFAULT_LIMIT}; all for prov-json."
+        ),
+    ] = None,
+    offset: Annotated[int, typer.Option(min=0, help="Image jobs to skip.")] = 0,
+    output_format: Annotated[OutputFormat, typer.Option("--format")] = OutputFormat.TEXT,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the jobs and exposures that an object or a patch derives from, or what an exposure affects."""
+    if [object_id, patch, exposure_id].count(None) != 2:
+        raise InputError("pass exactly one of --object, --patch and --exposure")
+    if detector is not None and exposure_id is None:
+        raise InputError("--detector requires --exposure")
+    if limit is None:
+        limit = 0 if output_format == OutputFormat.PROV_JSON else DEFAULT_LIMIT
+    page = Page(min(offset, sys.maxsize), min(limit, sys.maxsize) or None)
+
+    async def print_trace(tracer: Tracer) -> None:
+        if object_id is not None:
+            trace = await tracer.trace_object(object_id, page)
+        elif patch is not None:
+            trace = await tracer.trace_patch(patch, page)
+        else:
+            trace = await tracer.trace_exposure(str(exposure_id), detector, page)
+        if output_format == OutputFormat.PROV_JSON:
+            print_json(build_prov_document(trace, tracer.pipelines[0].patch.inputs))
+        elif as_json or output_format == OutputFormat.JSON:
+            print_json(trace)
+        else:
+            print_lines(_format_trace(trace), silent_sites=())
+        _check_reachable([*trace.patches, *trace.images])
+
+    async def open_source() -> None:
+        if release_directory is None:
+            async with open_operator(cluster_path, site) as client:
+                await print_trace(await connect_tracer(client, campaign))
+        else:
+            from skyledger.release.trace.directory import open_tracer  # Only this source needs pyarrow.
+
+            await print_trace(open_tracer(release_directory))
+
+    run_coroutine(open_source())
+
+
+def _check_reachable(jobs: list[TracedImage | TracedPatch]) -> None:
+    if count := sum(job.state == "unreachable" for job in jobs):
+        typer.echo(
+            f"error: the trace is incomplete: no reachable store has the rows of {count} jobs", err=True
+        )
+        raise typer.Exit(1)
+
+
+def _format_trace(trace: Trace) -> Iterator[str]:
+    yield f"campaign {trace.campaign}, " + (
+        f"release {trace.root_digest}" if trace.root_digest else "not published"
+    )
+    if trace.object_id is not None:
+        yield f"object {trace.object_id}"
+    if impact := trace.impact:
+        uncounted = f", not counting {impact.uncounted_patch_count:,} patches without a readable result"
+        yield (
+            f"{impact.image_count:,} image jobs overlap {impact.patch_count:,} patches "
+            f"with {impact.catalog_row_count:,} objects{uncounted if impact.uncounted_patch_count else ''}"
+        )
+        patches = {patch.patch: patch for patch in trace.patches}
+        for image in trace.images:
+            yield from _format_image(image)
+            yield from (f"  {_format_patch(patches[patch])}" for patch in image.patches)
+    else:
+        yield _format_patch(trace.patches[0])
+        yield from (f"  {line}" for image in trace.images for line in _format_image(image))
+    if trace.next_offset is not None:
+        yield f"More image jobs follow: pass --offset {trace.next_offset}, or --limit 0 for all."
+
+
+def _format_patch(patch: TracedPatch) -> str:
+    result = patch.result
+    counts = f" ({result['input_count']:,} inputs, {result['catalog_row_count']:,} objects)" if result else ""
+    return f"patch {patch.patch}{counts}: {_format_result(patch)}"
+
+
+def _format_image(image: TracedImage) -> Iterator[str]:
+    band = f" ({image.band})" if image.band else ""
+    yield f"exposure {image.exposure_id} detector {image.detector}{band}: {_format_result(image)}"
+    if image.exposure:
+        yield "  " + " ".join(f"{name}={value}" for name, value in image.exposure.items())
+
+
+def _format_result(job: TracedImage | TracedPatch) -> str:
+    if (result := job.result) is None:
+        return f"block {job.block} is {job.state}"
+    reason = f" ({result['exclusion_reason']})" if "exclusion_reason" in result else ""
+    return (
+        f"{result['outcome']}{reason} {datetime.fromtimestamp(result['finished_at'], UTC):%FT%TZ} "
+        f"at {result['site']} on {result['worker']}, attempt {result['attempt']}, "
+        f"pipeline {result['pipeline_version']}"
+    )

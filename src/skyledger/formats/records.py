@@ -1,0 +1,49 @@
+"""Single rows of a manifest, as messages."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.manifest import Manifest, format_pack_column
+from skyledger.protocol.trace import JobRecord, OutputRecord, RowSelection
+
+
+def list_index_columns(selection: RowSelection) -> list[str]:
+    """Return the columns that `find_jobs` and `count_catalog_rows` read."""
+    return [
+        *(("exposure_id", "detector") if selection.images else ()),
+        *(("catalog_row_count",) if selection.counted_jobs else ()),
+    ]
+
+
+def find_jobs(manifest: Manifest, selection: RowSelection) -> list[int]:
+    """Raises `KeyError` for an image that is not in the manifest."""
+    if not selection.images:
+        return selection.jobs
+    ids, detectors = manifest.read_image_keys()
+    jobs = np.flatnonzero(np.isin(ids, [exposure_id for exposure_id, _ in selection.images]))
+    jobs_by_image = {(ids[job].item(), int(detectors[job])): job for job in jobs.tolist()}
+    return [jobs_by_image[image] for image in selection.images]
+
+
+def count_catalog_rows(manifest: Manifest, jobs: Sequence[int]) -> list[int]:
+    if not jobs:
+        return []
+    row_counts: list[int] = (
+        convert_to_numpy(manifest.read_columns(["catalog_row_count"])[0], np.int64).take(jobs).tolist()
+    )
+    return row_counts
+
+
+def read_records(manifest: Manifest, jobs: Sequence[int]) -> list[JobRecord]:
+    packs, records = manifest.header.list_packs(), []
+    for row in manifest.read_rows(jobs):
+        outputs = {}
+        for name, kind in manifest.header.outputs.items():
+            if digest := row[f"{name}_sha256"]:
+                pack = packs[row[format_pack_column(kind)]] if row[f"{name}_size"] else None
+                outputs[name] = OutputRecord(digest, row[f"{name}_size"], pack, row[f"{name}_offset"])
+        fields = {name: row[name] for name in JobRecord.__struct_fields__ if name in row}
+        records.append(JobRecord(outputs=outputs, **fields))
+    return records

@@ -1,0 +1,87 @@
+"""Queries for the provenance of single jobs.
+
+A query passes through the registry leaders, whose connections are open: one from a new process to another
+site would first spend two or three round trips on handshakes. Stores extract the rows.
+"""
+
+from typing import Literal
+
+from skyledger.config.cluster import Role
+from skyledger.config.pipeline import PipelineSpec
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import FileRef, Message
+from skyledger.protocol.operator import CampaignQuery
+from skyledger.protocol.storage import SealRequest
+
+MAX_QUERY_RECORDS = 1024  # It bounds the selections of a query too.
+QUERY_TIMEOUT_S = 30.0
+
+# "provisional": the owner's result, which a reassignment may still revoke.
+RowsState = Literal["accepted", "provisional", "unaccepted", "unreachable"]
+
+
+class CampaignOutline(Message, frozen=True):
+    name: str
+    plan: FileRef
+    pipelines: list[PipelineSpec]
+    root_digest: bytes | None
+
+
+class RowSelection(Message, frozen=True):
+    block: int
+    jobs: list[int] = []
+    images: list[tuple[int | str, int]] = []  # Instead of `jobs`: exposure ids and detectors.
+    counted_jobs: list[int] = []  # Patch jobs for which only the catalog's row count is needed.
+
+
+class OutputRecord(Message, frozen=True):
+    sha256: bytes
+    size: int
+    pack: FileRef | None  # None if `size` is 0.
+    offset: int
+
+
+class JobRecord(Message, frozen=True):
+    """One row of a manifest."""
+
+    outcome: str
+    exclusion_reason: str | None
+    site: str
+    epoch: int
+    worker: str
+    attempt: int
+    finished_at: float
+    pipeline_version: str
+    outputs: dict[str, OutputRecord]  # Empty for an excluded job.
+    input_count: int | None = None  # This field and those below are set for a patch job.
+    input_digest: bytes | None = None
+    catalog_row_count: int | None = None
+
+
+class SelectedRows(Message, frozen=True):
+    """The lists are parallel to those of the selection, or empty if the jobs have no result."""
+
+    state: RowsState
+    records: list[JobRecord] = []
+    catalog_row_counts: list[int] = []
+
+
+class RowQuery(Message, frozen=True):
+    campaign: str
+    selections: list[RowSelection]
+    includes_provisional: bool = False  # Each selection must then be one item of `jobs`.
+
+
+class RowExtraction(Message, frozen=True):
+    selection: RowSelection
+    state: RowsState
+    manifest: FileRef | None
+    unsealed_block: SealRequest | None = None  # Locates the rows in the log if there is no manifest.
+
+
+_OPERATOR = (Role.OPERATOR,)
+GET_OUTLINE = Method("trace.outline", CampaignQuery, CampaignOutline, _OPERATOR)
+QUERY_ROWS = Method("trace.query_rows", RowQuery, list[SelectedRows], _OPERATOR, (Role.REGISTRY,))
+EXTRACT_ROWS = Method(
+    "trace.extract_rows", list[RowExtraction], list[SelectedRows], (Role.REGISTRY, Role.STORE)
+)

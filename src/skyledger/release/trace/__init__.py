@@ -1,0 +1,1 @@
+"""Follows provenance from an object to its exposures, and from an exposure to its patches."""

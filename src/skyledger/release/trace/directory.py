@@ -1,0 +1,44 @@
+"""Traces in an exported release. It checks no digest; `skyledger verify` does."""
+
+from pathlib import Path
+
+import msgspec
+import pyarrow as pa
+
+from skyledger.formats.manifest import Manifest
+from skyledger.formats.records import count_catalog_rows, find_jobs, read_records
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.plan import decode_plan
+from skyledger.protocol.trace import RowSelection, SelectedRows
+from skyledger.release import layout
+from skyledger.release.operations import Operations
+from skyledger.release.trace.tracer import Tracer
+from skyledger.system.errors import InputError
+
+
+def open_tracer(directory: Path) -> Tracer:
+    try:
+        summary = msgspec.json.decode(
+            (directory / layout.SUMMARY_PATH).read_bytes(), type=layout.ReleaseSummary
+        )
+        operations = msgspec.json.decode((directory / layout.OPERATIONS_PATH).read_bytes(), type=Operations)
+        plan = decode_plan((directory / layout.PLAN_PATH).read_bytes())
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise InputError(f"{directory} is not an exported release: {error}") from error
+
+    def read_selection(selection: RowSelection) -> SelectedRows:
+        path = directory / layout.format_manifest_path(
+            selection.block, plan.graph.is_patch_block(selection.block)
+        )
+        try:
+            with pa.memory_map(str(path)) as file:
+                manifest = Manifest(file.read_buffer())
+            records = read_records(manifest, find_jobs(manifest, selection))
+            return SelectedRows("accepted", records, count_catalog_rows(manifest, selection.counted_jobs))
+        except (OSError, ValueError, LookupError) as error:
+            raise InputError(f"cannot read the manifest {path}: {error}") from error
+
+    async def read_rows(selections: list[RowSelection]) -> list[SelectedRows]:
+        return list(map(read_selection, selections))
+
+    return Tracer(summary.campaign, summary.root_digest, operations.pipelines, PlanExpander(plan), read_rows)

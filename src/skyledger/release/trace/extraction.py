@@ -1,0 +1,106 @@
+"""A store's side of a row query. It reads only the footer, the key columns and the selected row groups."""
+
+import asyncio
+import mmap
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.formats.manifest import Manifest, build_manifest, get_footer_size
+from skyledger.formats.records import count_catalog_rows, find_jobs, list_index_columns, read_records
+from skyledger.formats.rows_header import decode_rows, encode_rows
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.storage import READ_ROWS, RowsRequest, SealRequest
+from skyledger.protocol.store import FIRST_BULK_LANE
+from skyledger.protocol.trace import QUERY_TIMEOUT_S, JobRecord, RowExtraction, SelectedRows
+from skyledger.protocol.work import Completion
+from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import gather_results
+from skyledger.store.extraction import request_rows
+
+FIRST_READ_BYTES = 256 << 10  # The whole of most patch manifests, and the footer of most others.
+MAX_CONCURRENT_EXTRACTIONS = 4
+
+
+class RowExtractor:
+    def __init__(self, network: Network, stores: StoreClient) -> None:
+        self._network = network
+        self._stores = stores
+        self._slots = asyncio.Semaphore(MAX_CONCURRENT_EXTRACTIONS)
+
+    async def extract_rows(self, _caller: Identity, extractions: list[RowExtraction]) -> list[SelectedRows]:
+        if len(extractions) != 1:
+            replies = await gather_results(request_rows(self._stores.peers, [item]) for item in extractions)
+            return [rows for (rows,) in replies]
+        (extraction,) = extractions
+        try:
+            async with self._slots:
+                if extraction.manifest:
+                    return [await self._read_manifest_rows(extraction.manifest, extraction)]
+                assert extraction.unsealed_block
+                records = await self._read_logged_row(extraction.unsealed_block, extraction.selection.jobs[0])
+                return [SelectedRows(extraction.state, records)]
+        except RpcError:
+            return [SelectedRows("unreachable")]
+        except (LookupError, ValueError) as error:
+            message = f"cannot read the selected rows of block {extraction.selection.block}: {error!r}"
+            raise RpcError(ErrorCode.INVALID, message) from error
+
+    async def _read_manifest_rows(self, file: FileRef, extraction: RowExtraction) -> SelectedRows:
+        selection, copy = extraction.selection, _SparseCopy(self._stores, file)
+        await copy.load_suffix(FIRST_READ_BYTES)
+        await copy.load_suffix(get_footer_size(copy.contents))
+        manifest = await asyncio.to_thread(Manifest, copy.contents)
+        await copy.load_ranges(manifest.locate_columns(list_index_columns(selection)))
+        jobs = await asyncio.to_thread(find_jobs, manifest, selection)
+        await copy.load_ranges(manifest.locate_rows(jobs))
+        records = await asyncio.to_thread(read_records, manifest, jobs)
+        return SelectedRows(extraction.state, records, count_catalog_rows(manifest, selection.counted_jobs))
+
+    async def _read_logged_row(self, request: SealRequest, job: int) -> list[JobRecord]:
+        """Find the first completion with `job` (R3), and read it as if it were a whole block."""
+        registry, indexes = LeaderClient(self._network, request.registry_nodes), request.log_indexes
+        while indexes:
+            reply = await registry.call(
+                READ_ROWS, RowsRequest(indexes), timeout_s=QUERY_TIMEOUT_S, lane=FIRST_BULK_LANE
+            )
+            indexes = indexes[len(reply.completions) :]
+            for entry in reply.completions:
+                completion = msgspec.msgpack.decode(entry, type=Completion)
+                if job in BitMap.deserialize(completion.jobs):
+                    return await asyncio.to_thread(_read_completion_row, request, completion, job)
+        raise LookupError(f"no completion has job {job}")
+
+
+def _read_completion_row(request: SealRequest, completion: Completion, job: int) -> list[JobRecord]:
+    jobs, rows = BitMap.deserialize(completion.jobs), decode_rows(completion.rows)
+    index = jobs.rank(job) - 1
+    rows = replace(rows, exclusions={index: rows.exclusions[job]} if job in rows.exclusions else {})
+    renumbered = replace(completion, jobs=BitMap(range(len(jobs))).serialize(), rows=encode_rows(rows))
+    _, contents = build_manifest(replace(request, job_count=len(jobs)), [renumbered])
+    return read_records(Manifest(contents), [index])
+
+
+class _SparseCopy:
+    """A stored file of which only the loaded ranges are valid. The others are untouched virtual memory."""
+
+    def __init__(self, stores: StoreClient, file: FileRef) -> None:
+        self.contents = memoryview(mmap.mmap(-1, file.size))
+        self._stores = stores
+        self._file = file
+        self._suffix_offset = file.size
+
+    async def load_suffix(self, size: int) -> None:
+        offset = max(self._file.size - size, 0)
+        await self.load_ranges([(offset, self._suffix_offset - offset)])
+        self._suffix_offset = min(offset, self._suffix_offset)
+
+    async def load_ranges(self, ranges: Sequence[tuple[int, int]]) -> None:
+        """Load each (offset, size)."""
+        missing = [(self._file, offset, size) for offset, size in ranges if offset < self._suffix_offset]
+        for (_, offset, size), data in zip(missing, await self._stores.read_ranges(missing), strict=True):
+            self.contents[offset : offset + size] = data

@@ -1,0 +1,43 @@
+"""The edges of one patch or one exposure, by the arithmetic of expansion but without expanding a shard."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from skyledger.plan.arrays import IntArray, sort_unique
+from skyledger.plan.candidates import CandidateFinder
+from skyledger.plan.footprints import compute_image_footprints
+from skyledger.plan.plan import Plan
+from skyledger.plan.raster import rasterize_quads
+
+_CHUNK_EXPOSURES = 1 << 18
+
+
+def iterate_patch_inputs(plan: Plan, patch: int) -> Iterator[tuple[int, int]]:
+    """Yield ascending (exposure index, detector). A deep patch's first inputs cost no more than others."""
+    order, face = plan.patch_order, patch >> 2 * plan.patch_order
+    for start in range(0, plan.exposure_count, _CHUNK_EXPOSURES):
+        indexes = np.arange(start, min(start + _CHUNK_EXPOSURES, plan.exposure_count))
+        exposures = plan.exposures.select_rows(indexes)
+        rows, detectors = CandidateFinder(exposures, plan.camera).find_images([(patch, order)])
+        if not len(rows):
+            continue
+        quads = compute_image_footprints(exposures, plan.camera, rows, detectors).quads
+        if face in quads:
+            images = sort_unique(rasterize_quads(quads[face], order, patch, order)[0])
+            yield from zip(indexes[rows[images]].tolist(), detectors[images].tolist(), strict=True)
+
+
+def list_overlapped_patches(plan: Plan, exposure_index: int, detectors: IntArray) -> list[list[int]]:
+    """Return the ascending patches that read each of one exposure's `detectors`."""
+    indexes = np.full(len(detectors), exposure_index)
+    overlaps: set[tuple[int, int]] = set()
+    for face, quads in compute_image_footprints(
+        plan.exposures, plan.camera, indexes, detectors
+    ).quads.items():
+        images, cells = rasterize_quads(quads, plan.patch_order, window_cell=face, window_order=0)
+        overlaps.update(zip(images.tolist(), cells.tolist(), strict=True))
+    patches: list[list[int]] = [[] for _ in detectors]
+    for image, patch in sorted(overlaps):
+        patches[image].append(patch)
+    return patches

@@ -1,0 +1,56 @@
+"""A part of the provenance graph. `trace --json` prints it unchanged."""
+
+from typing import Any
+
+import msgspec
+
+from skyledger.protocol.trace import JobRecord, RowsState
+
+
+class TracedImage(msgspec.Struct, kw_only=True):
+    exposure_id: int | str
+    detector: int
+    band: str
+    exposure: dict[str, Any]  # Its row of the exposure table, which may locate the raw file.
+    patches: list[int]  # Those of this trace that it overlaps.
+    block: int
+    state: RowsState = "unaccepted"
+    result: dict[str, Any] | None = None  # `describe_record`, if the state is "accepted".
+
+
+class TracedPatch(msgspec.Struct, kw_only=True):
+    patch: int
+    block: int
+    state: RowsState = "unaccepted"
+    result: dict[str, Any] | None = None
+
+
+class Impact(msgspec.Struct, kw_only=True):
+    """Totals over all patches that the selected detectors of an exposure overlap, on every page."""
+
+    image_count: int
+    patch_count: int
+    uncounted_patch_count: int  # Unaccepted or unreachable.
+    catalog_row_count: int
+
+
+class Trace(msgspec.Struct, kw_only=True):
+    campaign: str
+    root_digest: str | None  # None until the campaign is published.
+    code_digests: dict[str, str]  # By pipeline version.
+    object_id: int | None = None
+    impact: Impact | None = None  # Set if the trace starts from an exposure.
+    patches: list[TracedPatch]
+    images: list[TracedImage]  # One page, ordered by exposure id and detector.
+    next_offset: int | None  # None on the last page.
+
+
+def describe_record(record: JobRecord) -> dict[str, Any]:
+    """Return the fields that are set, with hexadecimal digests and without the outputs' locations."""
+    fields = {name: value for name, value in msgspec.structs.asdict(record).items() if value is not None}
+    fields["outputs"] = {
+        name: {"sha256": output.sha256.hex(), "size": output.size} for name, output in record.outputs.items()
+    }
+    if record.input_digest:
+        fields["input_digest"] = record.input_digest.hex()
+    return fields

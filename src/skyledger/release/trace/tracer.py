@@ -1,0 +1,179 @@
+"""Joins edges, which the plan gives, with the rows of accepted manifests."""
+
+import itertools
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+
+from skyledger.client import lookup
+from skyledger.client.operator import OperatorClient
+from skyledger.client.plans import load_plan
+from skyledger.config.pipeline import PipelineSpec
+from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.operator import CampaignQuery
+from skyledger.protocol.release import OBJECTS_PER_PATCH
+from skyledger.protocol.trace import (
+    GET_OUTLINE,
+    MAX_QUERY_RECORDS,
+    QUERY_ROWS,
+    QUERY_TIMEOUT_S,
+    RowQuery,
+    RowSelection,
+    SelectedRows,
+)
+from skyledger.release.pipelining import run_pipelined
+from skyledger.release.trace.geometry import iterate_patch_inputs, list_overlapped_patches
+from skyledger.release.trace.model import Impact, Trace, TracedImage, TracedPatch, describe_record
+from skyledger.store.concurrency import split_batches
+from skyledger.system.errors import InputError
+
+ItemT = TypeVar("ItemT")
+
+
+class Page(NamedTuple):
+    offset: int = 0
+    limit: int | None = None
+
+
+class _Image(NamedTuple):
+    exposure_index: int
+    detector: int
+    patches: list[int]
+
+
+_Query = tuple[RowSelection, Sequence[TracedImage | TracedPatch]]  # With the jobs that its records describe.
+
+
+@dataclass(frozen=True)
+class Tracer:
+    """Its methods raise `InputError` for a key that the campaign does not have."""
+
+    campaign: str
+    root_digest: str | None
+    pipelines: list[PipelineSpec]
+    expander: PlanExpander
+    read_rows: Callable[[list[RowSelection]], Awaitable[list[SelectedRows]]]
+
+    async def trace_object(self, object_id: int, page: Page) -> Trace:
+        patch, row = divmod(object_id, OBJECTS_PER_PATCH)
+        try:
+            trace = await self.trace_patch(patch, page)
+            if (result := trace.patches[0].result) and row >= result["catalog_row_count"]:
+                raise InputError(
+                    f"patch {patch} has {result['catalog_row_count']} rows, so none has index {row}"
+                )
+        except InputError as error:
+            raise InputError(f"object {object_id} is not in the catalog: {error}") from error
+        trace.object_id = object_id
+        return trace
+
+    async def trace_patch(self, patch: int, page: Page) -> Trace:
+        lookup.find_patch_job(self.expander, patch)
+        images = (_Image(*image, [patch]) for image in iterate_patch_inputs(self.expander.plan, patch))
+        page_images, next_offset = _select_page(images, page)
+        return (await self._build_trace(page_images, [patch], [], next_offset))[0]
+
+    async def trace_exposure(self, exposure_id: int | str, detector: int | None, page: Page) -> Trace:
+        plan = self.expander.plan
+        index, detectors = lookup.find_exposure(plan, exposure_id), lookup.select_detectors(plan, detector)
+        overlaps = list_overlapped_patches(plan, index, detectors)
+        images = [_Image(index, *item) for item in zip(detectors.tolist(), overlaps, strict=True)]
+        (page_images, next_offset), patches = _select_page(images, page), _list_patches(images)
+        trace, counts = await self._build_trace(page_images, _list_patches(page_images), patches, next_offset)
+        trace.impact = Impact(
+            image_count=len(images),
+            patch_count=len(patches),
+            uncounted_patch_count=len(patches) - len(counts),
+            catalog_row_count=sum(counts),
+        )
+        return trace
+
+    async def _build_trace(
+        self, images: list[_Image], patches: list[int], counted_patches: list[int], next_offset: int | None
+    ) -> tuple[Trace, list[int]]:
+        """Also return the known catalog row counts of `counted_patches`. All rows take one round trip."""
+        trace = Trace(
+            campaign=self.campaign,
+            root_digest=self.root_digest,
+            code_digests={pipeline.version: pipeline.code_digest for pipeline in self.pipelines},
+            patches=[],
+            images=self._describe_images(images),
+            next_offset=next_offset,
+        )
+        queries: list[_Query] = []
+        for block, batch in _group_by_block((image.block, image) for image in trace.images):
+            keys = [(image.exposure_id, image.detector) for image in batch]
+            queries.append((RowSelection(block, images=keys), batch))
+        for block, jobs in self._group_patch_jobs(patches):
+            block_patches = self.expander.list_patches(block)
+            traced = [TracedPatch(patch=int(block_patches[job]), block=block) for job in jobs]
+            trace.patches += traced
+            queries.append((RowSelection(block, jobs), traced))
+        for block, jobs in self._group_patch_jobs(counted_patches):
+            queries.append((RowSelection(block, counted_jobs=jobs), []))
+        counts: list[int] = []
+        batches = split_batches(queries, MAX_QUERY_RECORDS, lambda query: max(len(query[1]), 1))
+        await run_pipelined(map(self._run_queries, batches), counts.extend)
+        return trace, counts
+
+    async def _run_queries(self, queries: list[_Query]) -> list[int]:
+        """Fill in the jobs' states and results, and return the catalog row counts."""
+        replies = await self.read_rows([selection for selection, _ in queries])
+        for (_, jobs), rows in zip(queries, replies, strict=True):
+            for index, job in enumerate(jobs):
+                job.state = rows.state
+                job.result = describe_record(rows.records[index]) if rows.records else None
+        return [count for rows in replies for count in rows.catalog_row_counts]
+
+    def _group_patch_jobs(self, patches: list[int]) -> list[tuple[int, list[int]]]:
+        return _group_by_block(lookup.locate_patches(self.expander.plan, patches))
+
+    def _describe_images(self, images: list[_Image]) -> list[TracedImage]:
+        if not images:
+            return []
+        plan = self.expander.plan
+        blocks = self.expander.find_image_blocks(*np.array([image[:2] for image in images]).T)
+        return [
+            TracedImage(
+                exposure_id=plan.exposures.ids[index].item(),
+                detector=detector,
+                band=plan.exposures.band_names[plan.exposures.band_codes[index]],
+                exposure=self.expander.get_exposure_row(index, detector),
+                patches=patches,
+                block=block,
+            )
+            for (index, detector, patches), block in zip(images, blocks.tolist(), strict=True)
+        ]
+
+
+async def connect_tracer(client: OperatorClient, campaign: str | None = None) -> Tracer:
+    outline = await client.call_leader(GET_OUTLINE, CampaignQuery(campaign))
+
+    async def read_rows(selections: list[RowSelection]) -> list[SelectedRows]:
+        return await client.call_leader(
+            QUERY_ROWS, RowQuery(outline.name, selections), timeout_s=QUERY_TIMEOUT_S
+        )
+
+    root_digest = outline.root_digest.hex() if outline.root_digest else None
+    expander = PlanExpander(await load_plan(client, outline))
+    return Tracer(outline.name, root_digest, outline.pipelines, expander, read_rows)
+
+
+def _select_page(images: Iterable[_Image], page: Page) -> tuple[list[_Image], int | None]:
+    remaining = itertools.islice(images, page.offset, None)
+    selected = list(itertools.islice(remaining, page.limit))
+    return selected, page.offset + len(selected) if next(remaining, None) else None
+
+
+def _list_patches(images: list[_Image]) -> list[int]:
+    return sorted({patch for image in images for patch in image.patches})
+
+
+def _group_by_block(items: Iterable[tuple[int, ItemT]]) -> list[tuple[int, list[ItemT]]]:
+    """Return each block with its items, repeating a block whose items exceed one query."""
+    groups: dict[int, list[ItemT]] = {}
+    for block, item in items:
+        groups.setdefault(block, []).append(item)
+    return [(block, batch) for block in groups for batch in split_batches(groups[block], MAX_QUERY_RECORDS)]

@@ -1,0 +1,59 @@
+"""`trace` and `jobs get` against a cluster."""
+
+import asyncio
+import hashlib
+import io
+import itertools
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from skyledger.client.outputs import copy_output, find_output
+from skyledger.config.cluster import Role
+from skyledger.release.trace.tracer import Page, connect_tracer
+from skyledger.system.errors import SkyledgerError
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+
+
+@mock.patch("skyledger.formats.manifest.ROW_GROUP_JOBS", 2)
+@mock.patch("skyledger.release.trace.extraction.FIRST_READ_BYTES", 8)
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_trace_reads_parts_of_manifests_at_any_live_site(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    cluster.isolate_site(WESTHAVEN)
+    tracer, patches = await connect_tracer(cluster.operators[NORTHMOOR]), cluster.plan.patches.tolist()
+    for patch in patches:
+        trace = await tracer.trace_patch(patch, Page())
+        digests = "".join(image.result["outputs"]["image"]["sha256"] for image in trace.images)
+        assert trace.patches[0].result["input_digest"] == hashlib.sha256(bytes.fromhex(digests)).hexdigest()
+    trace = await tracer.trace_exposure(3, None, Page())
+    assert trace.impact.catalog_row_count == sum(patch.result["catalog_row_count"] for patch in trace.patches)
+    for host in cluster.list_hosts(role=Role.STORE):
+        host.kill()
+    trace = await tracer.trace_exposure(3, None, Page())
+    assert {job.state for job in (*trace.images, *trace.patches)} == {"unreachable"}
+    assert trace.impact.uncounted_patch_count == trace.impact.patch_count
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1, "failing_jobs": {(1, 0): "no flat", (7, 1): "no flat"}})
+async def test_every_done_jobs_output_is_readable_in_a_blocked_campaign(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    client, states = cluster.operators[LYRA], set()
+    while (await client.get_status()).state != "blocked":
+        await asyncio.sleep(1)
+    for key in itertools.product(cluster.plan.exposures.ids.tolist(), range(2)):
+        if key in cluster.pipeline.failing_jobs:
+            with pytest.raises(SkyledgerError, match="not done"):
+                await find_output(client, None, key, "image")
+        else:
+            output, file = await find_output(client, None, key, "image"), io.BytesIO()
+            await copy_output(client, output, file)
+            assert len(file.getvalue()) == output.record.size > 0
+            states.add(output.state)
+    assert states == {"accepted", "provisional"}
+    with pytest.raises(SkyledgerError, match="SHA-256"):
+        await copy_output(client, output._replace(record=replace(output.record, sha256=bytes(32))), file)
