@@ -63,6 +63,7 @@ class SiteHarness:
         )
 
     def fail_jobs(self, block, jobs, attempt, message="OSError: bad\ntrace", **fields):
+        fields.setdefault("pipeline_version", self.campaign.ledger.pipeline.version)
         labels = [f"job {job}" for job in jobs]
         self.apply_entry(
             Failure(CAMPAIGN, block, 1, BitMap(jobs).serialize(), attempt, 1.0, message, labels, **fields)
@@ -84,6 +85,7 @@ class SiteHarness:
 
     def poll_work(self, name, slot_count, held=(), now=0.0, samples=(), **fields):
         self.finish_rebuild()
+        fields.setdefault("pipeline_version", self.campaign.ledger.pipeline.version)
         request = PollRequest(name, next(self._counter), slot_count, CAMPAIGN, [], [], [], **fields)
         worker = self.leases.update_worker(request, now)
         self.scheduler.record_samples(worker, samples, now)

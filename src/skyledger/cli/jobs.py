@@ -1,6 +1,8 @@
 """`skyledger jobs failed`, `logs`, `why`, `retry` and `exclude`."""
 
 import asyncio
+import atexit
+import gc
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import Annotated, Any
@@ -195,6 +197,7 @@ def _run_command(
             answer = await build_answer(client)
             return {"campaign": client.campaign.name, **answer, "silent_sites": client.silent_sites}
 
+    atexit.register(gc.freeze)  # The interpreter's last collections would add 0.1 s.
     answer = run_coroutine(query_cluster())
     if as_json:
         print_json(answer)

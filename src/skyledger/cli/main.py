@@ -28,6 +28,7 @@ COMMAND_MODULES = {
     "audit": "control",
     "site": "site",
     "jobs": "jobs",
+    "pipeline": "pipeline",
     "dashboard": "dashboard",
     "release": "release",
     "release serve": "serve",

@@ -71,7 +71,7 @@ class SiteCampaign:
 
     def is_current_failure(self, failure: Failure) -> bool:
         """An attempt with a replaced version of the pipeline says nothing about the current one."""
-        is_current_version = failure.pipeline_version in ("", self.ledger.pipeline.version)
+        is_current_version = failure.pipeline_version == self.ledger.pipeline.version
         return is_current_version and self.is_assigned(failure.block, failure.epoch)
 
     def get_local_seal(self, block: int) -> Seal | None:

@@ -112,7 +112,8 @@ class Dispatcher:
         if granted and not self._iteration_lease_count:
             asyncio.get_running_loop().call_soon(self._end_iteration)
         self._iteration_lease_count += len(granted)
-        return granted if granted or scheduler.queue.can_lease() else None
+        is_useful = granted or scheduler.queue.can_lease() or not scheduler.can_run_jobs(worker)
+        return granted if is_useful else None
 
     def _end_iteration(self) -> None:
         self._iteration_lease_count = 0

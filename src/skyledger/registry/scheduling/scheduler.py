@@ -133,15 +133,14 @@ class Scheduler:
         return grant.leases
 
     def can_run_jobs(self, worker: WorkerState) -> bool:
-        return worker.problem is None and worker.pipeline_version in (
-            None,
-            self.campaign.ledger.pipeline.version,
-        )
+        return worker.problem is None and worker.pipeline_version == self.campaign.ledger.pipeline.version
 
     def list_refused_workers(self) -> tuple[RefusedWorkers, ...]:
         names: defaultdict[str, list[str]] = defaultdict(list)
         version = self.campaign.ledger.pipeline.version
         for worker in itertools.filterfalse(self.can_run_jobs, self._leases.workers.values()):
+            if worker.problem is None and worker.pipeline_version is None:
+                continue  # It is still loading the campaign.
             problem = worker.problem or f"has pipeline version {worker.pipeline_version}; expected {version}"
             names[problem[:MAX_FAILURE_MESSAGE_LENGTH]].append(worker.name)
         for stage, health in zip(("image", "patch"), self.health, strict=True):

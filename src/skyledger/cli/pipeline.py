@@ -1,0 +1,60 @@
+"""`skyledger pipeline update`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    ClusterOption,
+    JsonOption,
+    SiteOption,
+    open_operator,
+    print_json,
+    run_coroutine,
+)
+from skyledger.config.campaign import load_campaign
+from skyledger.config.pipeline import resolve_pipeline
+from skyledger.pipeline.versions import pin_pipeline
+from skyledger.protocol.control import UpdatePipeline
+from skyledger.protocol.jobs import GET_CAMPAIGN_SUMMARY
+from skyledger.protocol.operator import CampaignQuery
+
+app = typer.Typer(name="pipeline", help="Change a running campaign's pipeline.", no_args_is_help=True)
+
+
+@app.command("update")
+def update_pipeline(
+    campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml")],
+    reason: Annotated[str, typer.Option(help="Recorded in the audit log.")] = "",
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run the jobs that are not yet done with the file's pipeline. Failed jobs get new attempts."""
+    config = load_campaign(campaign_path)
+    pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
+
+    async def commit_update() -> str:
+        async with open_operator(cluster_path, site) as client:
+            current = (await client.call_leader(GET_CAMPAIGN_SUMMARY, CampaignQuery(config.name))).pipeline
+            if pipeline != current:
+                await client.commit_action(config.name, UpdatePipeline(pipeline), reason)
+            return current.version
+
+    previous_version, version = run_coroutine(commit_update()), pipeline.version
+    if as_json:
+        print_json(
+            {
+                "campaign": config.name,
+                "previous_version": previous_version,
+                "version": version,
+                "code_digest": pipeline.code_digest,
+            }
+        )
+    elif previous_version == version:
+        print(f"campaign {config.name} already runs pipeline version {version}")
+    else:
+        print(f"campaign {config.name} now runs pipeline version {version} instead of {previous_version}")
+        print("done jobs keep their results; `skyledger status` names workers that cannot load this version")

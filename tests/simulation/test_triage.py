@@ -1,0 +1,90 @@
+"""Operators' queries and actions about jobs, and a site's own pause."""
+
+import asyncio
+
+from pyroaring import BitMap
+
+from skyledger.client import triage
+from skyledger.client.jobs import ExclusionCounts, JobsClient
+from skyledger.client.lookup import find_image_jobs
+from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
+from skyledger.protocol.jobs import PAUSE_SITE, SitePause
+from skyledger.protocol.records import MoveReason
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
+from tests.simulation.settings import LYRA, NORTHMOOR, build_shared_expander
+
+
+async def wait_until_blocked(cluster: SimulatedCluster) -> None:
+    async with asyncio.timeout(cluster.settings.liveness_timeout_s):
+        while (await cluster.operators[LYRA].get_status()).state != "blocked":
+            await asyncio.sleep(0.5)
+
+
+@simulate_cluster()
+async def test_failed_jobs_are_explained_then_retried_and_excluded(cluster: SimulatedCluster) -> None:
+    exposure_id = int(cluster.plan.exposures.ids[0])
+    cluster.pipeline.failing_jobs = {
+        (exposure_id, index): f"cannot read /raw/{index}.fits" for index in (0, 1)
+    }
+    first, second = find_image_jobs(build_shared_expander(cluster.plan), exposure_id)
+    await cluster.submit_campaign()
+    await wait_until_blocked(cluster)
+    client = await JobsClient.connect(cluster.operators[LYRA], None)
+    (cause,) = triage.summarize_failures(await client.list_failures())
+    assert (cause.cause, cause.exhausted_job_count) == ("RuntimeError: cannot read <path>", 2)
+    (attempt,) = await triage.read_logs(client, {first.block: BitMap([first.job])}, limit=1)
+    assert attempt.attempt == cluster.settings.policy.max_attempts and "Traceback" in attempt.message
+    (patch,) = await triage.explain_jobs(client, {(cluster.plan.graph.readers[first.block][0], 0): None})
+    assert patch.state == "waiting"
+    assert {item.state for item in patch.waits_for} == {"exhausted"}
+    assert "cannot read /raw/" in patch.waits_for[0].detail
+
+    del cluster.pipeline.failing_jobs[exposure_id, 0]
+    await client.retry_jobs({first.block: BitMap([first.job])})
+    excluded = {second.block: BitMap([second.job])}
+    assert await client.exclude_jobs(excluded, "corrupt", is_dry_run=True) == ExclusionCounts(1, 0, 0)
+    assert await client.exclude_jobs(excluded, "corrupt") == ExclusionCounts(1, 0, 0)
+    assert await client.exclude_jobs(excluded, "corrupt") == ExclusionCounts(0, 1, 0)
+    await cluster.finish_campaign()
+    records = await client.client.get_records()
+    assert sum(record.seal.excluded_job_count for record in records.blocks if record.seal) == 1
+
+
+@simulate_cluster(policy=Policy(fence_after_s=3600))
+async def test_isolated_site_pauses_itself_across_a_failover(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster)
+    operator = cluster.operators[NORTHMOOR]
+    cluster.isolate_site(NORTHMOOR)
+    await operator.call_leader(PAUSE_SITE, SitePause(is_paused=True))
+    await asyncio.sleep(3)
+    done_job_count, leader = count_done_jobs(cluster, NORTHMOOR), cluster.find_leader(NORTHMOOR)
+    assert leader
+    leader.lose_power()
+    client = await JobsClient.connect(cluster.operators[LYRA], None)
+    block = next(item.block for item in (await client.client.get_records()).blocks if item.owner == NORTHMOOR)
+    (explanation,) = await triage.explain_jobs(client, {(block, 0): None})
+    assert explanation.state == "unknown" and "northmoor has been silent" in explanation.detail
+    client = await JobsClient.connect(cluster.operators[LYRA], None)
+    assert await client.list_failures() == [] and client.silent_sites == [NORTHMOOR]
+    assert (await operator.get_status()).sites[NORTHMOOR].paused
+    assert count_done_jobs(cluster, NORTHMOOR) == done_job_count
+    await operator.call_leader(PAUSE_SITE, SitePause(is_paused=False))
+    await cluster.wait_until(lambda: count_done_jobs(cluster, NORTHMOOR) > done_job_count, "it works again")
+
+
+@simulate_cluster()
+async def test_paused_site_without_workers_keeps_its_done_jobs(cluster: SimulatedCluster) -> None:
+    cluster.monitor.allowed_moves = {MoveReason.REBALANCE}
+    await start_campaign(cluster)
+    operator, workers = cluster.operators[LYRA], cluster.list_hosts(LYRA, Role.WORKER)
+    await operator.call_leader(PAUSE_SITE, SitePause(is_paused=True))
+    for worker in workers:
+        worker.lose_power()
+    await asyncio.sleep(15)
+    await operator.call_leader(PAUSE_SITE, SitePause(is_paused=False))
+    for worker in workers:
+        worker.start()
+    await cluster.finish_campaign()
+    assert (await operator.get_status()).sites[LYRA].refused_job_count == 0
