@@ -156,6 +156,14 @@ def test_keys_resolve_ambiguous_columns_and_units(tmp_path):
     assert np.isnan(survey.exposures.mjd).all()
 
 
+@pytest.mark.parametrize(
+    ("region", "expected_side"), [("", 1), ("Polygon ICRS 10.7 0 10 0.7 9.3 0 10 -0.7", 1.4)]
+)
+def test_obscore_image_encloses_its_field_of_view_and_region(tmp_path, region, expected_side):
+    survey = load_text(tmp_path, f"obs_id,s_ra,s_dec,s_fov,s_region\na,10,0,1,{region}\n")
+    assert survey.table.inferred_detector_size_deg == pytest.approx((expected_side,) * 2, abs=0.001)
+
+
 def test_camera_corners_are_sorted_counterclockwise(tmp_path):
     (tmp_path / "camera.csv").write_text(CAMERA_CSV)
     camera = read_camera_table(tmp_path / "camera.csv", CameraConfig())

@@ -93,7 +93,9 @@ def _resolve_output_sizes(config: CampaignConfig) -> OutputSizes:
     if synthetic is None:
         return sizes
     dtypes = get_output_dtypes(synthetic.image_pixels, synthetic.image_bytes)
-    return OutputSizes({name: dtype.itemsize for name, dtype in dtypes.items()} | sizes.image, sizes.patch)
+    image = {name: dtype.itemsize for name, dtype in dtypes.items()}
+    patch = {"catalog": 1000 + 21 * synthetic.rows_per_patch}  # A fit to journal/catalog-leaves.md.
+    return OutputSizes(image | sizes.image, patch | sizes.patch)
 
 
 def _describe_inputs(summary: PlanSummary) -> dict[str, str]:

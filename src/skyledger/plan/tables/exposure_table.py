@@ -18,7 +18,8 @@ from skyledger.plan.rows import ExposureRows, compress_rows
 from skyledger.plan.sphere import quantize_angles
 from skyledger.plan.tables import selection
 from skyledger.plan.tables.camera_table import load_camera
-from skyledger.plan.tables.columns import DEGREES_PER_UNIT, Column, Table, parse_number
+from skyledger.plan.tables.columns import Column, Table
+from skyledger.plan.tables.detector_size import infer_detector_size
 from skyledger.plan.tables.grouping import combine_ids, find_detector_rows, find_distinct_rows
 from skyledger.plan.tables.readability import parse_site_sets
 from skyledger.plan.tables.values import (
@@ -70,7 +71,9 @@ def read_exposure_table(
         columns["readable_at"] = selection.get_named_column(table, rule.column, "readable_at.column")
         exposures = exposures.restrict_sites(parse_site_sets(table, columns["readable_at"], rule, shares))
 
-    size_deg = _infer_detector_size(table, columns["id"]) if camera_config == CameraConfig() else None
+    size_deg = (
+        infer_detector_size(table, columns["id"], exposures) if camera_config == CameraConfig() else None
+    )
     camera = load_camera(CameraConfig(detector_size_deg=size_deg) if size_deg else camera_config)
     row_ids = exposures.ids
     may_have_detector_rows = "detector" in config.columns or len(set(row_ids.tolist())) < table.row_count
@@ -137,31 +140,3 @@ def _find_exposure_rows(table: Table, exposures: Exposures) -> IntArray:
     }
     remedy = "exposures.columns.detector and camera.detector_size_deg if each row is one detector"
     return find_distinct_rows(table, exposures.ids, columns, remedy)
-
-
-def _infer_detector_size(table: Table, id_column: Column) -> tuple[float, float] | None:
-    """Returns the width and height in degrees that enclose every row's image, if each row is one image."""
-    names: tuple[str, ...]
-    size_deg = (0.0, 0.0)
-    if id_column in table.find_columns(selection.DETECTOR_ID_NAMES):
-        names = selection.DETECTOR_SIZE_NAMES
-        if all(matches := [table.find_columns([name]) for name in names]):
-            width, height, scale = (_find_maximum(table, found[0]) for found in matches)
-            size_deg = width * scale / 3600, height * scale / 3600
-    elif found := table.find_columns([selection.FIELD_OF_VIEW_NAME]):
-        # ObsCore gives a diameter, and a square of that side encloses the image at any rotation.
-        names = (found[0].name,)
-        side = _find_maximum(table, found[0]) * DEGREES_PER_UNIT.get(found[0].unit, 1)
-        size_deg = side, side
-    else:
-        return None
-    if min(size_deg) < 0.001 or max(size_deg) > 10:
-        raise InputError(
-            f"{table.path}: each row is one image, but no size from 0.001 to 10 degrees follows from "
-            f"{', '.join(names)}; set camera.detector_size_deg"
-        )
-    return size_deg
-
-
-def _find_maximum(table: Table, column: Column) -> float:
-    return max(table.parse_column(column, parse_number, 0.0))

@@ -12,6 +12,7 @@ MAX_KEPT_VALUES = 20_000_000  # About 150 MB of plan, which every worker fetches
 DETECTOR_ID_NAMES = ("ccdVisitId", "ccdExposureId")
 DETECTOR_SIZE_NAMES = ("xSize", "ySize", "pixelScale")  # Pixels, pixels and arcseconds.
 FIELD_OF_VIEW_NAME = "s_fov"
+REGION_NAME = "s_region"
 # For each key, groups of names in descending priority. Two different columns in one group are ambiguous.
 _COLUMN_NAMES: dict[str, tuple[tuple[str, ...], ...]] = {
     "id": (
@@ -88,6 +89,7 @@ def _list_known_names(config: ExposuresConfig) -> list[str]:
     names += [
         *DETECTOR_SIZE_NAMES,
         FIELD_OF_VIEW_NAME,
+        REGION_NAME,
         *config.columns.values(),
         *(config.keep_columns or ()),
     ]
