@@ -1,5 +1,6 @@
 """The planner's parallel pass over every image: counts images by extent and finds the observed patches."""
 
+import itertools
 import multiprocessing
 import os
 import signal
@@ -79,13 +80,13 @@ class _Scanner:
     def _scan_chunk(self, exposures: Exposures, indexes: IntArray) -> ScanResult:
         footprints = compute_exposure_footprints(exposures, self.camera, indexes)
         extents, labels = footprints.group_by_extent(self.extent_order)
-        site_codes = exposures.get_site_codes(indexes)
-        image_counts: Counter[tuple[Extent, int]] = Counter()
-        for code in sort_unique(site_codes).tolist():
-            counts = np.bincount(labels.reshape(len(indexes), -1)[site_codes == code].ravel()).tolist()
-            image_counts.update(
-                {(extents[label], code): count for label, count in enumerate(counts) if count}
-            )
+        key_indexes = labels
+        if exposures.site_codes is not None:
+            site_codes = exposures.site_codes[indexes].repeat(self.camera.detector_count)
+            key_indexes = labels * exposures.site_code_count + site_codes
+        keys = itertools.product(extents, range(exposures.site_code_count))
+        counts = np.bincount(key_indexes).tolist()
+        image_counts = Counter(dict(itertools.compress(zip(keys, counts, strict=False), counts)))
 
         extent_index, cells = list_extent_cells(extents, self.extent_order)
         is_incomplete = self.complete_cells.searchsorted(cells) == self.complete_cells.searchsorted(cells + 1)

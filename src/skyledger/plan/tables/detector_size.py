@@ -51,7 +51,7 @@ def _measure_region_side(table: Table, exposures: Exposures) -> float:
     vertices = [
         (row, ra, dec)
         for column in table.find_columns([selection.REGION_NAME])
-        for row, numbers in enumerate(table.parse_column(column, _parse_polygon, []))
+        for row, numbers in enumerate(table.parse_column(column, _parse_polygon, list[float]()))
         for ra, dec in zip(numbers[::2], numbers[1::2], strict=False)
     ]
     rows, ra, dec = np.reshape(vertices, (-1, 3)).T
