@@ -25,13 +25,14 @@ import uvloop
 from benchmarks.campaigns import open_ready_testbed, wait_for_status
 from benchmarks.harness import REPOSITORY
 from skyledger.config.scenario import load_scenario
+from skyledger.deploy.processes import SKYLEDGER_COMMAND
 from skyledger.pipeline.synthetic.sky import compute_vectors
 from skyledger.plan.builder import build_plan
 from skyledger.plan.healpix import compute_positions
 from skyledger.plan.plan import Plan
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
-from skyledger.testbed.cluster import SKYLEDGER_COMMAND, Testbed
+from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.nodes import Effect
 
 POSITION_BATCH_SIZE = 4096

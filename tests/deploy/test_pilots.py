@@ -39,6 +39,7 @@ def test_pilot_is_replaced_when_it_starts_to_drain(queue):
     queue.set_state(1, "RUNNING", 100)
     status = pool.reconcile_queue(1)
     assert (status.draining, status.running, status.pending) == ([0], [1], [2])
+    assert queue.stopped_ids == [0]
     assert PilotPool(queue, 2, drain_s=600).reconcile_queue(0) == status
 
 
@@ -48,7 +49,7 @@ def test_lower_count_stops_pending_pilots_first_and_each_once(queue):
         queue.set_state(job_id, "RUNNING", 100)
     pool = PilotPool(queue, 1, drain_s=600)
     assert pool.reconcile_queue(0).running == pool.reconcile_queue(1).running == [1]
-    assert queue.stopped_ids == [0, 2]
+    assert queue.stopped_ids == [2, 0]
 
 
 def test_failing_pilots_are_submitted_singly_with_backoff_until_one_is_stable(queue):

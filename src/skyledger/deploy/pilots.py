@@ -36,13 +36,17 @@ class PilotPool:
     def reconcile_queue(self, now: float) -> PoolStatus:
         pilots = sorted(self._queue.list_pilots(), key=lambda pilot: (pilot.state != "RUNNING", pilot.job_id))
         failed_ids = self._update_backoff(pilots, now)
-        live_pilots = [pilot for pilot in pilots if pilot.state not in ENDED_STATES]
-        self._starting_ids = {pilot.job_id for pilot in live_pilots if pilot.elapsed_s < STABLE_UPTIME_S}
+        pilots = [pilot for pilot in pilots if pilot.state not in ENDED_STATES]
+        self._starting_ids = {pilot.job_id for pilot in pilots if pilot.elapsed_s < STABLE_UPTIME_S}
+        live_pilots = [pilot for pilot in pilots if pilot.state != "COMPLETING"]  # Its outcome comes later.
         self._stopped_ids &= {pilot.job_id for pilot in live_pilots}
         active_pilots = [pilot for pilot in live_pilots if not self._is_draining(pilot)]
-        while len(active_pilots) > self._pilot_count:
-            self._queue.stop_pilot(pilot := active_pilots.pop())
-            self._stopped_ids.add(pilot.job_id)
+        del active_pilots[self._pilot_count :]
+        active_ids = {pilot.job_id for pilot in active_pilots}
+        for pilot in live_pilots:
+            if pilot.job_id not in active_ids and pilot.job_id not in self._stopped_ids:
+                self._queue.stop_pilot(pilot)
+                self._stopped_ids.add(pilot.job_id)
         pending_ids = [pilot.job_id for pilot in active_pilots if pilot.state != "RUNNING"]
         for _ in range(min(self._pilot_count - len(active_pilots), self._get_submission_limit(now))):
             pending_ids.append(job_id := self._queue.submit_pilot())
@@ -50,7 +54,7 @@ class PilotPool:
         return PoolStatus(
             running=[pilot.job_id for pilot in active_pilots if pilot.state == "RUNNING"],
             pending=pending_ids,
-            draining=[pilot.job_id for pilot in live_pilots if self._is_draining(pilot)],
+            draining=sorted(self._stopped_ids),
             failed=failed_ids,
             is_backing_off=self._next_submit_time is not None,
         )
