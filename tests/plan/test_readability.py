@@ -1,9 +1,11 @@
 from collections import Counter
 
+import msgspec
 import numpy as np
 import pytest
 
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import assign_blocks
 from skyledger.system.errors import InputError
 from tests.plan.plans import build_table_plan
@@ -75,6 +77,13 @@ def test_exact_value_precedes_longest_prefix_and_default(tmp_path):
     exposures = build_table_plan(tmp_path, text, keys).exposures
     sites = [" ".join(exposures.site_sets[code]) for code in exposures.site_codes]
     assert sites == ["lyra", "lyra northmoor", "westhaven", "northmoor", "northmoor"]
+
+
+@pytest.mark.parametrize("indexes", [[], [1]])
+def test_graph_with_invalid_site_set_indexes_is_not_decoded(indexes):
+    document = {"shard_centers": [(0, 0, 1)], "job_counts": [1, 1], "readers": [(), (0,)]}
+    with pytest.raises(msgspec.ValidationError, match="site_set_indexes"):
+        msgspec.convert(document | {"site_sets": [("lyra",)], "site_set_indexes": indexes}, BlockGraph)
 
 
 def test_list_applies_to_every_exposure(tmp_path):

@@ -18,6 +18,13 @@ class BlockGraph(msgspec.Struct, frozen=True, dict=True):
     site_sets: list[tuple[str, ...]] = []
     site_set_indexes: list[int] = []  # For each image block, the sites that can read its raw images.
 
+    def __post_init__(self) -> None:
+        """Runs on decoding too, so that `can_run` cannot raise while the ledger applies an entry."""
+        indexes = self.site_set_indexes
+        expected_count = self.block_count - self.shard_count if self.site_sets else 0
+        if len(indexes) != expected_count or not all(0 <= index < len(self.site_sets) for index in indexes):
+            raise ValueError(f"site_set_indexes must have {expected_count} indexes into site_sets")
+
     @property
     def shard_count(self) -> int:
         return len(self.shard_centers)
