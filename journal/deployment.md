@@ -56,3 +56,16 @@ costs 0.5 s.
 `status` took 1.06 s while it imported numpy in an environment without bytecode: uv compiles none by default, and
 `PYTHONDONTWRITEBYTECODE` was set. The two causes were not timed separately. Of the remaining time, typer and the
 pydantic that it loads take 0.17 s.
+
+## Slurm pilots
+
+The pool keeps no state file: `squeue` lists the pilots by job name. `sbatch --signal` drains a pilot even if the pool's
+command has died.
+
+One run used Slurm 22.05, a running campaign, two pilots with a 2-minute limit and `--drain-seconds 20`. All six pilots
+of three generations ended as `COMPLETED` before the limit, and no job failed. Pilots with an unwritable log failed at
+once, and the pool then submitted a single one after 10 s.
+
+That run showed a wrong assumption. The pool counted a pilot as draining from the earliest time at which Slurm may
+signal it, but the signal came 36 to 56 s later, and `--count 0` waited 48 s for it. The pool now signals every pilot
+that it counts as draining.
