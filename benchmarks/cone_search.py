@@ -89,15 +89,19 @@ def check_replies(replies: list[Reply], release_directory: Path, radius: float) 
 
 
 @contextlib.asynccontextmanager
-async def start_server(arguments: list[str]) -> AsyncIterator[tuple[str, psutil.Process]]:
+async def start_server(arguments: list[str]) -> AsyncIterator[tuple[str, list[psutil.Process]]]:
     command = [*SKYLEDGER_COMMAND, "release", "serve", "--json", "--port=0", *arguments]
     process = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)
     try:
         (release,) = json.loads(await process.stdout.readline())["releases"]
-        yield release["cone_search_url"], psutil.Process(process.pid)
+        yield release["cone_search_url"], psutil.Process(process.pid).children()
     finally:
         process.kill()
         await process.wait()
+
+
+def sum_cpu_seconds(processes: list[psutil.Process]) -> float:
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
 @contextlib.contextmanager
@@ -114,15 +118,17 @@ async def measure_case(
     name: str, arguments: list[str], plan: Plan, options: argparse.Namespace
 ) -> list[Reply]:
     started_at = time.monotonic()
-    async with start_server([*arguments, f"--cache-mib={options.cache_mib}"]) as (url, process):
-        start_s, initial_cpu_s = time.monotonic() - started_at, sum(process.cpu_times()[:2])
+    sizes = [f"--cache-mib={options.cache_mib}", f"--processes={options.processes}"]
+    async with start_server([*arguments, *sizes]) as (url, processes):
+        start_s, initial_cpu_s = time.monotonic() - started_at, sum_cpu_seconds(processes)
         replies = await run_readers(url, plan, options)
-        cpu_s, rss_bytes = sum(process.cpu_times()[:2]) - initial_cpu_s, process.memory_info().rss
+        cpu_s = sum_cpu_seconds(processes) - initial_cpu_s
+        rss_bytes = max(process.memory_info().rss for process in processes)
     median, p99, maximum = np.percentile([reply.latency_s for reply in replies], [50, 99, 100])
     print(
         f"{name}: start {start_s:.1f} s, {len(replies) / options.seconds:.0f} cones/s, "
         f"median {median:.2f} s, p99 {p99:.2f} s, max {maximum:.2f} s, "
-        f"{1000 * cpu_s / len(replies):.1f} ms of CPU each, {rss_bytes / 1e6:.0f} MB",
+        f"{1000 * cpu_s / len(replies):.1f} ms of CPU each, {rss_bytes / 1e6:.0f} MB per process",
         flush=True,
     )
     return replies
@@ -159,6 +165,7 @@ def main() -> None:
     add("--readers", type=int, default=200, help="concurrent readers")
     add("--seconds", type=float, default=60, help="duration of each case")
     add("--arcseconds", type=float, default=10, help="radius of the cones")
+    add("--processes", type=int, default=4, help="the server's processes")
     add("--cache-mib", type=int, default=128, help="the server's cache; a decoded leaf takes 0.9 MiB")
     with tempfile.TemporaryDirectory(prefix="benchmark-") as directory:
         uvloop.run(run_benchmark(parser.parse_args(), Path(directory)))

@@ -30,7 +30,7 @@ def snapshots():
         await take_snapshot("idle", lyra, lambda view: not view.status.stale)
         await start_campaign(cluster, done_job_count=24)
         cluster.isolate_site("northmoor")
-        await take_snapshot("stale", lyra, lambda view: view.status.sites["northmoor"].stale)
+        await take_snapshot("stale", lyra, lambda view: view.status.sites["northmoor"].stale and lyra.sky_map)
         await take_snapshot(
             "cut off", northmoor, lambda view: view.status.stale and view.status.sites["lyra"].stale
         )
@@ -40,7 +40,9 @@ def snapshots():
         for host in cluster.list_hosts("northmoor", Role.REGISTRY)[1:]:
             host.destroy()
         await take_snapshot(
-            "leaderless", northmoor, lambda view: view.error and None in view.registry_nodes.values()
+            "leaderless",
+            northmoor,
+            lambda view: view.error and list(view.registry_nodes.values()).count(None) == 2,
         )
         for task in tasks:
             task.cancel()

@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from skyledger.dashboard.server import build_application
-from skyledger.net.http import open_http_server
+from skyledger.net.http import create_listeners, open_http_server
 from tests.dashboard.conftest import FAILURE_CAUSE
 from tests.net.http_thread import serve_in_thread
 
@@ -72,7 +72,9 @@ def test_page_follows_an_outage_without_a_reload(page, snapshots):
     page.on("pageerror", lambda error: errors.append(error))
     page.on("console", lambda message: errors.append(message.text))
     page.on("request", lambda request: urls.append(request.url))
-    with serve_in_thread(open_http_server(build_application(poller), "127.0.0.1", 0)) as base_url:
+    with serve_in_thread(
+        open_http_server(build_application(poller), *create_listeners("127.0.0.1", 0, 1))
+    ) as base_url:
         page.goto(base_url)
         for name, check_page in checks.items():
             poller.sky_map, poller.view = snapshots[name].sky_map, snapshots[name].view

@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -11,23 +13,36 @@ from skyledger.plan.search import find_cone_cells
 from skyledger.plan.shards import Shards
 
 
-def build_cone_map(ra, dec, radius, order):
-    cells = find_cone_cells(ra, dec, radius, order)
-    graph = BlockGraph(_compute_shard_centers(Shards(cells, np.full(len(cells), order))), [], [])
-    sky_map = build_sky_map("dr1", graph)
-    outlines = [[point.split(",") for point in outline.split()] for outline in sky_map.outlines]
-    return np.array(sky_map.centers).T, np.array(outlines, float).T
+def build_patch_map(patches, order, shard_order):
+    cells, job_counts = np.unique(patches >> 2 * (order - shard_order), return_counts=True)
+    shards = Shards(cells, np.full(len(cells), shard_order))
+    graph = BlockGraph(_compute_shard_centers(shards), job_counts.tolist(), [])
+    return build_sky_map(
+        "dr1", SimpleNamespace(graph=graph, shards=shards, patches=patches, patch_order=order)
+    )
 
 
-@pytest.mark.parametrize("cone", [(0, -26, 4, 6), (0, -90, 30, 4), (0, -90, 97, 3), (0, 0, 180, 2)])
-def test_map_is_equal_area_across_ra_zero_and_the_poles(cone):
-    _, (x, y) = build_cone_map(*cone)
-    areas = (x * np.roll(y, 1, axis=0) - y * np.roll(x, 1, axis=0)).sum(axis=0)
-    assert areas == pytest.approx(np.median(areas), rel=0.15)
+def parse_polygons(path_data):
+    """Return x and y, each with the shape (points, polygons)."""
+    polygons = path_data.strip("MZ").split("ZM")
+    return np.array([[point.split(",") for point in polygon.split()] for polygon in polygons], float).T
+
+
+def compute_area(x, y):
+    return (x * np.roll(y, 1, axis=0) - y * np.roll(x, 1, axis=0)).sum() / 2
+
+
+@pytest.mark.parametrize("cone", [(0, -26, 4), (0, -90, 30), (0, -90, 97), (0, 0, 180)])
+def test_shard_area_is_proportional_to_its_patches_across_ra_zero_and_the_poles(cone):
+    patches = find_cone_cells(*cone, 5)
+    areas = [compute_area(*parse_polygons(outline)) for outline in build_patch_map(patches, 5, 2).outlines]
+    patch_areas = areas / np.unique(patches >> 6, return_counts=True)[1]
+    assert patch_areas == pytest.approx(np.median(patch_areas), rel=0.15)
 
 
 def test_map_has_east_left_and_north_up():
-    (ra, dec), (x, y) = build_cone_map(150, 2, 5, 5)
+    sky_map = build_patch_map(find_cone_cells(150, 2, 5, 5), 5, 5)
+    (ra, dec), (x, y) = np.transpose(sky_map.centers), parse_polygons("".join(sky_map.outlines))
     assert x[:, ra.argmax()].mean() < x[:, ra.argmin()].mean()
     assert y[:, dec.argmax()].mean() < y[:, dec.argmin()].mean()
 

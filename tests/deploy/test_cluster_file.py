@@ -43,6 +43,14 @@ def test_host_gets_its_nodes_and_one_worker_per_core(cluster_path):
     assert list_names(cluster_path, "gpu.c") == ["c-worker-gpu.c-0", "c-worker-gpu.c-1"]
 
 
+def test_dashboard_runs_on_its_host_and_keeps_the_default_listen_address(cluster_path):
+    cluster_path.write_text(cluster_path.read_text() + 'dashboard = { host = "login.c", port = 9000 }')
+    cluster = load_cluster(cluster_path)
+    (command,) = list_commands(cluster, cluster_path, select_hosts(cluster, ["login.c"]), cluster_path.parent)
+    expected = ["dashboard", "--cluster", str(cluster_path), "--site", "c", "--port", "9000"]
+    assert command.format_arguments() == expected
+
+
 @pytest.mark.parametrize(("hostname", "expected"), [("A20.example", "a-store-5"), ("r1.b", "b-registry-1")])
 def test_machine_is_found_by_its_host_name(cluster_path, monkeypatch, hostname, expected):
     monkeypatch.setattr("socket.gethostname", lambda: hostname)

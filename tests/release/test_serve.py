@@ -2,22 +2,27 @@
 
 import asyncio
 import contextlib
+import json
 import shutil
+import subprocess
+from urllib.parse import urlsplit
 
 import pyarrow as pa
 import pytest
 import pyvo
 import requests
 
+from skyledger.deploy.processes import SKYLEDGER_COMMAND
 from skyledger.ledger.state import Campaign
+from skyledger.net.http import create_listeners, open_http_server
 from skyledger.release.publish import publish_release
 from skyledger.release.serve import cone, responses
 from skyledger.release.serve.cache import ByteSemaphore, LoadingCache
 from skyledger.release.serve.exported import ExportedRelease
-from skyledger.release.serve.server import open_catalog_server
+from skyledger.release.serve.server import build_application
 from skyledger.release.serve.stored import StoredRelease
 from skyledger.store.concurrency import gather_results
-from skyledger.system.errors import InputError
+from tests.end_to_end.commands import run_command
 from tests.net.http_thread import serve_in_thread
 from tests.release.campaigns import FakeCampaign
 from tests.release.test_hats import CONES, compute_separations
@@ -29,7 +34,8 @@ PARTITIONS_PATH = "catalog/partition_info.csv"
 async def open_server(create_release):
     async with asyncio.TaskGroup() as tasks:
         releases = {"dr1": create_release(tasks)}
-        async with open_catalog_server(releases, tasks, "127.0.0.1", 0, cache_bytes=40_000) as url:
+        application = build_application(releases, tasks, cache_bytes=40_000)
+        async with open_http_server(application, *create_listeners("127.0.0.1", 0, 1)) as url:
             yield f"{url}dr1"
 
 
@@ -160,9 +166,24 @@ def test_missing_leaf_is_an_error_instead_of_an_empty_result(release_copy):
         assert (response.status_code, 'name="Error"' in response.text) == (503, True)
 
 
-def test_directory_without_a_release_is_bad_input(tmp_path):
-    with pytest.raises(InputError, match="not an exported release"):
-        ExportedRelease(tmp_path)
+def test_command_reports_a_directory_without_a_release(tmp_path):
+    result = run_command("release", "serve", tmp_path, "--port=0", "--processes=1", expected_exit_code=2)
+    assert "not an exported release" in result.stderr
+
+
+def test_command_holds_its_port_until_it_is_killed(intact_release):
+    arguments = ["release", "serve", intact_release, "--processes=2", "--json"]
+    with subprocess.Popen([*SKYLEDGER_COMMAND, *arguments, "--port=0"], stdout=subprocess.PIPE) as process:
+        try:
+            urls = json.loads(process.stdout.readline())
+            assert requests.get(urls["url"]).json()["releases"] == urls["releases"] != []
+            address = urlsplit(urls["url"])
+            assert address.hostname == "127.0.0.1"
+            result = run_command(*arguments, f"--port={address.port}", expected_exit_code=1)
+            assert "cannot listen" in result.stderr
+        finally:
+            process.kill()
+        assert process.communicate(timeout=30)[0] == b""  # The pipe stays open while any child lives.
 
 
 def test_byte_semaphore_bounds_concurrent_reservations():

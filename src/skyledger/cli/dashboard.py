@@ -1,6 +1,6 @@
 """`skyledger dashboard`."""
 
-import asyncio
+import contextlib
 from functools import partial
 
 import typer
@@ -12,8 +12,9 @@ from skyledger.cli.common import (
     SiteOption,
     open_operator,
     print_json,
+    run_coroutine,
 )
-from skyledger.cli.http import DEFAULT_HOST, HostOption, PortOption, run_server
+from skyledger.cli.http import DEFAULT_HOST, HostOption, PortOption
 from skyledger.dashboard.server import run_dashboard
 from skyledger.system.logs import configure_logging
 
@@ -30,12 +31,13 @@ def serve_dashboard(
 ) -> None:
     """Serve one site's view of the latest campaign as a web page and as Prometheus metrics."""
 
-    async def serve_forever(_tasks: asyncio.TaskGroup) -> None:
+    async def serve_forever() -> None:
         async with open_operator(cluster_path, site) as client:
             configure_logging(f"{client.site}-dashboard", client.site)
             await run_dashboard(client, host, port, partial(_print_url, client.site, as_json))
 
-    run_server(serve_forever)
+    with contextlib.suppress(KeyboardInterrupt):
+        run_coroutine(serve_forever())
 
 
 def _print_url(site: str, as_json: bool, url: str) -> None:

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import os
+import socket
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
 from skyledger.cli.common import (
@@ -16,14 +19,23 @@ from skyledger.cli.common import (
     open_operator,
     print_json,
 )
-from skyledger.cli.http import DEFAULT_HOST, HostOption, PortOption, run_server
+from skyledger.cli.http import DEFAULT_HOST, HostOption, PortOption
+from skyledger.net.http import create_listeners, open_http_server
+from skyledger.release.serve.processes import run_processes
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import tune_process
 
 if TYPE_CHECKING:
     from skyledger.release.serve.catalog import ReleaseFiles
 
+DEFAULT_PROCESS_COUNT = min(4, len(os.sched_getaffinity(0)))
+
 app = typer.Typer(name="release")
+
+
+class ServerUrls(msgspec.Struct):
+    url: str
+    releases: list[dict[str, str]]
 
 
 @app.command("serve")
@@ -35,24 +47,29 @@ def serve_releases(
     site: SiteOption = None,
     host: HostOption = DEFAULT_HOST,
     port: PortOption = 8600,
-    cache_mib: Annotated[
-        int, typer.Option(min=0, help="Memory for the leaves that cone searches read.")
-    ] = 512,
+    process_count: Annotated[
+        int, typer.Option("--processes", min=1, max=256, help="Process count.")
+    ] = DEFAULT_PROCESS_COUNT,
+    cache_mib: Annotated[int, typer.Option(min=0, help="Cone searches' cache, over all processes.")] = 512,
     as_json: JsonOption = False,
 ) -> None:
     """Serve published catalogs over HTTP, as HATS files and through IVOA Simple Cone Search."""
-    from skyledger.release.serve.server import describe_urls, open_catalog_server
 
-    async def serve_forever(tasks: asyncio.TaskGroup) -> None:
-        async with (
-            _open_releases(release_directory, cluster_path, site, tasks) as releases,
-            open_catalog_server(releases, tasks, host, port, cache_mib << 20) as url,
-        ):
-            _print_urls(url, [describe_urls(url, release) for release in releases.values()], as_json)
-            await asyncio.Future()
+    @contextlib.asynccontextmanager
+    async def open_server(listener: socket.socket, tasks: asyncio.TaskGroup) -> AsyncIterator[ServerUrls]:
+        # Deferred until after the fork, because pyarrow starts threads.
+        from skyledger.release.serve.server import build_application, describe_urls
+
+        async with _open_releases(release_directory, cluster_path, site, tasks) as releases:
+            application = build_application(releases, tasks, (cache_mib << 20) // process_count)
+            async with open_http_server(application, listener) as url:
+                yield ServerUrls(url, [describe_urls(url, release) for release in releases.values()])
 
     tune_process()
-    run_server(serve_forever)
+    with contextlib.suppress(KeyboardInterrupt):
+        run_processes(
+            create_listeners(host, port, process_count), open_server, print_json if as_json else _print_urls
+        )
 
 
 @contextlib.asynccontextmanager
@@ -75,12 +92,9 @@ async def _open_releases(
         yield watcher.releases
 
 
-def _print_urls(url: str, releases: list[dict[str, str]], as_json: bool) -> None:
-    if as_json:
-        print_json({"url": url, "releases": releases})
-        return
-    typer.echo(f"Serving {len(releases)} release(s) at {url}")
-    for release in releases:
+def _print_urls(urls: ServerUrls) -> None:
+    typer.echo(f"Serving {len(urls.releases)} release(s) at {urls.url}")
+    for release in urls.releases:
         typer.echo(
             "{campaign}\n  HATS:        {hats_url}\n  cone search: {cone_search_url}".format(**release)
         )

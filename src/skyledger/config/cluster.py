@@ -44,6 +44,14 @@ class WorkerGroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
         return tuple(host.strip("[]") for host in hosts)
 
 
+class DashboardConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A dashboard that `cluster up` starts. The defaults are those of `skyledger dashboard`."""
+
+    host: str  # The machine that runs it.
+    listen: str | None = None
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
+
+
 class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     registry: tuple[str, ...]  # "host:port" of each node
     stores: tuple[str, ...]
@@ -51,6 +59,7 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     allowed_pipelines: tuple[AllowedPipeline, ...] = ()  # What workers may run, besides the synthetic one.
     pipeline_path: str | None = None  # A directory of pipeline modules, relative to the cluster file.
     workers: tuple[WorkerGroup, ...] = ()
+    dashboard: DashboardConfig | None = None
 
 
 class ProxyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -92,6 +101,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     def list_hosts(self) -> list[str]:
         hosts = [node.host for node in self.nodes.values()]
         hosts += [host for site in self.sites.values() for group in site.workers for host in group.host_names]
+        hosts += [site.dashboard.host for site in self.sites.values() if site.dashboard]
         return list(dict.fromkeys(hosts))
 
     def get_pack_copies(self, site: str) -> int:
@@ -135,8 +145,12 @@ def _expand_site(key: str, config: SiteConfig) -> SiteConfig:
                 raise ValueError("hosts: expected at least one host")
         except ValueError as error:
             raise ValueError(f"{key}.workers[{index}].{error}") from error
+    if dashboard := config.dashboard:
+        validate_host(f"{key}.dashboard.host", dashboard.host)
+        dashboard = msgspec.structs.replace(dashboard, host=dashboard.host.strip("[]"))
     return msgspec.structs.replace(
         config,
+        dashboard=dashboard,
         registry=expand_ranges(f"{key}.registry", config.registry),
         stores=expand_ranges(f"{key}.stores", config.stores),
     )

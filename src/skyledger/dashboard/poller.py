@@ -3,10 +3,10 @@
 import asyncio
 import logging
 import math
+from collections.abc import Awaitable, Callable
 
-from skyledger.client.mirror import LEADER_TIMEOUT_S, update_ledger
 from skyledger.client.operator import OperatorClient
-from skyledger.config.cluster import Role
+from skyledger.client.polling import LEADER_TIMEOUT_S, poll_registry_nodes, update_ledger
 from skyledger.dashboard import view
 from skyledger.dashboard.rates import RateHistory
 from skyledger.dashboard.shards import classify_shards
@@ -14,13 +14,15 @@ from skyledger.dashboard.skymap import SkyMap, build_sky_map
 from skyledger.dashboard.view import View
 from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import RpcError
+from skyledger.plan.plan import decode_plan
 from skyledger.protocol.monitoring import GET_SITE_REPORTS
-from skyledger.protocol.operator import NodeStatus
+from skyledger.store.concurrency import gather_results
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 1.0
+PLAN_RETRY_INTERVAL_S = 10.0
 
 
 class Poller:
@@ -33,39 +35,54 @@ class Poller:
         self._polled_at = -math.inf
 
     async def run(self) -> None:
-        while True:
-            await self.update_view()
-            await asyncio.sleep(POLL_INTERVAL_S)
+        """The steps repeat independently, so that a silent node or a slow read delays no other step."""
 
-    async def update_view(self) -> None:
-        nodes = self._client.cluster.list_nodes(self._client.site, Role.REGISTRY)
-        statuses = await asyncio.gather(*map(self._poll_node, nodes))
+        async def repeat_step(step: Callable[[], Awaitable[None]]) -> None:
+            while True:
+                await step()
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+        await gather_results(map(repeat_step, (self._update_view, self._update_nodes, self._update_sky_map)))
+
+    async def _update_nodes(self) -> None:
+        self.view.registry_nodes = await poll_registry_nodes(self._client, self._client.site)
+
+    async def _update_sky_map(self) -> None:
+        campaign = self._ledger.latest_campaign
+        if campaign is None or (self.sky_map and self.sky_map.campaign == campaign.name):
+            return
+        try:
+            contents = await self._client.stores.read_file(
+                campaign.spec.plan, list(self._client.cluster.sites)
+            )
+        except RpcError as error:
+            logger.warning(
+                "cannot read the plan for the sky map: %s", error, extra={"campaign": campaign.name}
+            )
+            await asyncio.sleep(PLAN_RETRY_INTERVAL_S)
+        else:
+            self.sky_map = await asyncio.to_thread(
+                lambda: build_sky_map(campaign.name, decode_plan(contents))
+            )
+
+    async def _update_view(self) -> None:
         try:
             self.view = await self._poll_leader()
         except RpcError as error:
             if self.view.error is None:
                 logger.warning("the registry leader does not answer: %s", error, extra={"code": error.code})
             self.view.error = str(error)
-        self.view.registry_nodes = dict(zip(nodes, statuses, strict=True))
-
-    async def _poll_node(self, node: str) -> NodeStatus | None:
-        try:
-            return await self._client.get_node_status(node, timeout_s=POLL_INTERVAL_S)
-        except RpcError:
-            return None
 
     async def _poll_leader(self) -> View:
-        client = self._client
+        client, previous_campaign = self._client, self._ledger.latest_campaign
         await update_ledger(self._ledger, client, client.site)
-        campaign = self._ledger.latest_campaign
-        if campaign and (self.sky_map is None or self.sky_map.campaign != campaign.name):
-            self.sky_map = await asyncio.to_thread(build_sky_map, campaign.name, campaign.graph)
+        if (campaign := self._ledger.latest_campaign) is not previous_campaign:
             self._history = RateHistory()
         reports = await client.call_leader(GET_SITE_REPORTS, None, timeout_s=LEADER_TIMEOUT_S)
         status = await client.get_status(campaign.name if campaign else None, timeout_s=LEADER_TIMEOUT_S)
 
         now = get_time()
-        result = View(client.site, status=status)
+        result = View(client.site, self.view.registry_nodes, status=status)
         result.links = view.describe_links(status, self.view, now - self._polled_at)
         self._polled_at = now
         if campaign:

@@ -10,7 +10,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from skyledger.client.operator import OperatorClient
 from skyledger.dashboard.metrics import encode_metrics
 from skyledger.dashboard.poller import Poller
-from skyledger.net.http import open_http_server
+from skyledger.net.http import create_listeners, open_http_server
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
 
@@ -25,7 +25,8 @@ async def run_dashboard(
     client: OperatorClient, host: str, port: int, report_url: Callable[[str], None]
 ) -> None:
     poller = Poller(client)
-    async with open_http_server(build_application(poller), host, port) as url:
+    (listener,) = create_listeners(host, port, 1)
+    async with open_http_server(build_application(poller), listener) as url:
         report_url(url)
         await poller.run()
 

@@ -6,15 +6,15 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from skyledger.plan.arrays import FloatArray
-from skyledger.plan.graph import BlockGraph
+from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.plan.healpix import compute_positions
 from skyledger.plan.images import convert_to_ra_dec
-from skyledger.plan.search import compute_separations, find_shard_cells
+from skyledger.plan.plan import Plan
+from skyledger.plan.search import compute_separations
 
 MAP_SIZE = 1000  # The longer side of the shards' bounding box, in SVG units.
 MAX_AZIMUTHAL_RADIUS = 60.0  # In degrees. A wider footprint gets the all-sky projection.
-_MAX_STRAIGHT_EDGE_ORDER = 4  # The edges of larger cells are subdivided, because they are visibly curved.
+_MIN_STRAIGHT_EDGE_ORDER = 4  # The edges of larger cells are subdivided, because they are visibly curved.
 _GRID_STEPS = (0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60)
 _MAX_GRID_INTERVALS = 7
 _GRID_LINE_POINTS = 61
@@ -27,11 +27,11 @@ class GridLine(msgspec.Struct):
 
 
 class SkyMap(msgspec.Struct):
-    """Lists are by shard. Outlines and grid lines are values of SVG's `points` attribute."""
+    """`outlines` and `centers` are by shard."""
 
     campaign: str
     bounds: list[float]  # x, y, width and height.
-    outlines: list[str]
+    outlines: list[str]  # SVG path data.
     centers: list[tuple[float, float]]  # ra and dec.
     meridians: list[GridLine]
     parallels: list[GridLine]
@@ -54,32 +54,53 @@ class _Projection:
         return np.stack([factor * self.stretch * y, factor * (cosine * z - sine * x)], axis=-1)
 
 
-def build_sky_map(campaign: str, graph: BlockGraph) -> SkyMap:
-    shards = find_shard_cells(graph)
-    vectors = np.array(graph.shard_centers).T
-    ra, dec = convert_to_ra_dec(vectors)
-    center_ra, center_dec = map(float, convert_to_ra_dec(vectors @ 0.25**shards.orders))
-
-    dx, dy = _build_perimeter(1 << max(0, _MAX_STRAIGHT_EDGE_ORDER - int(shards.orders.min())))
-    sides = 1 << (shards.max_order - shards.orders)[:, None]
-    first_cells, _ = shards.compute_cell_ranges(shards.max_order)
-    edge_ra, edge_dec = compute_positions(first_cells[:, None], shards.max_order, dx * sides, dy * sides)
+def build_sky_map(campaign: str, plan: Plan) -> SkyMap:
+    order, shard_count = plan.patch_order, plan.graph.shard_count
+    first_patches, sides = _merge_patches(plan)
+    dx, dy = _build_perimeter(max(1, int(sides.max()) << _MIN_STRAIGHT_EDGE_ORDER >> order))
+    edge_ra, edge_dec = compute_positions(
+        first_patches[:, None], order, np.outer(sides, dx), np.outer(sides, dy)
+    )
+    vectors = np.array(plan.graph.shard_centers).T
+    center_ra, center_dec = map(float, convert_to_ra_dec(vectors @ plan.graph.job_counts[:shard_count]))
 
     if compute_separations(edge_ra, edge_dec, center_ra, center_dec).max() <= MAX_AZIMUTHAL_RADIUS:
         projection = _Projection(center_dec, stretch=1)
     else:  # At a multiple of 90 degrees, the seam follows the edges of the polar faces.
         projection, center_ra = _Projection(0.0, stretch=2), 90.0 * round(center_ra / 90)
-    # Measuring from the shard's centre keeps a shard on the seam in one piece.
-    longitude = _wrap_degrees(ra - center_ra)[:, None] + _wrap_degrees(edge_ra - ra[:, None])
+    # Measuring from the cell's centre keeps a cell on the seam in one piece.
+    ra = compute_positions(first_patches, order, sides / 2, sides / 2)[0][:, None]
+    longitude = _wrap_degrees(ra - center_ra) + _wrap_degrees(edge_ra - ra)
     projection.scale = MAP_SIZE / np.ptp(projection.project_points(longitude, edge_dec), axis=(0, 1)).max()
-    outlines = projection.project_points(longitude, edge_dec)
+    polygons = projection.project_points(longitude, edge_dec)
+    offsets = first_patches.searchsorted(plan.shards.compute_cell_ranges(order)[0])
     return SkyMap(
         campaign,
-        [*outlines.min(axis=(0, 1)).tolist(), *np.ptp(outlines, axis=(0, 1)).tolist()],
-        list(map(_format_points, outlines)),
-        list(zip(ra.round(2).tolist(), dec.round(2).tolist(), strict=True)),
+        [*polygons.min(axis=(0, 1)).tolist(), *np.ptp(polygons, axis=(0, 1)).tolist()],
+        [
+            "".join(f"M{_format_points(points)}Z" for points in shard)
+            for shard in np.split(polygons, offsets[1:])
+        ],
+        np.transpose(convert_to_ra_dec(vectors)).round(2).tolist(),
         *_build_grid(projection, center_ra, longitude.clip(-180, 180), edge_dec),
     )
+
+
+def _merge_patches(plan: Plan) -> tuple[IntArray, IntArray]:
+    """Cover each shard's observed patches with few cells. Return each cell's first patch and side length."""
+    shard_starts, _ = plan.shards.compute_cell_ranges(plan.patch_order)
+    starts, sides, side = plan.patches, np.ones(len(plan.patches), np.int64), 1
+    while (sides == side).any():
+        indexes = np.flatnonzero((sides[:-3] == side) & (starts[:-3] % (4 * side**2) == 0))
+        last_starts = starts[indexes + 3]
+        is_complete = (sides[indexes[:, None] + np.arange(4)] == side).all(axis=1)
+        is_complete &= last_starts == starts[indexes] + 3 * side**2
+        indexes = indexes[is_complete & ~np.isin(last_starts, shard_starts)]
+        side *= 2
+        sides[indexes] = side
+        siblings = indexes[:, None] + np.arange(1, 4)
+        starts, sides = np.delete(starts, siblings), np.delete(sides, siblings)
+    return starts, sides
 
 
 def _build_perimeter(points_per_edge: int) -> tuple[FloatArray, FloatArray]:

@@ -95,7 +95,9 @@ def list_moves(campaign: Campaign) -> list[Move]:
     for event in reversed(campaign.history[-MAX_MOVES:]):
         job_counts: Counter[str] = Counter()
         for record in event.blocks:
-            job_counts[record.owner] += campaign.graph.job_counts[record.block]
+            # A move also raises the epochs of the readers that stay with the previous owner (R7).
+            if record.owner != event.previous_owner or event.reason == MoveReason.LOSS:
+                job_counts[record.owner] += campaign.graph.job_counts[record.block]
         moves.append(Move(event.time, event.reason, event.previous_owner, dict(job_counts)))
     return moves
 
@@ -110,10 +112,10 @@ def build_checklist(status: Status) -> list[Check]:
 
     live_sites = [name for name, site in status.sites.items() if not site.stale]
     return [
-        check_jobs("Every job is done or excluded", status.done_job_count),
+        check_jobs("Every job is done", status.done_job_count),
         check_jobs("Every job is accepted", status.accepted_job_count),
         Check("No failed jobs or lost files", not status.problems, f"{len(status.problems)} problem(s)"),
-        Check("The ledger has a quorum", not status.stale, f"as seen from {status.observer}"),
+        Check("The ledger has a quorum", not status.stale, ""),
         Check("Two sites are reachable", len(live_sites) >= 2, ", ".join(live_sites)),
-        Check("Files reread and release published", status.release is not None, (status.release or "")[:16]),
+        Check("The release is published", status.release is not None, (status.release or "")[:16]),
     ]

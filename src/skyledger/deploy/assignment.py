@@ -8,12 +8,12 @@ from pathlib import Path
 
 import msgspec
 
-from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.config.cluster import ClusterConfig, DashboardConfig, Role
 from skyledger.system.errors import InputError
 
 
 class NodeCommand(msgspec.Struct, frozen=True):
-    """One `skyledger node` process."""
+    """One `skyledger node` process, or with the operator's role one `skyledger dashboard` process."""
 
     name: str
     site: str
@@ -24,20 +24,23 @@ class NodeCommand(msgspec.Struct, frozen=True):
     slots: int | None = None
     core: int | None = None
     pipeline_path: Path | None = None
+    dashboard: DashboardConfig | None = None
 
     def format_arguments(self) -> list[str]:
         options = {
             "--cluster": self.cluster_path,
-            "--name": self.name,
-            "--site": self.site if self.role == Role.WORKER else None,
+            "--name": None if self.dashboard else self.name,
+            "--site": self.site if self.role in (Role.WORKER, Role.OPERATOR) else None,
             "--data-directory": self.data_directory,
             "--runtime-directory": self.runtime_directory,
             "--slots": self.slots,
             "--core": self.core,
             "--pipeline-path": self.pipeline_path,
+            "--host": self.dashboard and self.dashboard.listen,
+            "--port": self.dashboard and self.dashboard.port,
         }
         words = (str(word) for option in options.items() if option[1] is not None for word in option)
-        return ["node", self.role.value, *words]
+        return ["dashboard", *words] if self.dashboard else ["node", self.role.value, *words]
 
 
 def select_hosts(cluster: ClusterConfig, requested_hosts: Sequence[str]) -> list[str]:
@@ -64,7 +67,10 @@ def list_commands(
         for node in cluster.nodes.values()
         if node.host in hosts
     ]
-    for site in cluster.sites:
+    for site, config in cluster.sites.items():
+        if (dashboard := config.dashboard) and dashboard.host in hosts:
+            name = f"{site}-dashboard"
+            commands.append(NodeCommand(name, site, Role.OPERATOR, cluster_path, dashboard=dashboard))
         for host in sorted(set(hosts)):
             commands += _iterate_worker_commands(cluster, cluster_path, site, host)
     return commands

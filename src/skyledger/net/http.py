@@ -1,6 +1,7 @@
 """Runs the plain HTTP servers that browsers and astronomers' tools read."""
 
 import contextlib
+import socket
 from collections.abc import AsyncIterator
 
 from aiohttp import web
@@ -11,18 +12,28 @@ LISTEN_BACKLOG = 1024  # A connection that overflows the backlog waits a second 
 SHUTDOWN_TIMEOUT_S = 1.0
 
 
+def create_listeners(host: str, port: int, count: int) -> list[socket.socket]:
+    """Return sockets among which the kernel divides one port's connections. `port` 0 selects a free port."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        # SO_REUSEPORT alone would silently share the port with another server of the same user.
+        with socket.create_server((host, port), family=family) as probe:
+            address = probe.getsockname()
+        return [socket.create_server(address, family=family, reuse_port=True) for _ in range(count)]
+    except OSError as error:
+        raise SkyledgerError(f"cannot listen on host {host!r}, port {port}: {error}") from error
+
+
 @contextlib.asynccontextmanager
-async def open_http_server(application: web.Application, host: str, port: int) -> AsyncIterator[str]:
-    """Yield the server's URL. `port` 0 selects a free port."""
+async def open_http_server(application: web.Application, listener: socket.socket) -> AsyncIterator[str]:
+    """Yield the server's URL."""
     runner = web.AppRunner(
         application, access_log=None, handler_cancellation=True, shutdown_timeout=SHUTDOWN_TIMEOUT_S
     )
     await runner.setup()
     try:
-        try:
-            await web.TCPSite(runner, host, port, backlog=LISTEN_BACKLOG).start()
-        except OSError as error:
-            raise SkyledgerError(f"cannot listen on host {host!r}, port {port}: {error}") from error
-        yield f"http://{f'[{host}]' if ':' in host else host}:{runner.addresses[0][1]}/"
+        site = web.SockSite(runner, listener, backlog=LISTEN_BACKLOG)
+        await site.start()
+        yield f"{site.name}/"
     finally:
         await runner.cleanup()

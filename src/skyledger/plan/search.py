@@ -8,14 +8,15 @@ from numpy.typing import ArrayLike
 from skyledger.config.campaign import MAX_PATCH_ORDER
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.graph import BlockGraph
-from skyledger.plan.healpix import FACE_COUNT, compute_cell_side, compute_cells, compute_centers
+from skyledger.plan.healpix import FACE_COUNT, compute_cell_side, compute_cells, compute_centers, decode_cells
 from skyledger.plan.images import convert_to_ra_dec
 from skyledger.plan.shards import Shards
 
 _MAX_CELL_RADIUS = 1.05  # From a cell's centre to its farthest corner, in cell sides.
+_MIN_CELL_WIDTH = 0.5  # A lower bound on the distance between opposite edges, in cell sides.
 _ORDER_STEP = 3
 _REFINEMENT_ORDERS = 6  # A point is within _MAX_CELL_RADIUS of 3.4 cells, whose descendants rule most out.
-_MAX_REFINED_CELLS = 64
+_MAX_REFINED_CELLS = 16
 
 
 def compute_separations(
@@ -32,7 +33,9 @@ def compute_separations(
 
 def find_cone_cells(ra: float, dec: float, radius: float, order: int) -> IntArray:
     """Return the ascending cells that overlap a cone given in degrees, and a few that nearly do."""
-    cells, cell_order = np.arange(FACE_COUNT), 0
+    cells, cell_order = _find_enclosing_cells(ra, dec, radius, order)
+    if cell_order == order and len(cells) == 1:
+        return cells
     while cell_order < order or (
         cell_order < order + _REFINEMENT_ORDERS and len(cells) <= _MAX_REFINED_CELLS
     ):
@@ -42,6 +45,19 @@ def find_cone_cells(ra: float, dec: float, radius: float, order: int) -> IntArra
         margin = _MAX_CELL_RADIUS * math.degrees(compute_cell_side(cell_order))
         cells = cells[compute_separations(*compute_centers(cells, cell_order), ra, dec) <= radius + margin]
     return sort_unique(cells >> 2 * (cell_order - order))
+
+
+def _find_enclosing_cells(ra: float, dec: float, radius: float, max_order: int) -> tuple[IntArray, int]:
+    """Return the finest cell that is sure to contain the cone, or else all base cells, and the order."""
+    fine_order = max_order + _REFINEMENT_ORDERS
+    cell = compute_cells(ra, dec, fine_order)
+    _, x, y = map(int, decode_cells(cell, fine_order))
+    margin = math.ceil(math.radians(radius) / (_MIN_CELL_WIDTH * compute_cell_side(fine_order)))
+    for order in range(max_order, -1, -1):
+        shift = fine_order - order
+        if all((value - margin) >> shift == (value + margin) >> shift for value in (x, y)):
+            return np.array([cell >> 2 * shift]), order
+    return np.arange(FACE_COUNT), 0
 
 
 def find_shard_cells(graph: BlockGraph) -> Shards:

@@ -35,8 +35,11 @@ class StorePeers:
         self.placements = {site: Placement(cluster, site) for site in cluster.sites}
         self._backoffs: dict[str, _Backoff] = {}
         self._full_until: dict[str, float] = {}
+        self.avoided_site: str | None = None  # Known to be down, which saves a timeout on each of its stores.
 
     def is_down(self, store: str) -> bool:
+        if self.avoided_site and self.cluster.nodes[store].site == self.avoided_site:
+            return True
         return store in self._backoffs and get_time() < self._backoffs[store].probe_at
 
     def record_full_disk(self, store: str) -> None:

@@ -46,11 +46,16 @@ export function renderSites({ status, throughput }) {
       "section",
       `${getSiteClass(status, name)} ${site.stale ? "stale" : ""}`,
       createElement("h3", "", createSiteLabel(status, name), ...createBadges(status, name)),
-      createProgressBar(site),
+      createProgressBar(site, getDoneCount(status, name)),
       createSiteFigures(status, name, throughput.jobs_per_s[name]),
     ),
   );
   setChildren("sites", ...cards);
+}
+
+// The observer's own count is current even while the global view is frozen.
+function getDoneCount(status, name) {
+  return name === status.observer ? status.local_done_job_count : status.sites[name].done_job_count;
 }
 
 function createBadges(status, name) {
@@ -66,7 +71,7 @@ function createBadges(status, name) {
   return badges.map(([, level, text]) => createElement("span", `badge ${level}`, text));
 }
 
-function createProgressBar({ accepted_job_count: accepted, done_job_count: done, owned_job_count: owned }) {
+function createProgressBar({ accepted_job_count: accepted, owned_job_count: owned }, done) {
   const counts = { "state-3": accepted, "state-2": done - accepted, "state-0": owned ? owned - done : 1 };
   const segments = Object.entries(counts).map(([className, count]) => {
     const segment = createElement("span", className);
@@ -80,7 +85,7 @@ function createSiteFigures(status, name, rate) {
   const site = status.sites[name];
   const figures = {
     Owned: formatCount(site.owned_job_count),
-    Done: formatCount(name === status.observer ? status.local_done_job_count : site.done_job_count),
+    Done: formatCount(getDoneCount(status, name)),
     Accepted: formatCount(site.accepted_job_count),
     Failed: createElement("span", site.failed_job_count ? "error" : "", formatCount(site.failed_job_count)),
     "Jobs/s": rate === undefined ? "unknown" : formatRate(rate),

@@ -3,7 +3,7 @@
 import { renderRegistryNodes, renderSites, renderSummary } from "./cards.js";
 import { createElement, setChildren } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
-import { drawSkyMap, renderShards } from "./skymap.js";
+import { clearSkyMap, drawSkyMap, renderShards } from "./skymap.js";
 import { renderChecklist, renderFailures, renderLinks, renderMoves, renderStragglers } from "./tables.js";
 import { renderThroughput } from "./throughput.js";
 
@@ -56,11 +56,13 @@ function listAlerts({ site, error, status }) {
 
 async function updateSkyMap(view) {
   if (drawnCampaign !== view.status.campaign) {
+    clearSkyMap();
     const skyMap = await fetchJson("sky-map.json");
+    if (skyMap?.campaign !== view.status.campaign) return;
     drawSkyMap(skyMap);
     drawnCampaign = skyMap.campaign;
   }
-  if (drawnCampaign === view.status.campaign) renderShards(view);
+  renderShards(view);
 }
 
 async function refreshPage() {

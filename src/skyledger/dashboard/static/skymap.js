@@ -4,16 +4,21 @@ import { createElement, createSiteLabel, createSvgElement, getElement, setChildr
 
 const STATE_NAMES = ["waiting", "started", "done", "accepted"];
 
+export function clearSkyMap() {
+  setChildren("shards");
+  setChildren("grid");
+  getElement("stale-shards").removeAttribute("d");
+  setChildren("legend", "Waiting for the campaign's plan.");
+}
+
 export function drawSkyMap({ bounds: [x, y, width, height], outlines, centers, meridians, parallels }) {
   const fontSize = Math.max(width / 64, height / 29);
   const viewBox = [x - 4 * fontSize, y - 2 * fontSize, width + 6 * fontSize, height + 4 * fontSize];
   getElement("sky-map").setAttribute("viewBox", viewBox.join(" "));
   getElement("grid").setAttribute("font-size", fontSize);
-  getElement("shards").setAttribute("stroke-width", Math.min(2, 20 / Math.sqrt(outlines.length)));
-  getElement("shards").replaceChildren();
   for (const [shard, [ra, dec]] of centers.entries()) {
-    const attributes = { points: outlines[shard], "data-label": `Shard ${shard} at RA ${ra}°, Dec ${dec}°` };
-    getElement("shards").append(createSvgElement("polygon", attributes, createSvgElement("title", {})));
+    const attributes = { d: outlines[shard], "data-label": `Shard ${shard} at RA ${ra}°, Dec ${dec}°` };
+    getElement("shards").append(createSvgElement("path", attributes, createSvgElement("title", {})));
   }
   const drawLine = ({ points, label, label_position: [labelX, labelY] }, attributes) => [
     createSvgElement("polyline", { points }),
@@ -30,14 +35,14 @@ export function drawSkyMap({ bounds: [x, y, width, height], outlines, centers, m
 export function renderShards({ status, shards: { owners, states } }) {
   const sites = Object.keys(status.sites);
   const staleOutlines = [];
-  getElement("shards").childNodes.forEach((polygon, shard) => {
+  getElement("shards").childNodes.forEach((path, shard) => {
     const [owner, className] = [sites[owners[shard]], `site-${owners[shard]} state-${states[shard]}`];
-    if (polygon.getAttribute("class") !== className) {
-      polygon.setAttribute("class", className);
-      polygon.firstChild.textContent = `${polygon.dataset.label}: ${STATE_NAMES[states[shard]]} at ${owner}`;
+    if (path.getAttribute("class") !== className) {
+      path.setAttribute("class", className);
+      path.firstChild.textContent = `${path.dataset.label}: ${STATE_NAMES[states[shard]]} at ${owner}`;
     }
     if (status.sites[owner].stale && STATE_NAMES[states[shard]] !== "accepted") {
-      staleOutlines.push(`M${polygon.getAttribute("points")}Z`);
+      staleOutlines.push(path.getAttribute("d"));
     }
   });
   getElement("stale-shards").setAttribute("d", staleOutlines.join(""));

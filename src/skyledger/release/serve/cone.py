@@ -3,7 +3,6 @@
 import asyncio
 import math
 from collections.abc import Iterable
-from concurrent.futures import Executor
 from functools import partial
 from typing import NamedTuple
 
@@ -28,7 +27,10 @@ MAX_RESULT_VALUES = 800_000  # Rows times columns: about 20 MB of XML.
 MAX_LOADING_BYTES = 128 << 20
 MAX_SMALL_CONE_LEAVES = 4
 MAX_CONCURRENT_LARGE_CONES = 8
-MAX_INLINE_VALUES = 2000  # A larger result is encoded in a thread, so that it does not delay small ones.
+# Larger work runs in a thread, so that it does not delay other requests. For smaller work, passing the
+# interpreter lock costs as much as the thread gains.
+MAX_INLINE_LEAF_BYTES = 1 << 20
+MAX_INLINE_VALUES = 2000
 
 
 class ConeQuery(NamedTuple):
@@ -88,8 +90,7 @@ def parse_query(parameters: Iterable[tuple[str, str]], max_radius: float) -> Con
 class ConeSearcher:
     """Searches every catalog of one server, through one cache of decoded leaves."""
 
-    def __init__(self, tasks: asyncio.TaskGroup, decoder: Executor, cache_bytes: int) -> None:
-        self._decoder = decoder
+    def __init__(self, tasks: asyncio.TaskGroup, cache_bytes: int) -> None:
         self._leaves = LoadingCache[_DecodedLeaf](tasks, cache_bytes, _estimate_size)
         self._loading = ByteSemaphore(MAX_LOADING_BYTES)
         self._large_cones = asyncio.Semaphore(MAX_CONCURRENT_LARGE_CONES)
@@ -135,9 +136,9 @@ class ConeSearcher:
     async def _load_leaf(self, file: CatalogFile, patch: int) -> _DecodedLeaf:
         async with self._loading.reserve_bytes(file.size):
             contents = await file.read_contents()
-            return await asyncio.get_running_loop().run_in_executor(
-                self._decoder, _decode_leaf, contents, patch
-            )
+            if file.size <= MAX_INLINE_LEAF_BYTES:
+                return _decode_leaf(contents, patch)
+            return await asyncio.to_thread(_decode_leaf, contents, patch)
 
 
 def _decode_leaf(contents: Buffer, patch: int) -> _DecodedLeaf:

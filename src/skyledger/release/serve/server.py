@@ -1,17 +1,14 @@
 """The catalog server's routes. It is read-only and has no authentication."""
 
 import asyncio
-import contextlib
 import logging
-from collections.abc import AsyncIterator, Mapping
-from concurrent.futures import Executor, ThreadPoolExecutor
+from collections.abc import Mapping
 from functools import partial
 
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from skyledger.formats.catalog import get_column_metadata
-from skyledger.net.http import open_http_server
 from skyledger.release import hats
 from skyledger.release.serve import cone, responses, votable
 from skyledger.release.serve.cache import LoadingCache
@@ -20,9 +17,8 @@ from skyledger.system.errors import InputError, SkyledgerError
 
 logger = logging.getLogger(__name__)
 
-MAX_CONCURRENT_REQUESTS = 1000
+MAX_CONCURRENT_REQUESTS = 500
 MAX_CACHED_CATALOGS = 100
-DECODER_THREAD_COUNT = 2
 
 _CONTENT_TYPES = {hats.PROPERTIES_PATH: "text/plain; charset=utf-8", hats.PARTITIONS_PATH: "text/csv"}
 _PARQUET_CONTENT_TYPE = "application/vnd.apache.parquet"
@@ -35,25 +31,22 @@ _DEFAULT_HEADERS = {
 }
 
 
-@contextlib.asynccontextmanager
-async def open_catalog_server(
-    releases: Mapping[str, ReleaseFiles], tasks: asyncio.TaskGroup, host: str, port: int, cache_bytes: int
-) -> AsyncIterator[str]:
-    """Yield the server's URL. `releases` is by campaign name, and may grow."""
-    with ThreadPoolExecutor(DECODER_THREAD_COUNT) as decoder:
-        handlers = _Handlers(releases, tasks, decoder, cache_bytes)
-        application = web.Application(middlewares=[handlers.guard_request])
-        application.on_response_prepare.append(_add_default_headers)
-        routes: dict[str, Handler] = {
-            "/": handlers.list_releases,
-            "/{campaign}": handlers.describe_release,
-            "/{campaign}/cone": handlers.search_cone,
-            "/{campaign}/{path:catalog/.+}": handlers.get_file,
-        }
-        for path, handler in routes.items():
-            application.add_routes([web.get(path, handler), web.options(path, _answer_preflight)])
-        async with open_http_server(application, host, port) as url:
-            yield url
+def build_application(
+    releases: Mapping[str, ReleaseFiles], tasks: asyncio.TaskGroup, cache_bytes: int
+) -> web.Application:
+    """`releases` is by campaign name, and may grow."""
+    handlers = _Handlers(releases, tasks, cache_bytes)
+    application = web.Application(middlewares=[handlers.guard_request])
+    application.on_response_prepare.append(_add_default_headers)
+    routes: dict[str, Handler] = {
+        "/": handlers.list_releases,
+        "/{campaign}": handlers.describe_release,
+        "/{campaign}/cone": handlers.search_cone,
+        "/{campaign}/{path:catalog/.+}": handlers.get_file,
+    }
+    for path, handler in routes.items():
+        application.add_routes([web.get(path, handler), web.options(path, _answer_preflight)])
+    return application
 
 
 def describe_urls(base_url: str, release: ReleaseFiles) -> dict[str, str]:
@@ -69,15 +62,11 @@ def describe_urls(base_url: str, release: ReleaseFiles) -> dict[str, str]:
 
 class _Handlers:
     def __init__(
-        self,
-        releases: Mapping[str, ReleaseFiles],
-        tasks: asyncio.TaskGroup,
-        decoder: Executor,
-        cache_bytes: int,
+        self, releases: Mapping[str, ReleaseFiles], tasks: asyncio.TaskGroup, cache_bytes: int
     ) -> None:
         self._releases = releases
         self._catalogs = LoadingCache[Catalog](tasks, MAX_CACHED_CATALOGS, lambda _: 1)
-        self._searcher = cone.ConeSearcher(tasks, decoder, cache_bytes)
+        self._searcher = cone.ConeSearcher(tasks, cache_bytes)
         self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
     @web.middleware

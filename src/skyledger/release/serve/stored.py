@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skyledger.client.mirror import update_ledger
 from skyledger.client.operator import OperatorClient
+from skyledger.client.polling import poll_registry_nodes, update_ledger
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest, OutputLocations
@@ -26,7 +26,7 @@ from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_S = 2.0
+POLL_INTERVAL_S = 1.0
 MAX_INDEXED_PATCHES = 1 << 20  # Each takes 60 bytes.
 
 
@@ -62,7 +62,8 @@ class StoredRelease:
         job, stop = index.patches.searchsorted([patch, patch + 1])
         if job == stop or not index.locations.outputs[CATALOG_OUTPUT].size[job]:
             return None
-        return self._open_range(*index.locations.get_range(CATALOG_OUTPUT, job), record.holders)
+        holders = record.holders[::-1] if patch % 2 else record.holders  # Remote reads use both links.
+        return self._open_range(*index.locations.get_range(CATALOG_OUTPUT, job), holders)
 
     async def _read_index(self, record: BlockRecord) -> _ShardIndex:
         assert record.seal is not None
@@ -103,13 +104,19 @@ class ReleaseWatcher:
             release = campaign.header.release
             if release and hats.PROPERTIES_PATH in release.documents and name not in self.releases:
                 self.releases[name] = StoredRelease(self._client, campaign, release, self._indexes)
-                logger.info("serving the release of campaign %s", name, extra={"campaign": name})
 
     async def _update_ledger(self) -> None:
-        failures = []
-        for site in dict.fromkeys([self._client.site, *self._client.cluster.sites]):
+        sites = list(dict.fromkeys([self._client.site, *self._client.cluster.sites]))
+        replies = await asyncio.gather(*(poll_registry_nodes(self._client, site) for site in sites))
+        silent_sites = [site for site, nodes in zip(sites, replies, strict=True) if not any(nodes.values())]
+        # A file is at two sites, so reads can avoid only one.
+        self._client.stores.peers.avoided_site = silent_sites[0] if len(silent_sites) == 1 else None
+        failures = dict.fromkeys(silent_sites, "no node answers")
+        for site in sites:
             try:
-                return await update_ledger(self._ledger, self._client, site)
+                if site not in silent_sites:
+                    return await update_ledger(self._ledger, self._client, site)
             except RpcError as error:
-                failures.append(f"{site}: {error}")
-        raise SkyledgerError(f"no site's registry answers ({'; '.join(failures)})")
+                failures[site] = str(error)
+        reasons = "; ".join(f"{site}: {reason}" for site, reason in failures.items())
+        raise SkyledgerError(f"cannot read the ledger at any site ({reasons})")

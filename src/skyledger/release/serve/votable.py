@@ -5,7 +5,8 @@ The standard names VOTable 1.1, but 1.3 is needed for nulls: in 1.1, astropy rea
 
 import html
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -36,14 +37,14 @@ _DATATYPES = {
     pa.float32(): "float",
     pa.float64(): "double",
 }
-_SPECIAL_VALUES = {"nan": "NaN", "inf": "+Inf", "-inf": "-Inf", "True": "T", "False": "F", "None": "NaN"}
+_SPECIAL_VALUES = {"nan": "NaN", "inf": "+Inf", "-inf": "-Inf", "True": "T", "False": "F", "None": ""}
 _NON_XML_CHARACTERS = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ud800-\udfff\ufffe\uffff]")
 _BATCH_ROWS = 1024
 
 
 class _Encoding(NamedTuple):
     attributes: dict[str, str]
-    format_value: Callable[[Any], str]
+    format_values: Callable[[list[Any]], Iterable[str]]  # A null becomes an empty cell.
 
 
 def encode_error(message: str) -> bytes:
@@ -71,12 +72,11 @@ def _format_field(field: pa.Field) -> str:
 
 
 def _format_batches(fields: Sequence[pa.Field], tables: Sequence[pa.Table]) -> Iterator[str]:
-    formatters = {field.name: _choose_encoding(field.type).format_value for field in fields}
+    formatters = {field.name: _choose_encoding(field.type).format_values for field in fields}
     for table in tables:
         for batch in table.to_batches(_BATCH_ROWS):
             columns = [
-                ["" if value is None else format_value(value) for value in batch[name].to_pylist()]
-                for name, format_value in formatters.items()
+                format_values(batch.column(name).to_pylist()) for name, format_values in formatters.items()
             ]
             rows = map("</TD><TD>".join, zip(*columns, strict=True))
             yield "".join(f"<TR><TD>{row}</TD></TR>\n" for row in rows)
@@ -85,18 +85,24 @@ def _format_batches(fields: Sequence[pa.Field], tables: Sequence[pa.Table]) -> I
 def _choose_encoding(column_type: pa.DataType) -> _Encoding:
     """A type that VOTable lacks becomes text. So does a list of integers, whose nulls have no spelling."""
     if column_type in _DATATYPES:
-        return _Encoding({"datatype": _DATATYPES[column_type]}, _format_number)
+        return _Encoding({"datatype": _DATATYPES[column_type]}, _format_numbers)
     if pa.types.is_list(column_type) and pa.types.is_floating(column_type.value_type):
         attributes = {"datatype": _DATATYPES[column_type.value_type], "arraysize": "*"}
-        return _Encoding(attributes, lambda values: " ".join(map(_format_number, values)))
-    return _Encoding({"datatype": "unicodeChar", "arraysize": "*"}, _format_text)
+        return _Encoding(attributes, partial(map, _format_array))
+    return _Encoding({"datatype": "unicodeChar", "arraysize": "*"}, partial(map, _format_text))
 
 
-def _format_number(value: float | None) -> str:
-    text = repr(value)
-    return _SPECIAL_VALUES.get(text, text)
+def _format_numbers(values: list[float | None]) -> Iterable[str]:
+    texts = list(map(repr, values))
+    return map(_SPECIAL_VALUES.get, texts, texts)
+
+
+def _format_array(values: list[float | None] | None) -> str:
+    return " ".join(text or "NaN" for text in _format_numbers(values or []))
 
 
 def _format_text(value: object) -> str:
+    if value is None:
+        return ""
     text = value.hex() if isinstance(value, bytes) else str(value)
     return html.escape(_NON_XML_CHARACTERS.sub("\ufffd", text))
