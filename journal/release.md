@@ -3,9 +3,9 @@
 ## Comparing schemas without reading the leaves
 
 Leaves with different schemas must refuse the release, but publication counts towards the makespan and the leaves are
-at three sites. Each patch job therefore records a 63-bit hash of its leaf's Arrow schema. Publication reads the patch
-manifests, which it needs for the partition list anyway, and one leaf per distinct hash, at its own site if possible.
-It compares those Parquet schemas and not the hashes, because `string` and `large_string` hash differently and are one
+at three sites. Each patch job therefore records a 63-bit hash of its leaf's Arrow schema. Stores read the patch
+manifests, which the partition list needs anyway, and one leaf per distinct hash.
+Publication compares those Parquet schemas and not the hashes, because `string` and `large_string` hash differently and are one
 Parquet type.
 
 ## One syncfs, not one fsync per file

@@ -113,6 +113,7 @@ class FakeCampaign:
         self.plan = plan
         self.stores = FakeStores()
         self.release = None
+        self.actions = []
         self.catalogs: list[pa.Table] = []
         self._expander = _get_expander(plan)
         contents = encode_plan(plan)
@@ -127,7 +128,7 @@ class FakeCampaign:
 
     async def get_records(self, campaign=None):
         blocks = [self.blocks[block] for block in sorted(self.blocks)]
-        return CampaignRecords(self.spec, blocks, self.history, self.release, None)
+        return CampaignRecords(self.spec, blocks, self.history, self.release, None, self.actions)
 
     async def get_status(self, campaign=None):
         sites = {site: SimpleNamespace(stale=site == self.stores.dead_site) for site in SITES}

@@ -31,6 +31,7 @@ def test_export_has_one_provenance_row_per_job(campaign, intact_release):
 
 def test_export_lists_exclusions_and_other_published_outputs(plan, intact_release):
     exclusions = [json.loads(line) for line in (intact_release / "exclusions.jsonl").read_text().splitlines()]
+    assert {exclusion.pop("excluded_by") for exclusion in exclusions} == {"pipeline"}
     assert {"exposure_id": 11, "detector": EXCLUDED_DETECTOR, "reason": "dead amplifier"} in exclusions
     excluded_patches = {exclusion["patch"] for exclusion in exclusions if "patch" in exclusion}
     assert len(excluded_patches) == len(exclusions) - len(POINTINGS) > 0

@@ -1,6 +1,7 @@
 """`skyledger trace`."""
 
 import enum
+import gc
 import sys
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -91,7 +92,13 @@ def show_trace(
 
             await print_trace(open_tracer(release_directory))
 
-    run_coroutine(open_source())
+    # Collections, including the one at exit, would take a sixth of this short process's time.
+    gc.disable()
+    try:
+        run_coroutine(open_source())
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 def _check_reachable(jobs: list[TracedImage | TracedPatch]) -> None:

@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from skyledger.client.operator import OperatorClient
 from skyledger.formats.manifest import Manifest
 from skyledger.plan.plan import Plan, decode_plan
@@ -22,7 +24,9 @@ from skyledger.release.accepted import (
     list_accepted_blocks,
     read_manifests,
 )
+from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.layout import PublishedOutput, ReleaseSummary
+from skyledger.release.operations import Operations
 from skyledger.release.pipelining import run_pipelined
 from skyledger.release.sources import read_outputs
 from skyledger.release.staging import StagingDirectory
@@ -65,6 +69,8 @@ async def export_release(
         for (path, file), data in zip(references.items(), contents, strict=True)
     ]
     files.append(_File(layout.SUMMARY_PATH, hashlib.sha256(encoded_summary).digest(), encoded_summary))
+    (operations,) = (file.contents for file in files if file.path == layout.OPERATIONS_PATH)
+    encoder = ExclusionEncoder(msgspec.json.decode(operations, type=Operations))
 
     try:
         if await asyncio.to_thread(_is_exported, output_directory, summary.root_digest):
@@ -74,7 +80,7 @@ async def export_release(
             contextlib.closing(StagingDirectory(output_directory.resolve())) as staging,
             ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor,
         ):
-            await _Exporter(client.stores, plan, staging, executor).export_files(
+            await _Exporter(client.stores, plan, encoder, staging, executor).export_files(
                 files, list_accepted_blocks(records)
             )
             await asyncio.get_running_loop().run_in_executor(executor, staging.commit)
@@ -102,6 +108,7 @@ def _is_exported(output_directory: Path, root_digest: str) -> bool:
 class _Exporter:
     stores: StoreClient
     plan: Plan
+    exclusion_encoder: ExclusionEncoder
     staging: StagingDirectory
     executor: Executor
 
@@ -138,7 +145,7 @@ class _Exporter:
             files.append(_File(path, seal.manifest.digest, contents))
             checksums.append((path, seal.manifest.digest))
             if seal.excluded_job_count:
-                exclusions.append(layout.encode_exclusions(Manifest(contents), is_patch_block))
+                exclusions.append(self.exclusion_encoder.encode_lines(Manifest(contents), is_patch_block))
             if is_patch_block:
                 outputs = layout.list_published_outputs(Manifest(contents), self.plan.patch_order)
                 outputs_by_holders.setdefault(holders, []).extend(outputs)

@@ -95,10 +95,3 @@ def list_published_outputs(manifest: Manifest, patch_order: int) -> list[Publish
                 PublishedOutput(name, patches[job], path, columns.sha256[job].tobytes(), size, pack_range)
             )
     return outputs
-
-
-def encode_exclusions(manifest: Manifest, is_patch_block: bool) -> bytes:
-    """Return the block's lines of exclusions.jsonl."""
-    keys = ["patch"] if is_patch_block else ["exposure_id", "detector"]
-    table = manifest.read_columns([*keys, "exclusion_reason"]).rename_columns([*keys, "reason"])
-    return msgspec.json.Encoder().encode_lines(table.drop_null().to_pylist())

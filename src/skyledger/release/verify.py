@@ -31,6 +31,7 @@ from skyledger.release.audit.release import (
 )
 from skyledger.release.audit.shard import audit_shard
 from skyledger.release.checksums import compare_checksums, hash_files, list_files, read_checksums
+from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.sources import DirectorySource
 from skyledger.store.concurrency import split_batches
@@ -101,9 +102,7 @@ def _audit_files(
             auditor.add_result(result)
     auditor.check_totals()
     expected[layout.SUMMARY_PATH] = hashlib.sha256(layout.encode_json(summary)).digest()
-    expected[layout.EXCLUSIONS_PATH] = _hash_exclusions(
-        directory, graph, auditor.total.blocks_with_exclusions
-    )
+    expected[layout.EXCLUSIONS_PATH] = _hash_exclusions(directory, graph, auditor)
     raise_problems(compare_checksums(checksums, expected, "the provenance"))
 
 
@@ -117,10 +116,10 @@ def _audit_shards(directory: Path, audits: list[ShardAudit]) -> tuple[list[Audit
         ], source.expected_checksums
 
 
-def _hash_exclusions(directory: Path, graph: BlockGraph, blocks: list[int]) -> bytes:
-    exclusions_hash = hashlib.sha256()
-    for block in sorted(blocks):
+def _hash_exclusions(directory: Path, graph: BlockGraph, auditor: ReleaseAuditor) -> bytes:
+    exclusions_hash, encoder = hashlib.sha256(), ExclusionEncoder(auditor.operations)
+    for block in sorted(auditor.total.blocks_with_exclusions):
         is_patch_block = graph.is_patch_block(block)
         manifest = Manifest((directory / layout.format_manifest_path(block, is_patch_block)).read_bytes())
-        exclusions_hash.update(layout.encode_exclusions(manifest, is_patch_block))
+        exclusions_hash.update(encoder.encode_lines(manifest, is_patch_block))
     return exclusions_hash.digest()

@@ -46,13 +46,13 @@ class ReleaseAuditor:
         self._schema = documents.get(hats.SCHEMA_PATH)
         self._manifest_paths = layout.list_manifest_paths(plan.graph)
         self._check_root_paths()
-        self._operations = decode_document(
+        self.operations = decode_document(
             layout.OPERATIONS_PATH, documents[layout.OPERATIONS_PATH], Operations
         )
         self._ownership = decode_document(layout.OWNERSHIP_PATH, documents[layout.OWNERSHIP_PATH], Ownership)
         problems = {
             layout.OWNERSHIP_PATH: check_history(self._ownership, plan.graph.block_count),
-            layout.OPERATIONS_PATH: check_operations(self._operations, plan),
+            layout.OPERATIONS_PATH: check_operations(self.operations, plan),
         }
         raise_problems([f"{path}: {problem}" for path in problems for problem in problems[path]])
 
@@ -61,7 +61,7 @@ class ReleaseAuditor:
         for block in (shard, *self._plan.graph.inputs[shard]):
             accepted, digest = self._ownership.accepted[block], self._checksums[self._manifest_paths[block]]
             blocks[block] = ExpectedBlock(accepted.owner, accepted.epoch, digest)
-        versions = [pipeline.version for pipeline in self._operations.pipelines]
+        versions = [pipeline.version for pipeline in self.operations.pipelines]
         plan_digest = self._checksums[layout.PLAN_PATH]
         return ShardAudit(self._summary.campaign, plan_digest, shard, blocks, versions, self._schema)
 

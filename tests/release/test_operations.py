@@ -1,0 +1,64 @@
+import asyncio
+import json
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.client.lookup import find_image_jobs
+from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.control import AuditRecord, DrainSite, ExcludeJobs, JobSet, UpdatePipeline
+from skyledger.release.publish import publish_release
+from skyledger.release.verify import verify_release
+from skyledger.release.verify_cluster import verify_stored_release
+from tests.release import campaigns
+
+
+def build_record(action, reason=""):
+    return AuditRecord(1.8e9, "lyra", "vera", reason, action)
+
+
+def build_exclusion(block, job):
+    return ExcludeJobs([JobSet(block, BitMap([job]).serialize())])
+
+
+def list_problems(campaign):
+    campaign.release = None
+    asyncio.run(publish_release(campaign))
+    return asyncio.run(verify_stored_release(campaign))[0].problems
+
+
+def test_release_has_versions_the_audit_log_and_who_excluded_each_job(campaign, plan, tmp_path):
+    first, second = (
+        find_image_jobs(PlanExpander(plan), exposure, campaigns.EXCLUDED_DETECTOR)[0] for exposure in (10, 11)
+    )
+    campaign.actions = [
+        build_record(UpdatePipeline(replace(plan.pipeline, version="2", code_digest="ab" * 32))),
+        build_record(build_exclusion(*first), "dead amplifier"),
+        build_record(build_exclusion(*second), "after the pipeline excluded it"),
+        build_record(DrainSite("northmoor")),
+    ]
+    directory = campaign.publish_and_export(tmp_path / "release")
+    assert verify_release(directory).problems == []
+    operations = json.loads((directory / "operations.json").read_text())
+    assert operations["pipelines"][1]["code_digest"] == "ab" * 32
+    assert [entry.get("job_count") for entry in operations["audit_log"]] == [None, 1, 1, None]
+    rows = map(json.loads, (directory / "exclusions.jsonl").read_text().splitlines())
+    assert [row["exposure_id"] for row in rows if row["excluded_by"] == "operator"] == [10]
+
+
+def test_results_of_a_version_that_the_audit_log_lacks_fail(plan, monkeypatch):
+    update, build_completion = replace(plan.pipeline, version="2"), campaigns.build_completion
+    monkeypatch.setattr(
+        campaigns,
+        "build_completion",
+        lambda outcomes, **options: build_completion(outcomes, **options | {"pipeline": update}),
+    )
+    campaign = campaigns.FakeCampaign(plan)
+    assert "pipeline_version '2'" in list_problems(campaign)[0]
+    campaign.actions = [build_record(UpdatePipeline(update))]
+    assert list_problems(campaign) == []
+
+
+def test_exclusion_of_a_job_outside_the_plan_fails(campaign):
+    campaign.actions = [build_record(build_exclusion(0, 1_000_000))]
+    assert "audit_log[0]" in list_problems(campaign)[0]
