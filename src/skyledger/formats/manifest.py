@@ -3,7 +3,6 @@
 import hashlib
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import msgspec
@@ -73,23 +72,23 @@ class Manifest:
 
     def __init__(self, contents: Buffer) -> None:
         try:
-            self._file = pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False)
-            header = (self._file.metadata.metadata or {})[HEADER_KEY]
+            self.file = pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False)
+            header = (self.file.metadata.metadata or {})[HEADER_KEY]
             self.header = msgspec.json.decode(header, type=ManifestHeader)
         except (KeyError, OSError, pa.ArrowException, msgspec.DecodeError) as error:
             raise ValueError(f"not a {HEADER_KEY.decode()} file: {error}") from error
         self._contents = contents
-        self.job_count: int = self._file.metadata.num_rows
+        self.job_count: int = self.file.metadata.num_rows
 
     def read_columns(self, names: Sequence[str]) -> pa.Table:
-        return self._file.read(names, use_threads=False)
+        return self.file.read(names, use_threads=False)
 
     def read_all_columns(self) -> pa.Table:
         """String columns are dictionary-encoded, which is several times faster."""
-        strings = [field.name for field in self._file.schema_arrow if pa.types.is_string(field.type)]
+        strings = [field.name for field in self.file.schema_arrow if pa.types.is_string(field.type)]
         file = pq.ParquetFile(
             pa.BufferReader(self._contents),
-            metadata=self._file.metadata,
+            metadata=self.file.metadata,
             read_dictionary=strings,
             pre_buffer=False,
         )
@@ -102,33 +101,6 @@ class Manifest:
             np.array(ids.to_pylist()) if pa.types.is_string(ids.type) else convert_to_numpy(ids, np.int64)
         )
         return exposure_ids, convert_to_numpy(detectors, np.int16)
-
-    def read_rows(self, jobs: Sequence[int]) -> list[dict[str, Any]]:
-        rows = {}
-        for group, group_jobs in self._group_jobs(jobs).items():
-            table = self._file.read_row_group(group, use_threads=False)
-            for job in group_jobs:
-                (rows[job],) = table.slice(job % self._group_size, 1).to_pylist()
-        return [rows[job] for job in jobs]
-
-    def locate_rows(self, jobs: Sequence[int]) -> list[tuple[int, int]]:
-        """Return the offset and size of each part of the file that `read_rows(jobs)` reads."""
-        ranges = []
-        for group in self._group_jobs(jobs):
-            start, _ = self._locate_chunk(group, 0)
-            ranges.append(
-                (start, sum(self._locate_chunk(group, self._file.metadata.num_columns - 1)) - start)
-            )
-        return ranges
-
-    def locate_columns(self, names: Sequence[str]) -> list[tuple[int, int]]:
-        """Return the offset and size of each part of the file that `read_columns(names)` reads."""
-        columns = [self._file.schema.names.index(name) for name in names]
-        return [
-            self._locate_chunk(group, column)
-            for group in range(self._file.num_row_groups)
-            for column in columns
-        ]
 
     def read_locations(self, names: Sequence[str]) -> OutputLocations:
         """Locate the outputs `names`, of which there is at least one."""
@@ -145,27 +117,6 @@ class Manifest:
             for name in names
         }
         return OutputLocations(self.header.list_packs(), get_null_mask(table[f"{names[0]}_sha256"]), outputs)
-
-    def _group_jobs(self, jobs: Sequence[int]) -> dict[int, list[int]]:
-        groups: dict[int, list[int]] = {}
-        for job in jobs:
-            if not 0 <= job < self.job_count:
-                raise IndexError(f"job {job} is not one of the manifest's {self.job_count} jobs")
-            groups.setdefault(job // self._group_size, []).append(job)
-        return groups
-
-    @cached_property
-    def _group_size(self) -> int:
-        return int(self._file.metadata.row_group(0).num_rows)
-
-    def _locate_chunk(self, group: int, column: int) -> tuple[int, int]:
-        chunk = self._file.metadata.row_group(group).column(column)
-        return chunk.dictionary_page_offset or chunk.data_page_offset, chunk.total_compressed_size
-
-
-def get_footer_size(suffix: Buffer) -> int:
-    """A Parquet file ends with its metadata, the metadata's size in 4 bytes, and 4 magic bytes."""
-    return int.from_bytes(suffix[-8:-4], "little") + 8
 
 
 def list_packs(manifest: Buffer) -> list[FileRef]:

@@ -6,6 +6,7 @@ import numpy as np
 
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest, format_pack_column
+from skyledger.formats.row_groups import RowGroups
 from skyledger.protocol.trace import JobRecord, OutputRecord, RowSelection
 
 
@@ -38,7 +39,7 @@ def count_catalog_rows(manifest: Manifest, jobs: Sequence[int]) -> list[int]:
 
 def read_records(manifest: Manifest, jobs: Sequence[int]) -> list[JobRecord]:
     packs, records = manifest.header.list_packs(), []
-    for row in manifest.read_rows(jobs):
+    for row in RowGroups(manifest).read_rows(jobs):
         outputs = {}
         for name, kind in manifest.header.outputs.items():
             if digest := row[f"{name}_sha256"]:

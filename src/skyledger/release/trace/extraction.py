@@ -8,8 +8,9 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.formats.manifest import Manifest, build_manifest, get_footer_size
+from skyledger.formats.manifest import Manifest, build_manifest
 from skyledger.formats.records import count_catalog_rows, find_jobs, list_index_columns, read_records
+from skyledger.formats.row_groups import RowGroups, get_footer_size
 from skyledger.formats.rows_header import decode_rows, encode_rows
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
@@ -55,9 +56,10 @@ class RowExtractor:
         await copy.load_suffix(FIRST_READ_BYTES)
         await copy.load_suffix(get_footer_size(copy.contents))
         manifest = await asyncio.to_thread(Manifest, copy.contents)
-        await copy.load_ranges(manifest.locate_columns(list_index_columns(selection)))
+        groups = RowGroups(manifest)
+        await copy.load_ranges(groups.locate_columns(list_index_columns(selection)))
         jobs = await asyncio.to_thread(find_jobs, manifest, selection)
-        await copy.load_ranges(manifest.locate_rows(jobs))
+        await copy.load_ranges(groups.locate_rows(jobs))
         records = await asyncio.to_thread(read_records, manifest, jobs)
         return SelectedRows(extraction.state, records, count_catalog_rows(manifest, selection.counted_jobs))
 
