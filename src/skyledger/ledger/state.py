@@ -55,6 +55,7 @@ class Campaign:
         self.dependent_block_counts: Counter[str] = Counter()
         self.output_row_count = 0
         self.catalog_row_count = 0
+        self.work_sequence = sequence  # Of the last change that may have made a job runnable.
         self._creation_sequence = sequence
         self._block_sequences: dict[int, int] = {}  # In ascending order of sequence.
         self._history_sequences: list[int] = []
@@ -121,6 +122,8 @@ class Campaign:
             self.unaccepted_blocks[previous.owner].discard(record.block)
             self._shards[previous.owner].discard(record.block)
             del self._block_sequences[record.block]
+        if previous is None or previous.seal is None:  # Otherwise only a holder is added.
+            self.work_sequence = sequence
         self._add_to_totals(record, 1)
         if record.seal is None:
             self.unaccepted_blocks[record.owner].add(record.block)
@@ -137,6 +140,7 @@ class Campaign:
     def append_action(self, record: AuditRecord, sequence: int) -> None:
         self.actions.append(record)
         self._action_sequences.append(sequence)
+        self.work_sequence = sequence
         match record.action:
             case control.Pause():
                 self.is_paused = True

@@ -114,7 +114,7 @@ def _classify_campaign(
     is_quiescent = all(
         aged.age_s <= STALE_AFTER_S
         and aged.report.is_quiescent
-        and aged.report.ledger_sequence == ledger.sequence
+        and campaign.work_sequence <= aged.report.ledger_sequence <= ledger.sequence
         for aged in unfinished
     )
     return "blocked" if is_quiescent and any(aged.report.problems for aged in unfinished) else "running"
