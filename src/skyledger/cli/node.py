@@ -107,6 +107,9 @@ def serve_worker(
     pipeline_path: Annotated[
         Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")
     ] = None,
+    home_store: Annotated[
+        str | None, typer.Option(help="Write packs to this store and its partners. Default: to all stores.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Run jobs. Workers may start and stop at any time. On SIGTERM, running jobs finish first."""
@@ -116,6 +119,8 @@ def serve_worker(
 
     cluster = load_cluster(cluster_path)
     cluster.check_site(site)
+    if home_store is not None and home_store not in cluster.list_nodes(site, Role.STORE):
+        raise InputError(f"--home-store: site {site} has no store {home_store!r}")
     worker_name = name or f"{site}-worker-{os.uname().nodename}"
     if pipeline_path is None and (site_path := cluster.sites[site].pipeline_path) is not None:
         pipeline_path = cluster_path.parent / site_path
@@ -127,7 +132,14 @@ def serve_worker(
         drain = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain.set)
         await run_worker(
-            worker_name, cluster, network, Random(), slots, drain=drain, pipeline_path=pipeline_path
+            worker_name,
+            cluster,
+            network,
+            Random(),
+            slots,
+            drain=drain,
+            pipeline_path=pipeline_path,
+            home_store=home_store,
         )
 
     _serve_node(cluster, cluster_path, Identity(site, Role.WORKER), worker_name, as_json, run_node)

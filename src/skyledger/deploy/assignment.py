@@ -25,6 +25,7 @@ class NodeCommand(msgspec.Struct, frozen=True):
     core: int | None = None
     pipeline_path: Path | None = None
     dashboard: DashboardConfig | None = None
+    home_store: str | None = None
 
     def format_arguments(self) -> list[str]:
         options = {
@@ -38,6 +39,7 @@ class NodeCommand(msgspec.Struct, frozen=True):
             "--pipeline-path": self.pipeline_path,
             "--host": self.dashboard and self.dashboard.listen,
             "--port": self.dashboard and self.dashboard.port,
+            "--home-store": self.home_store,
         }
         words = (str(word) for option in options.items() if option[1] is not None for word in option)
         return ["dashboard", *words] if self.dashboard else ["node", self.role.value, *words]
@@ -81,10 +83,22 @@ def _iterate_worker_commands(
 ) -> Iterator[NodeCommand]:
     cores = sorted(os.sched_getaffinity(0))
     groups = [group for group in cluster.sites[site].workers if host in group.host_names]
+    home_store = _find_home_store(cluster, site, host)
     for index, group in enumerate(each for each in groups for _ in range(each.processes or len(cores))):
         core = cores[index % len(cores)] if group.pin_cores else None
         name = f"{site}-worker-{host}-{index}"
-        yield NodeCommand(name, site, Role.WORKER, cluster_path, slots=group.slots, core=core)
+        yield NodeCommand(
+            name, site, Role.WORKER, cluster_path, slots=group.slots, core=core, home_store=home_store
+        )
+
+
+def _find_home_store(cluster: ClusterConfig, site: str, host: str) -> str | None:
+    """Home stores fill the disks evenly only if each worker host has one store, and no other host has any."""
+    stores = [cluster.nodes[name] for name in cluster.list_nodes(site, Role.STORE)]
+    worker_hosts = {name for group in cluster.sites[site].workers for name in group.host_names}
+    if sorted(store.host for store in stores) != sorted(worker_hosts):
+        return None
+    return next(store.name for store in stores if store.host == host)
 
 
 def _is_local_host(host: str, hostname: str) -> bool:
