@@ -1,6 +1,7 @@
 """Commits the outcomes that workers report. A job is done once its entry is on a majority (P1)."""
 
 import asyncio
+from contextlib import nullcontext
 
 from skyledger.net.rpc import Identity
 from skyledger.protocol.work import ReportReply, ReportRequest
@@ -8,10 +9,15 @@ from skyledger.registry.entries import Entry, SlotsUsed
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.validation import validate_outcome
 
+# Large reports wait here rather than in Raft's backlog, which would delay or refuse every other entry too.
+MAX_LARGE_REPORTS = 16
+LARGE_REPORT_BYTES = 256 << 10
+
 
 class OutcomeRecorder:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
+        self._large_reports = asyncio.Semaphore(MAX_LARGE_REPORTS)
 
     async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
         context = self._context
@@ -26,5 +32,7 @@ class OutcomeRecorder:
             entries.append(
                 SlotsUsed(context.get_campaign(None).name, speculative=request.cancelled_slot_seconds)
             )
-        verdicts = await asyncio.gather(*map(context.commit_entry, entries))
+        is_large = sum(len(completion.rows) for completion in request.completions) > LARGE_REPORT_BYTES
+        async with self._large_reports if is_large else nullcontext():
+            verdicts = await asyncio.gather(*map(context.commit_entry, entries))
         return ReportReply([verdict for verdict in verdicts if verdict is not None])

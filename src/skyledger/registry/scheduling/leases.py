@@ -40,6 +40,7 @@ class LeaseTable:
         self.workers: dict[str, WorkerState] = {}
         self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
         self.slot_count = 0  # Of usable workers.
+        self.job_count = 0  # Of all leases.
         self._by_block: dict[int, dict[int, ActiveLease]] = {}
 
     def __iter__(self) -> Iterator[ActiveLease]:
@@ -66,8 +67,14 @@ class LeaseTable:
     def add_lease(self, lease: ActiveLease) -> None:
         self.workers[lease.worker].leases[lease.lease_id] = lease
         self._by_block.setdefault(lease.block, {})[lease.lease_id] = lease
+        self.job_count += len(lease.jobs)
+
+    def update_lease(self, lease: ActiveLease, jobs: BitMap, unfinished: BitMap) -> None:
+        self.job_count += len(jobs) - len(lease.jobs)
+        lease.jobs, lease.unfinished = jobs, unfinished
 
     def remove_lease(self, lease: ActiveLease) -> None:
+        self.job_count -= len(lease.jobs)
         del self.workers[lease.worker].leases[lease.lease_id]
         del self._by_block[lease.block][lease.lease_id]
         if not self._by_block[lease.block]:

@@ -11,6 +11,9 @@ from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.ordering import order_blocks
 
 BLOCKS_PER_REBUILD_STEP = 4096
+# When workers outrun the registry, more leased jobs would only wait in the leader's memory, as rows.
+MAX_SURPLUS_JOBS = 2_000_000
+JOBS_PER_SLOT = 3  # One is queued, one is running and one is being reported.
 
 
 class RunQueue:
@@ -162,7 +165,8 @@ class RunQueue:
             self.image_job_count += job_count
 
     def _should_open_block(self, first_open_block: int | None) -> bool:
-        if not self._unopened:
+        leases = self._leases
+        if not self._unopened or leases.job_count > JOBS_PER_SLOT * leases.slot_count + MAX_SURPLUS_JOBS:
             return False
         block = self._unopened[0]
         if self.is_throttled and not self._campaign.list_reader_sites(block):

@@ -82,7 +82,7 @@ class Scheduler:
             unfinished = BitMap.deserialize(held.unfinished_jobs)
             jobs = unfinished | BitMap.deserialize(held.unreported_jobs)
             if lease := worker.leases.get(held.lease_id):
-                lease.jobs, lease.unfinished = jobs, unfinished
+                self._leases.update_lease(lease, jobs, unfinished)
             else:  # Granted by an earlier leader, or before the worker timed out.
                 lease = ActiveLease(
                     held.lease_id, worker.name, held.block, held.epoch, jobs, unfinished, now - held.age_s

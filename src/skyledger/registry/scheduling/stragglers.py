@@ -12,10 +12,6 @@ BUSY_SLOT_SHARE = 0.05
 
 def find_stragglers(leases: LeaseTable, durations: DurationModel, *, is_busy: bool) -> list[ActiveLease]:
     """Return the overdue leases that have a job with no running copy."""
-    if is_busy:
-        copy_count = sum(len(lease.unfinished) for lease in leases if lease.generation)
-        if copy_count > BUSY_SLOT_SHARE * leases.slot_count:
-            return []
     delay_factor = BUSY_DELAY_FACTOR if is_busy else 1.0
     stragglers = []
     for lease in leases:
@@ -28,4 +24,22 @@ def find_stragglers(leases: LeaseTable, durations: DurationModel, *, is_busy: bo
         is_overdue = age_s > expected_s * delay_factor * 2**lease.generation
         if is_overdue and leases.find_uncopied_jobs(lease):
             stragglers.append(lease)
-    return stragglers
+    return _limit_copies(leases, stragglers) if is_busy else stragglers
+
+
+def _limit_copies(leases: LeaseTable, stragglers: list[ActiveLease]) -> list[ActiveLease]:
+    """Return the oldest `stragglers`, until their copies and the running ones fill BUSY_SLOT_SHARE."""
+
+    def count_slots(lease: ActiveLease) -> int:
+        return min(len(lease.unfinished), leases.workers[lease.worker].slot_count)
+
+    free_slots = BUSY_SLOT_SHARE * leases.slot_count - sum(
+        count_slots(item) for item in leases if item.generation
+    )
+    selected = []
+    for lease in sorted(stragglers, key=lambda item: item.granted_at):
+        if free_slots < 0:
+            break
+        selected.append(lease)
+        free_slots -= count_slots(lease)
+    return selected
