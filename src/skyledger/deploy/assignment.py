@@ -98,7 +98,7 @@ def _find_home_store(cluster: ClusterConfig, site: str, host: str) -> str | None
     worker_hosts = {name for group in cluster.sites[site].workers for name in group.host_names}
     if sorted(store.host for store in stores) != sorted(worker_hosts):
         return None
-    return next(store.name for store in stores if store.host == host)
+    return next((store.name for store in stores if store.host == host), None)
 
 
 def _is_local_host(host: str, hostname: str) -> bool:
