@@ -16,6 +16,7 @@ from skyledger.cli.common import (
     SiteOption,
     open_operator,
     print_json,
+    print_text,
     run_coroutine,
 )
 from skyledger.client.operator import OperatorClient
@@ -128,9 +129,9 @@ def _print_status(status: Status) -> None:
         if site.drain_blockers:
             print(f"draining {name}: {'; '.join(site.drain_blockers)}")
         for item in site.refused_workers:
-            print(f"{item.worker_count} worker(s) at {name} ({', '.join(item.workers)}): {item.problem}")
+            print_text(f"{item.worker_count} worker(s) at {name} ({', '.join(item.workers)}): {item.problem}")
     for problem in status.problems:
-        print(f"problem: {problem}")
+        print_text(f"problem: {problem}")
     if status.release:
         print(f"release: {status.release}")
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 from collections.abc import AsyncIterator, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -46,6 +47,11 @@ def create_directory(option: str, directory: Path) -> Path:
     except OSError as error:
         raise InputError(f"{option}: cannot create {directory}: {error.strerror}") from error
     return directory.resolve()
+
+
+def print_text(text: str) -> None:
+    """Escape control characters, so that a pipeline's messages cannot control the terminal."""
+    print(re.sub(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]", lambda match: repr(match[0])[1:-1], text))
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:

@@ -1,20 +1,18 @@
 """The human-readable output of the `jobs` commands."""
 
 import itertools
-import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
+from skyledger.cli.common import print_text
 from skyledger.client.triage import Explanation
 
 MAX_LISTED_WORKERS = 6
-_CONTROL_CHARACTERS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 
 def print_lines(lines: Iterable[str], silent_sites: Sequence[str]) -> None:
-    """Escape control characters, so that a pipeline's output cannot control the terminal."""
     for line in lines:
-        print(_CONTROL_CHARACTERS.sub(lambda match: repr(match[0])[1:-1], line))
+        print_text(line)
     for site in silent_sites:
         print(f"INCOMPLETE: {site} did not answer, so the state of its jobs is unknown")
 
