@@ -122,3 +122,11 @@ def test_entries_between_the_steps_of_a_rebuild_take_effect(step_count, monkeypa
     site.apply_entry(Donation(site.campaign.name, [site.campaign.describe_move(I1, LYRA)]))
     assert [lease.block for lease in site.poll_work("a", 1000)] == [P0]
     assert (site.scheduler.queue.image_job_count, site.scheduler.queue.patch_job_count) == (0, 0)
+
+
+def test_queue_position_counts_open_and_unopened_blocks():
+    site = SiteHarness()
+    assert site.scheduler.queue.count_jobs_before(I0, 7) == 100 + 20 + 7
+    site.poll_work("a", 30)
+    assert site.scheduler.queue.count_jobs_before(I0, 7) == 70 + 20 + 7
+    assert site.scheduler.queue.count_jobs_before(I1, 35) == 5

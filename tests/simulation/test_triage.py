@@ -4,6 +4,7 @@ import asyncio
 
 from pyroaring import BitMap
 
+from skyledger.cli.jobs_output import format_explanations, format_failures
 from skyledger.client import triage
 from skyledger.client.jobs import ExclusionCounts, JobsClient
 from skyledger.client.lookup import find_image_jobs
@@ -40,6 +41,11 @@ async def test_failed_jobs_are_explained_then_retried_and_excluded(cluster: Simu
     assert patch.state == "waiting"
     assert {item.state for item in patch.waits_for} == {"exhausted"}
     assert "cannot read /raw/" in patch.waits_for[0].detail
+    assert "  jobs      2 exhausted, 0 still retrying" in format_failures(
+        {"exhausted_job_count": 2, "retrying_job_count": 0, "causes": [cause]}
+    )
+    first_line, input_line, *_ = format_explanations({"subject": "patch 1", "jobs": [patch]})
+    assert first_line.startswith("patch 1: waiting") and "input job(s): exhausted" in input_line
 
     del cluster.pipeline.failing_jobs[exposure_id, 0]
     await client.retry_jobs({first.block: BitMap([first.job])})

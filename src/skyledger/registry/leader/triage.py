@@ -26,6 +26,7 @@ from skyledger.registry.leader.peers import Peers
 from skyledger.registry.validation import decode_job_query
 
 FORWARD_TIMEOUT_S = 2.0
+BLOCKS_PER_ITERATION = 32  # Of the event loop.
 
 
 class TriageHandler:
@@ -71,4 +72,9 @@ class TriageHandler:
                 )
             ):
                 return groups
-        return [group for item in jobs.items() for group in self._explainer.explain_jobs(campaign, *item)]
+        groups = []
+        for count, (block, selected) in enumerate(jobs.items(), 1):
+            groups += self._explainer.explain_jobs(campaign, block, selected)
+            if count % BLOCKS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
+        return groups

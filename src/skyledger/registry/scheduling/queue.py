@@ -36,6 +36,7 @@ class RunQueue:
         self.patch_job_count = 0  # Unleased, in open blocks.
         self._open: list[int] = []  # The keys of `unleased`, by rank.
         self._unopened: deque[int] = deque()
+        self._unopened_offsets: list[int] = []  # By rank: the jobs of earlier, initially unopened blocks.
         self._excludable: dict[int, None] = {}  # Blocks that may have an exclusion to record.
         self.start_rebuild()
 
@@ -60,10 +61,13 @@ class RunQueue:
 
     def count_jobs_before(self, block: int, job: int) -> int:
         """Return the number of runnable jobs that will be leased before `job`."""
-        rank, job_counts = self.ranks.get(block, len(self.ranks)), self._graph.job_counts
+        if self.is_rebuilding or block not in self.ranks:
+            return self.image_job_count + self.patch_job_count
+        rank, offsets = self.ranks[block], self._unopened_offsets
+        first_unopened_rank = self.ranks[self._unopened[0]] if self._unopened else rank
         return (
-            sum(len(jobs) for other, jobs in self.unleased.items() if self.ranks[other] < rank)
-            + sum(job_counts[other] for other in self._unopened if self.ranks[other] < rank)
+            sum(len(self.unleased[other]) for other in self._open[: self._find_open_index(rank)])
+            + max(0, offsets[rank] - offsets[first_unopened_rank])
             + (self.unleased[block].range_cardinality(0, job) if block in self.unleased else job)
         )
 
@@ -132,13 +136,16 @@ class RunQueue:
         self.ranks = {block: rank for rank, block in enumerate(blocks)}
         self.unleased, self._open, self._unopened, self._excludable = {}, [], deque(), {}
         self.image_job_count = self.patch_job_count = 0
+        self._unopened_offsets, offset = [], 0
         for rank, block in enumerate(blocks):
+            self._unopened_offsets.append(offset)
             if rank % BLOCKS_PER_REBUILD_STEP == 0:
                 yield
             if self._graph.is_patch_block(block) or block in self._campaign.progress:
                 self.refresh_block(block)
             else:
                 self._unopened.append(block)
+                offset += self._graph.job_counts[block]
                 self.image_job_count += self._graph.job_counts[block]
         self.is_rebuilding = False
 
