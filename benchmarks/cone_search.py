@@ -32,10 +32,9 @@ from skyledger.plan.healpix import compute_positions
 from skyledger.plan.plan import Plan
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
-from skyledger.testbed.cluster import Testbed
-from skyledger.testbed.nodes import Effect
+from skyledger.testbed.nodes import Effect, LocalNode
 
-POSITION_BATCH_SIZE = 4096
+FAILURE_DELAY_S = 5.0
 
 
 class Reply(NamedTuple):
@@ -45,21 +44,20 @@ class Reply(NamedTuple):
     body: bytes
 
 
-def iterate_positions(plan: Plan) -> Iterator[tuple[float, float]]:
+def draw_positions(plan: Plan, count: int) -> Iterator[tuple[float, float]]:
     generator = np.random.default_rng()
-    while True:
-        patches = generator.choice(plan.patches, POSITION_BATCH_SIZE)
-        ra, dec = compute_positions(patches, plan.patch_order, *generator.random((2, len(patches))))
-        yield from zip(ra.tolist(), dec.tolist(), strict=True)
+    patches = generator.choice(plan.patches, count)
+    ra, dec = compute_positions(patches, plan.patch_order, *generator.random((2, count)))
+    return zip(ra.tolist(), dec.tolist(), strict=True)
 
 
 async def run_readers(url: str, plan: Plan, options: argparse.Namespace) -> list[Reply]:
-    replies, positions, deadline = [], iterate_positions(plan), time.monotonic() + options.seconds
+    replies, positions = [], draw_positions(plan, options.cones)
 
     async def run_reader() -> None:
         async with aiohttp.ClientSession(raise_for_status=True) as session:
-            while (started_at := time.monotonic()) < deadline:
-                ra, dec = next(positions)
+            for ra, dec in positions:
+                started_at = time.monotonic()
                 async with session.get(f"{url}RA={ra}&DEC={dec}&SR={options.arcseconds / 3600}") as response:
                     body = await response.read()
                 replies.append(Reply(ra, dec, time.monotonic() - started_at, body))
@@ -105,13 +103,14 @@ def sum_cpu_seconds(processes: list[psutil.Process]) -> float:
 
 
 @contextlib.contextmanager
-def pause_site(testbed: Testbed, site: str | None) -> Iterator[None]:
-    nodes = testbed.list_nodes(site) if site else []
-    for node in nodes:
-        node.add_effect(Effect.PAUSED)
+def pause_nodes(nodes: list[LocalNode], delay_s: float) -> Iterator[None]:
+    loop = asyncio.get_running_loop()
+    timers = [loop.call_later(delay_s, node.add_effect, Effect.PAUSED) for node in nodes]
     yield
-    for node in nodes:
-        node.remove_effect(Effect.PAUSED)
+    for node, timer in zip(nodes, timers, strict=True):
+        timer.cancel()
+        if Effect.PAUSED in node.effects:
+            node.remove_effect(Effect.PAUSED)
 
 
 async def measure_case(
@@ -124,9 +123,10 @@ async def measure_case(
         replies = await run_readers(url, plan, options)
         cpu_s = sum_cpu_seconds(processes) - initial_cpu_s
         rss_bytes = max(process.memory_info().rss for process in processes)
+    rate = len(replies) / (time.monotonic() - started_at - start_s)
     median, p99, maximum = np.percentile([reply.latency_s for reply in replies], [50, 99, 100])
     print(
-        f"{name}: start {start_s:.1f} s, {len(replies) / options.seconds:.0f} cones/s, "
+        f"{name}: start {start_s:.1f} s, {rate:.0f} cones/s, "
         f"median {median:.2f} s, p99 {p99:.2f} s, max {maximum:.2f} s, "
         f"{1000 * cpu_s / len(replies):.1f} ms of CPU each, {rss_bytes / 1e6:.0f} MB per process",
         flush=True,
@@ -145,13 +145,19 @@ async def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
         summary = await export_release(operator, release_directory)
         print(f"{summary.patch_job_count:,} leaves, {summary.catalog_row_count:,} rows")
         from_stores = [f"--cluster={testbed.paths.cluster_file}", f"--site={own_site}"]
-        for name, arguments, down_site in [
-            ("export", [str(release_directory)], None),
-            ("stores", from_stores, None),
-            ("stores, another site down", from_stores, scenario.sites[1]),
-            ("stores, own site down", from_stores, own_site),
+        for name, arguments, down_nodes, delay_s in [
+            ("export", [str(release_directory)], [], 0),
+            ("stores", from_stores, [], 0),
+            ("stores, another site down", from_stores, testbed.list_nodes(scenario.sites[1]), 0),
+            ("stores, own site down", from_stores, testbed.list_nodes(own_site), 0),
+            (
+                "stores, own site fails under load",
+                from_stores,
+                testbed.list_nodes(own_site),
+                FAILURE_DELAY_S,
+            ),
         ]:
-            with pause_site(testbed, down_site):
+            with pause_nodes(down_nodes, delay_s):
                 replies = await measure_case(name, arguments, plan, options)
             await asyncio.to_thread(check_replies, replies, release_directory, options.arcseconds / 3600)
 
@@ -163,7 +169,7 @@ def main() -> None:
     add = parser.add_argument
     add("--scenario", type=Path, default=REPOSITORY / "scenarios/cones.toml", help="scenario file")
     add("--readers", type=int, default=200, help="concurrent readers")
-    add("--seconds", type=float, default=60, help="duration of each case")
+    add("--cones", type=int, default=30_000, help="requests in each case")
     add("--arcseconds", type=float, default=10, help="radius of the cones")
     add("--processes", type=int, default=4, help="the server's processes")
     add("--cache-mib", type=int, default=128, help="the server's cache; a decoded leaf takes 0.9 MiB")

@@ -18,6 +18,7 @@ _MIN_STRAIGHT_EDGE_ORDER = 4  # The edges of larger cells are subdivided, becaus
 _GRID_STEPS = (0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60)
 _MAX_GRID_INTERVALS = 7
 _GRID_LINE_POINTS = 61
+_MAX_LABEL_DEC = 60  # Nearer to a pole, the labels of meridians would overlap.
 
 
 class GridLine(msgspec.Struct):
@@ -112,20 +113,21 @@ def _build_perimeter(points_per_edge: int) -> tuple[FloatArray, FloatArray]:
 def _build_grid(
     projection: _Projection, center_ra: float, longitude: FloatArray, dec: FloatArray
 ) -> tuple[list[GridLine], list[GridLine]]:
-    """Return meridians, labelled at the end nearest to the equator, and parallels, labelled in the east."""
+    """Return the meridians and the parallels that cover these positions."""
 
     def build_line(label: str, points: FloatArray, label_index: int) -> GridLine:
         return GridLine(label, tuple(points[label_index].tolist()), _format_points(points))
 
     longitudes = np.linspace(longitude.min(), longitude.max(), _GRID_LINE_POINTS)
     latitudes = np.linspace(dec.min(), dec.max(), _GRID_LINE_POINTS)
-    equator_index = int(np.abs(latitudes).argmin())
+    end_index = min(0, -1, key=lambda index: abs(latitudes[index]))
+    label_index = end_index if abs(latitudes[end_index]) < _MAX_LABEL_DEC else int(np.abs(latitudes).argmin())
     meridians = [
-        build_line(f"{tick % 360:g}°", projection.project_points(tick - center_ra, latitudes), equator_index)
+        build_line(f"{tick % 360:g}°", projection.project_points(tick - center_ra, latitudes), label_index)
         for tick in _choose_ticks(center_ra + longitudes[0], center_ra + longitudes[-1])
     ]
     parallels = [
-        build_line(f"{tick:+g}°", projection.project_points(longitudes, tick), -1)
+        build_line(f"{tick:g}°", projection.project_points(longitudes, tick), -1)
         for tick in _choose_ticks(latitudes[0], latitudes[-1])
     ]
     return meridians, parallels

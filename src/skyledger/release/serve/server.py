@@ -38,6 +38,7 @@ def build_application(
     handlers = _Handlers(releases, tasks, cache_bytes)
     application = web.Application(middlewares=[handlers.guard_request])
     application.on_response_prepare.append(_add_default_headers)
+    application.on_startup.append(handlers.load_catalogs)
     routes: dict[str, Handler] = {
         "/": handlers.list_releases,
         "/{campaign}": handlers.describe_release,
@@ -69,6 +70,10 @@ class _Handlers:
         self._searcher = cone.ConeSearcher(tasks, cache_bytes)
         self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
+    async def load_catalogs(self, _application: web.Application) -> None:
+        """Save the first readers two remote reads. A request repeats a load that failed."""
+        await asyncio.gather(*map(self._get_catalog, self._releases), return_exceptions=True)
+
     @web.middleware
     async def guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Answer overload and unreadable files with 503, which no client can mistake for an empty patch."""
@@ -91,7 +96,7 @@ class _Handlers:
         )
 
     async def describe_release(self, request: web.Request) -> web.Response:
-        catalog = await self._get_catalog(request)
+        catalog = await self._get_catalog(request.match_info["campaign"])
         columns = [
             {"name": field.name, "type": str(field.type), **get_column_metadata(field)}
             for field in catalog.schema
@@ -107,7 +112,7 @@ class _Handlers:
         )
 
     async def get_file(self, request: web.Request) -> web.StreamResponse:
-        catalog, path = await self._get_catalog(request), request.match_info["path"]
+        catalog, path = await self._get_catalog(request.match_info["campaign"]), request.match_info["path"]
         if (file := await catalog.open_file(path)) is None:
             raise web.HTTPNotFound(text=f"the release has no file {path!r}")
         content_type = _CONTENT_TYPES.get(path, _PARQUET_CONTENT_TYPE)
@@ -115,7 +120,7 @@ class _Handlers:
         return await responses.stream_file(request, file, catalog.files.root_digest, content_type)
 
     async def search_cone(self, request: web.Request) -> web.Response:
-        catalog = await self._get_catalog(request)
+        catalog = await self._get_catalog(request.match_info["campaign"])
         etag = catalog.files.root_digest
         try:
             query = cone.parse_query(request.query.items(), cone.compute_max_radius(catalog))
@@ -125,8 +130,8 @@ class _Handlers:
             return web.Response(body=votable.encode_error(str(error)), content_type="text/xml")
         return web.Response(body=body, content_type="text/xml", headers=responses.build_cache_headers(etag))
 
-    async def _get_catalog(self, request: web.Request) -> Catalog:
-        if (name := request.match_info["campaign"]) not in self._releases:
+    async def _get_catalog(self, name: str) -> Catalog:
+        if name not in self._releases:
             raise web.HTTPNotFound(text=f"campaign {name!r} has no published catalog")
         return await self._catalogs.get_value(name, partial(load_catalog, self._releases[name]))
 

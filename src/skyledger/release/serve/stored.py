@@ -27,7 +27,7 @@ from skyledger.system.errors import SkyledgerError
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 1.0
-MAX_INDEXED_PATCHES = 1 << 20  # Each takes 60 bytes.
+MAX_INDEXED_PATCHES = 1 << 21  # Each takes 60 bytes.
 
 
 class _ShardIndex(NamedTuple):
