@@ -3,13 +3,16 @@ BIN := .venv/bin
 # An end-to-end test starts about 25 processes, so more pytest workers only add contention.
 MAX_TEST_PROCESSES ?= 8
 
-.PHONY: demo test lint
+.PHONY: demo test test-examples lint
 
 demo: .venv/installed
 	$(BIN)/skyledger demo
 
 test: .venv/installed-test
 	$(BIN)/pytest --numprocesses auto --maxprocesses $(MAX_TEST_PROCESSES) --dist loadgroup
+
+test-examples: .venv/installed-test
+	$(BIN)/pytest examples
 
 lint: .venv/installed-lint
 	$(BIN)/ruff check .

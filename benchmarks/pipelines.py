@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from skyledger.pipeline import BatchResult, ImageBatch, ImageJob, PatchBatch, synthetic
+from skyledger.pipeline import BatchResult, ImageBatch, ImageJob, PatchBatch, PatchJob, synthetic
 
 IMAGE_OUTPUTS = ("image", "variance", "mask", "psf", "sources")
 START_DTYPE = np.dtype([("job", "i8"), ("attempt", "i2")])
@@ -22,6 +22,15 @@ def echo_batch(batch: ImageBatch) -> BatchResult:
 
 def skip_patches(batch: PatchBatch) -> BatchResult:
     return BatchResult({"empty": [b""] * len(batch)})
+
+
+def write_random_image(job: ImageJob) -> dict[str, bytes]:
+    return {"image": os.urandom(job.parameters["image_bytes"])}
+
+
+def read_all_images(job: PatchJob) -> dict[str, bytes]:
+    assert sum(len(image.read("image")) for image in job.inputs) == job.parameters["total_bytes"]
+    return {"coadd": b""}
 
 
 def run_logged_batch(batch: ImageBatch | PatchBatch) -> BatchResult:

@@ -111,7 +111,12 @@ def test_manifest_is_read_once_and_inputs_once_per_lease(create_site):
 
 @pytest.mark.parametrize("kind", [FileKind.INPUT, FileKind.MANIFEST])
 @pytest.mark.parametrize("is_corrupt", [False, True])
-def test_unreadable_input_drops_the_lease_without_an_outcome(create_site, kind, is_corrupt):
+@pytest.mark.parametrize("chunk_bytes", [3, fetching.MAX_CHUNK_BYTES])
+def test_unreadable_input_drops_the_lease_without_an_outcome(
+    create_site, monkeypatch, kind, is_corrupt, chunk_bytes
+):
+    monkeypatch.setattr(fetching, "MAX_CHUNK_BYTES", chunk_bytes)
+
     async def run_leases():
         async with site.start_worker(1):
             await site.run_block(IMAGE_BLOCK)
@@ -171,3 +176,11 @@ def test_synthetic_pipeline_runs_to_a_catalog(sleep_s, row_count):
     )
     manifest = run_simulation(run_campaign(site))
     assert set(manifest["catalog_row_count"].to_pylist()) == {row_count}
+
+
+def test_value_larger_than_a_chunk_is_read_in_parts(create_site, monkeypatch):
+    monkeypatch.setattr(fetching, "MAX_CHUNK_BYTES", 3)
+    site = create_site()
+    run_simulation(run_campaign(site))
+    assert site.read_outputs(PATCH_BLOCK, "coadd") == join_images(compute_expected_inputs(site))
+    assert max(sum(read.sizes) for read in site.reads if read.file.kind is FileKind.INPUT) < 6

@@ -13,8 +13,11 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig
+from skyledger.config.pipeline import PipelineConfig
 from skyledger.formats.rows_header import decode_rows
-from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
+from skyledger.plan.builder import build_plan
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
 
 # Starts a process that leaves its session and its parent, and records that process's id.
 START_DAEMON = '(setsid sleep 100 & echo $! >> "${0%/*}/pids"); mkdir data; touch data/file; chmod 0 data\n'
@@ -36,6 +39,11 @@ def image(job):
     return calibrate_image(job)
 
 image_batch = wrap_batch(image)
+"""
+ROW_FUNCTIONS = """
+def image(job): return {"image": job.row["path"].encode(), "mask": b""}
+def image_batch(batch): return {"image": [row["path"].encode() for row in batch.row], "mask": batch.detector}
+def patch(job): ...
 """
 
 
@@ -251,3 +259,30 @@ def test_batch_that_crashes_is_bisected(install_pipeline):
     site = install_pipeline(FUNCTIONS, image=keys)
     run_images(site, [1, 2], slot_count=1)
     assert "signal 11" in list_causes(site)[1] and list_done_detectors(site) == [2]
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {},
+        {"function": None, "batch_function": f"{PIPELINE_MODULE}:image_batch"},
+        {"function": None, "batch_function": f"{PIPELINE_MODULE}:image_batch", "timeout_s": 60},
+        {"function": None, "command": ("sh", "-c", 'printf %s "$0" > image; touch mask', "{row.path}")},
+    ],
+)
+def test_job_reads_its_row_of_the_exposure_table(install_pipeline, tmp_path, keys):
+    async def run_block():
+        async with site.start_worker(1):
+            return await site.run_block(IMAGE_BLOCK)
+
+    pipeline = install_pipeline(ROW_FUNCTIONS, image=keys).pipeline
+    (tmp_path / "table.csv").write_text("id,ra,dec,path\n9,10,10,raw/9 a.fits\n2,10,10,raw/2 a.fits\n")
+    config = CampaignConfig(
+        "test",
+        ExposuresConfig(str(tmp_path / "table.csv")),
+        PipelineConfig(image=pipeline.image, patch=pipeline.patch),
+        CameraConfig(detector_size_deg=(0.001, 0.001)),
+    )
+    site = FakeSite(build_plan(config), tmp_path)
+    exposure_ids = uvloop.run(run_block())["exposure_id"].to_pylist()
+    assert site.read_outputs(IMAGE_BLOCK, "image") == [b"raw/%d a.fits" % value for value in exposure_ids]

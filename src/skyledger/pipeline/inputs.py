@@ -33,17 +33,18 @@ def build_binary_array(data: bytes | bytearray | mmap.mmap, offsets: IntArray) -
 class Spool:
     """A read-only mapping of a temporary file. A child process that unpickles it maps the same file."""
 
-    def __init__(self, path: str) -> None:
-        self.descriptor = os.open(path, os.O_RDONLY)
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = os.dup(descriptor)
         weakref.finalize(self, os.close, self.descriptor)
         self.mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Spool, (get_descriptor_path(self.descriptor),)
+        return _open_spool, (f"/proc/{os.getpid()}/fd/{self.descriptor}",)
 
 
-def get_descriptor_path(descriptor: int) -> str:
-    return f"/proc/{os.getpid()}/fd/{descriptor}"
+def _open_spool(path: str) -> Spool:
+    with open(path, "rb") as file:
+        return Spool(file.fileno())
 
 
 class InputColumn:

@@ -16,7 +16,7 @@ from skyledger.formats.columns import convert_to_arrow
 from skyledger.formats.digests import get_value_buffers, hash_ranges
 from skyledger.formats.manifest import OutputColumns
 from skyledger.net.rpc import RpcError
-from skyledger.pipeline.inputs import InputColumn, Spool, build_binary_array, get_descriptor_path
+from skyledger.pipeline.inputs import InputColumn, Spool, build_binary_array
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
 from skyledger.store.client import StoreClient
@@ -77,7 +77,7 @@ class InputFetcher:
             with tempfile.TemporaryFile(prefix="skyledger-inputs-") as file:
                 await self._copy_chunks(packs, locations, chunks, file.write)
                 file.flush()
-                return InputColumn(Spool(get_descriptor_path(file.fileno())), offsets, value_indexes)
+                return InputColumn(Spool(file.fileno()), offsets, value_indexes)
 
         data = bytearray()
         self._fetching_bytes += size

@@ -1,0 +1,70 @@
+"""The patch job: stacks the images around a patch with SWarp, and measures them with Source Extractor."""
+
+import json
+import math
+import subprocess
+import sys
+from pathlib import Path
+
+from astropy.io import fits
+from astropy.table import Table
+from astropy.wcs import WCS
+
+EXCLUDE_EXIT_CODE = 3
+MAX_CELL_RADIUS_DEG = 61.3  # No point of a HEALPix cell is further from its centre than this / 2**order.
+
+# Neither tool may estimate the background or the noise, which would differ between neighbouring patches.
+SWARP_OPTIONS = """
+    -RESAMPLE N -SUBTRACT_BACK N -COMBINE_TYPE WEIGHTED -WEIGHT_TYPE MAP_WEIGHT -RESCALE_WEIGHTS N -NTHREADS 1
+"""
+# Deblending, cleaning and masking are off, because their results depend on the rest of the image.
+EXTRACTOR_OPTIONS = """
+    -BACK_TYPE MANUAL -BACK_VALUE 0 -DEBLEND_MINCONT 1 -CLEAN N -MASK_TYPE NONE -INTERP_TYPE NONE
+    -WEIGHT_TYPE MAP_WEIGHT -WEIGHT_IMAGE coadd.weight.fits -RESCALE_WEIGHTS N -WEIGHT_GAIN N
+    -DETECT_THRESH 3 -ANALYSIS_THRESH 3 -FILTER N -PHOT_APERTURES 8
+    -PARAMETERS_NAME columns.txt -CATALOG_TYPE ASCII_VOTABLE -CATALOG_NAME sources.xml
+"""
+# `ra` and `dec` decide which patch keeps an object, so they are those of its peak pixel. A centroid would
+# differ between two patches for an object that extends beyond the margin.
+COLUMNS = {
+    "ALPHAPEAK_J2000": "ra",
+    "DELTAPEAK_J2000": "dec",
+    "ALPHAWIN_J2000": "centroid_ra",
+    "DELTAWIN_J2000": "centroid_dec",
+    "FLUX_MAX": "peak_flux",
+    "MAG_APER": "mag",
+    "MAGERR_APER": "mag_error",
+    "FLAGS": "flags",
+}
+
+
+def write_coadd_header(image_path, ra, dec, radius_pixels):
+    """Make SWarp stack the square around (ra, dec), on the pixel grid of the warped image at `image_path`."""
+    grid = WCS(fits.getheader(image_path))
+    grid.wcs.crpix += radius_pixels - grid.wcs_world2pix([[ra, dec]], 0)[0].round()
+    size = 2 * radius_pixels + 1
+    header = fits.Header({"NAXIS": 2, "NAXIS1": size, "NAXIS2": size}) + grid.to_header()
+    header.totextfile("coadd.head", endcard=True)
+
+
+def measure_images(list_path, parameters):
+    """Write coadd.fits and catalog.ecsv."""
+    subprocess.run(["SWarp", f"@{list_path}", *SWARP_OPTIONS.split()], check=True)
+    Path("columns.txt").write_text("\n".join(COLUMNS))
+    options = [*EXTRACTOR_OPTIONS.split(), "-MAG_ZEROPOINT", f"{parameters['zero_point']:f}"]
+    subprocess.run(["source-extractor", "coadd.fits", *options], check=True)
+    catalog = Table.read("sources.xml", table_id=0, use_names_over_ids=True)
+    catalog.rename_columns(list(COLUMNS), list(COLUMNS.values()))
+    catalog.write("catalog.ecsv")
+
+
+if __name__ == "__main__":
+    job = json.loads(Path(sys.argv[1]).read_text())
+    if not job["inputs"]:
+        print("every image of the patch is excluded")
+        sys.exit(EXCLUDE_EXIT_CODE)
+    parameters = job["parameters"]
+    radius_arcsec = 3600 * MAX_CELL_RADIUS_DEG / 2 ** job["order"]
+    radius_pixels = math.ceil(radius_arcsec / parameters["pixel_scale"]) + parameters["margin_pixels"]
+    write_coadd_header(job["inputs"][0]["paths"]["image"], job["ra"], job["dec"], radius_pixels)
+    measure_images(sys.argv[2], parameters)
