@@ -159,6 +159,8 @@ class SimulatedNetwork:
         self, connection: Connection, handler: Callable, event: NetworkEvent, future: asyncio.Future
     ) -> None:
         try:
+            if refusal := self._fabric.find_refusal(event):
+                raise refusal
             reply = await _call_handler(handler, connection.client.identity, event.request)
             outcome, event = _encode_message(event.method, reply), replace(event, kind="reply", reply=reply)
         except RpcError as error:
@@ -190,6 +192,7 @@ class SimulatedFabric:
         self.byte_counts = self.topology.byte_counts  # By (source site, target site), per hop.
         self.observers: list[Callable[[NetworkEvent], None]] = []
         self.loss_probability = 0.0  # A lost request or reply also resets its connection.
+        self.refusals: list[tuple[Callable[[NetworkEvent], object], ErrorCode]] = []  # Replace the handler.
         self.endpoints: dict[str, SimulatedNetwork] = {}
         self.isolated_nodes: set[str] = set()
         self._random = random
@@ -274,6 +277,10 @@ class SimulatedFabric:
             connection.update_state()
             if connection.is_closed:
                 del self._connections[key]
+
+    def find_refusal(self, event: NetworkEvent) -> RpcError | None:
+        codes = (code for predicate, code in self.refusals if predicate(event))
+        return next((RpcError(code, "injected refusal") for code in codes), None)
 
     def draw_loss(self) -> bool:
         return self.loss_probability > 0 and self._random.random() < self.loss_probability

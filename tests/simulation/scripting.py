@@ -1,12 +1,13 @@
 """Helpers for scripted scenarios. Every invariant is checked in them, as in the random seeds."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 from skyledger.protocol.ledger import Reassign
 from skyledger.protocol.records import MoveReason
 from tests.simulation.cluster import SimulatedCluster, run_cluster
-from tests.simulation.settings import Settings
+from tests.simulation.settings import LYRA, Settings
 
 Script = Callable[[SimulatedCluster], Awaitable[None]]
 
@@ -38,3 +39,9 @@ def list_move_reasons(cluster: SimulatedCluster) -> list[MoveReason]:
 async def start_campaign(cluster: SimulatedCluster, done_job_count: int = 12) -> None:
     await cluster.submit_campaign()
     await cluster.wait_until(lambda: count_done_jobs(cluster) >= done_job_count, "the first jobs are done")
+
+
+async def wait_until_blocked(cluster: SimulatedCluster) -> None:
+    async with asyncio.timeout(cluster.settings.liveness_timeout_s):
+        while (await cluster.operators[LYRA].get_status()).state != "blocked":
+            await asyncio.sleep(0.5)

@@ -19,6 +19,7 @@ from skyledger.raft.group import Limits
 from tests.simulation import pipeline
 
 SITES = LYRA, WESTHAVEN, NORTHMOOR = ("lyra", "westhaven", "northmoor")
+ONLY_LYRA = (1, 0, 0)  # A value of `Settings.shares`.
 SKY = SkyConfig(patch_order=6, shard_order=5, shard_jobs=1000)
 
 # Small enough that a tiny campaign compacts, relocates, scrubs and sweeps. Protocol timeouts are unchanged.

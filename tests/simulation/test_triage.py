@@ -13,14 +13,8 @@ from skyledger.config.cluster import Role
 from skyledger.protocol.jobs import PAUSE_SITE, SitePause
 from skyledger.protocol.records import MoveReason
 from tests.simulation.cluster import SimulatedCluster
-from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
+from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign, wait_until_blocked
 from tests.simulation.settings import LYRA, NORTHMOOR, build_shared_expander
-
-
-async def wait_until_blocked(cluster: SimulatedCluster) -> None:
-    async with asyncio.timeout(cluster.settings.liveness_timeout_s):
-        while (await cluster.operators[LYRA].get_status()).state != "blocked":
-            await asyncio.sleep(0.5)
 
 
 @simulate_cluster()
