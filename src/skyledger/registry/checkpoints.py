@@ -5,8 +5,8 @@ this site reads go only if they lie on the frontier of a frozen *target* set of 
 target is frozen when the last is accepted, so a slow link gets rare checkpoints with short frontiers.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from skyledger.ledger.rules import select_acceptable_blocks
@@ -15,12 +15,13 @@ from skyledger.protocol.ledger import CheckpointBlock, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.registry.campaign import SiteCampaign
 
-MAX_OFFERS_PER_SITE = 256
+MIN_OFFERS_PER_SITE = 256  # The limit is this and one for each of its stores.
+MAX_OFFERS_PER_SITE = 768  # Leaves room for other calls on the connection, which runs at most 1,024.
 FAILURE_BACKOFF_S = 1.0
 # A transfer cannot be recalled, and a frontier block stops being one when its last reader is sealed. So
 # only about this many seconds of frontier bytes are offered at a time.
 FRONTIER_WINDOW_S = 2.0
-MIN_FRONTIER_WINDOW_BYTES = 4 << 20
+MIN_FRONTIER_BYTES_PER_STORE = 1_400_000  # A transfer can be slow because one store is, not the link.
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,8 +33,9 @@ class Handoff:
 
 
 class CheckpointPlanner:
-    def __init__(self, campaign: SiteCampaign) -> None:
+    def __init__(self, campaign: SiteCampaign, store_counts: Mapping[str, int]) -> None:
         self.campaign = campaign
+        self._store_counts = store_counts
         self._handoffs: dict[Offer, Handoff] = {}
         self._receipts: dict[Seal, Receipt] = {}
         self._target: dict[int, Seal] = {}
@@ -42,7 +44,7 @@ class CheckpointPlanner:
         self._offer_counts: Counter[str] = Counter()
         self._offered_bytes: Counter[str] = Counter()
         self._frontier_bytes: Counter[str] = Counter()
-        self._frontier_windows: defaultdict[str, int] = defaultdict(lambda: MIN_FRONTIER_WINDOW_BYTES)
+        self._frontier_windows: dict[str, int] = {site: self._get_min_window(site) for site in store_counts}
 
     def start_handoffs(self, live_sites: Sequence[str], now: float) -> list[Handoff]:
         sites = [
@@ -79,7 +81,7 @@ class CheckpointPlanner:
                 else -handoff.offer.size // 2
             )
             window = self._frontier_windows[handoff.site] + change
-            self._frontier_windows[handoff.site] = max(window, MIN_FRONTIER_WINDOW_BYTES)
+            self._frontier_windows[handoff.site] = max(window, self._get_min_window(handoff.site))
 
     def select_checkpoint(self) -> list[CheckpointBlock]:
         seals = self._list_seals().values()
@@ -88,6 +90,9 @@ class CheckpointPlanner:
             seal.manifest.block: CheckpointBlock(seal, item) for seal, item in self._receipts.items()
         }
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)
+
+    def _get_min_window(self, site: str) -> int:
+        return MIN_FRONTIER_BYTES_PER_STORE * self._store_counts[site]
 
     def _list_seals(self) -> dict[int, Seal]:
         return {block: progress.seal for block, progress in self.campaign.progress.items() if progress.seal}
@@ -127,7 +132,9 @@ class CheckpointPlanner:
             if partner and partner.site in sites
             else min(sites, key=self._offered_bytes.__getitem__)
         )
-        if self._offer_counts[site] >= MAX_OFFERS_PER_SITE:
+        if self._offer_counts[site] >= min(
+            MIN_OFFERS_PER_SITE + self._store_counts[site], MAX_OFFERS_PER_SITE
+        ):
             return []
         if is_frontier and self._frontier_bytes[site] >= self._frontier_windows[site]:
             return []

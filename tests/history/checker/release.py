@@ -84,7 +84,7 @@ def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
         epoch=header["epoch"],
         digest=_hash_file(path),
         fingerprints=[fingerprint_manifest_row(row, list(header["outputs"])) for row in rows],
-        inputs={block: base64.b64decode(digest).hex() for _, block, _, _, digest, _ in header["inputs"]},
+        inputs={block: base64.b64decode(digest).hex() for _, block, _, _, digest, *_ in header["inputs"]},
     )
     return rows
 

@@ -44,7 +44,8 @@ class Checkpointer:
         if campaign is None or not self._link.is_fresh:
             return None
         if self._planner is None or self._planner.campaign is not campaign:
-            self._planner = CheckpointPlanner(campaign)
+            store_counts = {name: len(site.stores) for name, site in self._context.cluster.sites.items()}
+            self._planner = CheckpointPlanner(campaign, store_counts)
         return self._planner
 
     async def _start_handoffs(self) -> None:

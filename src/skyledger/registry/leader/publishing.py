@@ -25,6 +25,8 @@ REQUIRED_SITES = 2
 CONFIRM_BATCH_BYTES = 256 << 20
 BLOCK_OVERHEAD_BYTES = 128 << 10
 CONFIRMS_PER_STORE = 2
+MAX_CONFIRMS_PER_SITE = 768  # Leaves room for other calls on the connection, which runs at most 1,024.
+CONFIRM_INTERVAL_S = 0.002  # Starting hundreds at once would delay a leader's heartbeats.
 CONFIRM_TIMEOUT_S = 600.0
 
 Findings = defaultdict[FileRef, dict[str, Availability]]
@@ -97,8 +99,11 @@ class Publisher:
             for record in campaign.ledger.records.values()
             if record.seal
         }
+        start_locks = {site: asyncio.Lock() for site in sites}
 
         async def send_request(site: str, request: ConfirmRequest) -> None:
+            async with start_locks[site]:
+                await asyncio.sleep(CONFIRM_INTERVAL_S)
             results = await attempt_step(self._confirm_at_site, site, request)
             for index, file in enumerate([*request.documents, *(seal.manifest for seal in request.seals)]):
                 findings[file][site] = results[index] if results else Availability.UNREACHABLE
@@ -110,7 +115,9 @@ class Publisher:
                 for batch in split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
             ]
             concurrency = CONFIRMS_PER_STORE * len(self._context.cluster.sites[site].stores)
-            await process_items(partial(send_request, site), requests, concurrency)
+            await process_items(
+                partial(send_request, site), requests, min(concurrency, MAX_CONFIRMS_PER_SITE)
+            )
 
         for choice in (slice(REQUIRED_SITES), slice(REQUIRED_SITES, None)):
             unconfirmed = [seal for seal in candidates if not _is_confirmed(findings[seal.manifest])]

@@ -155,9 +155,11 @@ class Receiver:
         ledger = self._context.machine.ledger
         for campaign in self._context.machine.campaigns.values():
             base_sequence = self._scanned_sequence if ledger.fenced_sites == self._scanned_fences else 0
-            for record in campaign.ledger.list_changed_records(base_sequence):
-                for block in (record.block, *campaign.graph.inputs[record.block]):
-                    self._classify_block(campaign, campaign.ledger.records[block])
+            changed = [record.block for record in campaign.ledger.list_changed_records(base_sequence)]
+            inputs = itertools.chain.from_iterable(map(campaign.graph.inputs.__getitem__, changed))
+            for block in dict.fromkeys([*changed, *inputs]):
+                if (record := campaign.ledger.records[block]).seal:
+                    self._classify_block(campaign, record)
         self._scanned_sequence, self._scanned_fences = ledger.sequence, ledger.fenced_sites
 
     def _classify_block(self, campaign: SiteCampaign, record: BlockRecord) -> None:
