@@ -10,7 +10,7 @@ def build_planner(blocks, ledger=None):
     site = SiteHarness(ledger)
     for block in blocks:
         site.seal_block(block)
-    return site, CheckpointPlanner(site.campaign, {"westhaven": 3, "northmoor": 3})
+    return site, CheckpointPlanner(site.campaign, dict.fromkeys(PEERS, 3))
 
 
 def finish_handoffs(planner, handoffs):
