@@ -22,7 +22,7 @@ from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSit
 # Starts a process that leaves its session and its parent, and records that process's id.
 START_DAEMON = '(setsid sleep 100 & echo $! >> "${0%/*}/pids"); mkdir data; touch data/file; chmod 0 data\n'
 FUNCTIONS = """
-import ctypes, os, time
+import ctypes, os
 import skyledger
 from tests.worker.pipelines import calibrate_image, concatenate_inputs as patch, wrap_batch
 
@@ -33,7 +33,7 @@ def image(job):
     match job.detector:
         case 1: ctypes.string_at(0)
         case 3: os._exit(0)
-        case 5: time.sleep(100)
+        case 5: os.execlp("sleep", "sleep", "100")
         case 6: raise ValueError("bad bias")
         case 7: raise skyledger.ExcludeJob("cloud")
     return calibrate_image(job)

@@ -68,9 +68,11 @@ class StageConfig(Section, frozen=True):
         for key, names in (("outputs", self.outputs), ("inputs", self.inputs), ("publish", self.publish)):
             if len(set(names)) != len(names):
                 raise ValueError(f"{key} = {list(names)} contains a duplicate")
-        for name in self.outputs:
-            if not _OUTPUT_NAME.fullmatch(name):
-                raise ValueError(f"outputs: {name!r} must be a letter and at most 63 letters, digits or '_'")
+            for name in names:
+                if not _OUTPUT_NAME.fullmatch(name):
+                    raise ValueError(
+                        f"{key}: {name!r} must be a letter and at most 63 letters, digits or '_'"
+                    )
         for name in self.publish:
             if name not in self.outputs:
                 raise ValueError(f"publish: {name!r} is not in outputs")

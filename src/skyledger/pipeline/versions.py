@@ -28,12 +28,12 @@ class InstalledCode:
     def __init__(self, spec: PipelineSpec, directory: Path | None) -> None:
         self._spec = spec
         self.files = find_code_files(spec, directory) if spec.code_digest else {}
-        self._verified_stats: list[tuple[int, int, int] | None] = []
+        self._verified_stats: list[tuple[int, int, int] | None] | None = None
 
     def verify_digest(self) -> None:
         """Raise `CodeMismatchError` unless the files match. They are hashed again only after a change."""
         stats = list(map(_stat_file, self.files.values()))
-        if stats == self._verified_stats:
+        if not self._spec.code_digest or stats == self._verified_stats:
             return
         if (digest := _hash_files(self.files)) != self._spec.code_digest:
             raise CodeMismatchError(

@@ -43,7 +43,7 @@ class VersionTracker:
             pipeline = await asyncio.to_thread(
                 load_pipeline, spec, context.allowed_pipelines, context.pipeline_path
             )
-        except InputError as error:
+        except (InputError, OSError) as error:
             problem = str(error)[:MAX_FAILURE_MESSAGE_LENGTH].encode(errors="replace").decode()
             if spec is self.spec and problem != self.problem:
                 logger.error("cannot load pipeline version %r, and will retry: %s", spec.version, problem)

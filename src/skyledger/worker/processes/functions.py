@@ -43,14 +43,15 @@ class _FunctionProcess:
         self.channel.send(b"\n")
         reply_task = asyncio.create_task(asyncio.get_running_loop().sock_recv(self.channel, 1))
         try:
-            done, _ = await asyncio.wait(
-                [reply_task, self.exit_task], timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
-            )
+            async with asyncio.timeout(timeout_s):
+                await asyncio.wait([reply_task, self.exit_task], return_when=asyncio.FIRST_COMPLETED)
+                if reply_task.done() and not reply_task.exception() and reply_task.result():
+                    return
+                event = describe_exit(await self.exit_task)
+        except TimeoutError:
+            event = f"exceeded {timeout_name} = {timeout_s:g}"
         finally:
             await _cancel_task(reply_task)
-        if reply_task in done and not reply_task.exception() and reply_task.result():
-            return
-        event = describe_exit(await self.exit_task) if done else f"exceeded {timeout_name} = {timeout_s:g}"
         raise child.build_error(f"{config.function or config.batch_function} {event}", child.log.take_text())
 
     def read_results(self, log: str) -> Results:
