@@ -1,17 +1,14 @@
 import asyncio
+from dataclasses import replace
 
 import pytest
 
 from skyledger.client.lookup import find_image_jobs, find_patch_job
 from skyledger.client.plans import get_cache_directory, load_plan
-from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.mapped import read_mapped_plan, write_mapped_plan
+from skyledger.plan.plan import encode_plan
 from skyledger.system.errors import InputError
-from tests.release.campaigns import FakeCampaign, make_plan
-
-
-@pytest.fixture(scope="module", params=["", "visit-"], ids=["integer ids", "string ids"])
-def expander(request, tmp_path_factory):
-    return PlanExpander(make_plan(tmp_path_factory.mktemp("plan"), id_prefix=request.param))
+from tests.release.campaigns import FakeCampaign
 
 
 def test_lookups_invert_the_expansion(expander):
@@ -46,3 +43,12 @@ def test_plan_cache_is_used_only_while_intact(expander, tmp_path, monkeypatch):
     assert asyncio.run(load_plan(campaign, campaign.spec)).graph == expander.plan.graph
     del campaign.stores.files[campaign.spec.plan]
     assert asyncio.run(load_plan(campaign, campaign.spec)).graph == expander.plan.graph
+
+
+@pytest.mark.parametrize("id_type", [int, str])
+def test_mapped_plan_round_trip(expander, tmp_path, id_type):
+    exposures = expander.plan.exposures
+    plan = replace(expander.plan, exposures=replace(exposures, ids=exposures.ids.astype(id_type)))
+    with (tmp_path / "plan").open("wb") as file:
+        write_mapped_plan(plan, file)
+    assert encode_plan(read_mapped_plan(tmp_path / "plan")) == encode_plan(plan)

@@ -1,8 +1,6 @@
 """`skyledger jobs failed`, `logs`, `why`, `retry` and `exclude`."""
 
 import asyncio
-import atexit
-import gc
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import Annotated, Any
@@ -22,6 +20,7 @@ from skyledger.cli.common import (
     run_coroutine,
 )
 from skyledger.client import lookup, triage
+from skyledger.client.explanations import explain_exposure, explain_patch_job
 from skyledger.client.jobs import Jobs, JobsClient, count_jobs, merge_job_sets
 from skyledger.client.plans import load_plan
 from skyledger.client.selection import JobFilter, select_jobs
@@ -111,14 +110,11 @@ def explain_jobs(
 
     async def build_answer(client: JobsClient) -> Answer:
         expander = PlanExpander(await load_plan(client.client, client.campaign))
-        jobs: dict[tuple[int, int], int | None] = {}
-        if patch is not None:
-            jobs[lookup.find_patch_job(expander, patch)] = None
-        if exposure is not None:
-            detectors = lookup.select_detectors(expander.plan, detector).tolist()
-            jobs.update(zip(lookup.find_image_jobs(expander, exposure, detector), detectors, strict=True))
-        subject = f"exposure {exposure}" if patch is None else f"patch {patch}"
-        return {"subject": subject, "jobs": await triage.explain_jobs(client, jobs)}
+        if patch is None:
+            jobs = await explain_exposure(client, expander, str(exposure), detector)
+            return {"subject": f"exposure {exposure}", "jobs": jobs}
+        jobs = await explain_patch_job(client, expander.plan.graph, *lookup.find_patch_job(expander, patch))
+        return {"subject": f"patch {patch}", "jobs": jobs}
 
     _run_command(build_answer, jobs_output.format_explanations, cluster_path, site, campaign, as_json)
 
@@ -197,7 +193,6 @@ def _run_command(
             answer = await build_answer(client)
             return {"campaign": client.campaign.name, **answer, "silent_sites": client.silent_sites}
 
-    atexit.register(gc.freeze)  # The interpreter's last collections would add 0.1 s.
     answer = run_coroutine(query_cluster())
     if as_json:
         print_json(answer)

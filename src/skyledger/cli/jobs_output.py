@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from skyledger.cli.common import print_text
-from skyledger.client.triage import Explanation
+from skyledger.client.explanations import Explanation
 
 MAX_LISTED_WORKERS = 6
 

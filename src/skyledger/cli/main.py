@@ -1,9 +1,11 @@
 """The entry point: imports the requested command's module and maps errors to exit codes."""
 
+import contextlib
+import gc
 import importlib
 import os
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Annotated
 
 import typer
@@ -43,18 +45,36 @@ COMMAND_MODULES = {
     "node": "node",
     "pilots": "pilots",
 }
+SHORT_LIVED_COMMANDS = (["status"], ["trace"], ["jobs", "why"])
 
 
 def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else list(arguments)
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing numpy starts a thread per core.
     try:
-        build_app(*arguments[:2])(arguments, prog_name="skyledger")
+        with _suspend_garbage_collection() if _is_short_lived(arguments) else contextlib.nullcontext():
+            build_app(*arguments[:2])(arguments, prog_name="skyledger")
     except SkyledgerError as error:
         print(f"error: {error}", file=sys.stderr)
         if "--json" in arguments:
             print_json(describe_error(error))
         sys.exit(error.exit_code)
+
+
+def _is_short_lived(arguments: list[str]) -> bool:
+    return "--watch" not in arguments and any(
+        arguments[: len(command)] == command for command in SHORT_LIVED_COMMANDS
+    )
+
+
+@contextlib.contextmanager
+def _suspend_garbage_collection() -> Iterator[None]:
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()  # The collections at interpreter exit then skip every existing object.
+        gc.enable()
 
 
 def build_app(command: str = "", subcommand: str = "") -> typer.Typer:

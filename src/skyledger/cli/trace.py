@@ -1,7 +1,6 @@
 """`skyledger trace`."""
 
 import enum
-import gc
 import sys
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -18,9 +17,9 @@ from skyledger.cli.common import (
     SiteOption,
     open_operator,
     print_json,
+    print_text,
     run_coroutine,
 )
-from skyledger.cli.jobs_output import print_lines
 from skyledger.release.trace.model import Trace, TracedImage, TracedPatch
 from skyledger.release.trace.prov import build_prov_document
 from skyledger.release.trace.tracer import Page, Tracer, connect_tracer
@@ -80,7 +79,8 @@ def show_trace(
         elif as_json or output_format == OutputFormat.JSON:
             print_json(trace)
         else:
-            print_lines(_format_trace(trace), silent_sites=())
+            for line in _format_trace(trace):
+                print_text(line)
         _check_reachable([*trace.patches, *trace.images])
 
     async def open_source() -> None:
@@ -92,13 +92,7 @@ def show_trace(
 
             await print_trace(open_tracer(release_directory))
 
-    # Collections, including the one at exit, would take a sixth of this short process's time.
-    gc.disable()
-    try:
-        run_coroutine(open_source())
-    finally:
-        gc.freeze()
-        gc.enable()
+    run_coroutine(open_source())
 
 
 def _check_reachable(jobs: list[TracedImage | TracedPatch]) -> None:

@@ -44,10 +44,18 @@ def find_image_jobs(
     jobs = {}
     # Expanding an interior block first also caches its border blocks.
     for block in sorted(set(blocks), key=lambda block: len(plan.graph.readers[block])):
-        images = expander.expand_image_block(block)
-        for job in np.flatnonzero(images.exposure_index == exposure_index).tolist():
-            jobs[int(images.detector[job])] = JobRef(block, job)
+        for job, job_detector in find_block_jobs(expander, block, exposure_index, detectors).items():
+            jobs[job_detector] = JobRef(block, job)
     return [jobs[detector] for detector in detectors.tolist()]
+
+
+def find_block_jobs(
+    expander: PlanExpander, block: int, exposure_index: int, detectors: IntArray
+) -> dict[int, int]:
+    """Expand `block`, and return the detector by job number for one exposure's `detectors`."""
+    images = expander.expand_image_block(block)
+    jobs = np.flatnonzero(images.exposure_index == exposure_index).tolist()
+    return {job: int(images.detector[job]) for job in jobs if images.detector[job] in detectors}
 
 
 def find_exposure(plan: Plan, exposure_id: int | str) -> int:

@@ -1,20 +1,22 @@
-"""Loads a campaign's plan through a cache directory, so that repeated commands do not download it."""
+"""Loads a plan through a cache directory, so that repeated commands do not download or decode it."""
 
 import asyncio
-import hashlib
 import logging
 import os
 import tempfile
 from pathlib import Path
 from typing import Protocol
 
+import msgspec
+
 from skyledger.client.operator import OperatorClient
+from skyledger.plan.mapped import read_mapped_plan, write_mapped_plan
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import FileRef
 
 logger = logging.getLogger(__name__)
 
-MAX_CACHED_PLANS = 16
+MAX_CACHED_PLANS = 8
 
 
 class PlanOwner(Protocol):
@@ -25,11 +27,12 @@ class PlanOwner(Protocol):
 
 
 async def load_plan(client: OperatorClient, spec: PlanOwner) -> Plan:
-    contents = await asyncio.to_thread(_read_cached_plan, spec.plan.digest)
-    if contents is None:
+    plan = await asyncio.to_thread(_read_cached_plan, spec.plan.digest)
+    if plan is None:
         contents = await client.stores.read_file(spec.plan, list(client.cluster.sites))
-        await asyncio.to_thread(_write_cached_plan, spec.plan.digest, contents)
-    return await asyncio.to_thread(decode_plan, contents)
+        plan = await asyncio.to_thread(decode_plan, contents)
+        await asyncio.to_thread(_write_cached_plan, spec.plan.digest, plan)
+    return plan
 
 
 def get_cache_directory() -> Path:
@@ -37,20 +40,19 @@ def get_cache_directory() -> Path:
     return Path(os.environ.get("SKYLEDGER_CACHE") or f"{user_directory}/skyledger", "plans")
 
 
-def _read_cached_plan(digest: bytes) -> bytes | None:
+def _read_cached_plan(digest: bytes) -> Plan | None:
     try:
-        contents = (get_cache_directory() / digest.hex()).read_bytes()
-    except OSError:
+        return read_mapped_plan(get_cache_directory() / digest.hex())
+    except (OSError, ValueError, msgspec.DecodeError):
         return None
-    return contents if hashlib.sha256(contents).digest() == digest else None
 
 
-def _write_cached_plan(digest: bytes, contents: bytes) -> None:
+def _write_cached_plan(digest: bytes, plan: Plan) -> None:
     directory = get_cache_directory()
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:
-            file.write(contents)
+            write_mapped_plan(plan, file)
         os.replace(file.name, directory / digest.hex())
         for path in sorted(directory.iterdir(), key=os.path.getmtime)[:-MAX_CACHED_PLANS]:
             path.unlink()

@@ -1,15 +1,15 @@
-"""Builds the answers of `jobs failed`, `jobs logs` and `jobs why`. `--json` prints them unchanged."""
+"""Builds the answers of `jobs failed` and `jobs logs`. `--json` prints them unchanged."""
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import msgspec
 from pyroaring import BitMap
 
 from skyledger.client.jobs import Jobs, JobsClient, compute_cause_id, count_jobs, merge_job_sets
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.jobs import DONE_STATES, FailureGroup, FailureReport, JobGroup, JobState
+from skyledger.protocol.jobs import FailureGroup, FailureReport
 
 MAX_EXAMPLES = 5
 
@@ -40,18 +40,6 @@ class AttemptLog(msgspec.Struct):
     log_error: str | None = None
 
 
-class Explanation(msgspec.Struct):
-    block: int
-    job_count: int
-    owner: str
-    epoch: int
-    state: JobState
-    detail: str
-    exclusion_reason: str | None
-    detectors: list[int] = []
-    waits_for: list["Explanation"] = []  # Jobs of input blocks.
-
-
 def summarize_failures(groups: Sequence[tuple[str, FailureGroup]]) -> list[CauseSummary]:
     """Merge the sites' groups by cause, and put the largest first."""
     by_cause: defaultdict[str, dict[str, FailureGroup]] = defaultdict(dict)
@@ -63,47 +51,6 @@ def summarize_failures(groups: Sequence[tuple[str, FailureGroup]]) -> list[Cause
 async def read_logs(client: JobsClient, jobs: Jobs, limit: int) -> list[AttemptLog]:
     reports = await client.list_reports(jobs, limit)
     return await asyncio.gather(*(_read_log(client, site, report) for site, report in reports))
-
-
-async def explain_jobs(
-    client: JobsClient, detectors: Mapping[tuple[int, int], int | None]
-) -> list[Explanation]:
-    """Explain the (block, job) keys of `detectors`, whose values are None for patch jobs."""
-    jobs: defaultdict[int, BitMap] = defaultdict(BitMap)
-    for block, job in detectors:
-        jobs[block].add(job)
-    explanations = []
-    for group in await client.explain_jobs(jobs):
-        explanation = _convert_group(group)
-        found = (detectors[group.block, job] for job in BitMap.deserialize(group.jobs))
-        explanation.detectors = sorted(detector for detector in found if detector is not None)
-        explanation.waits_for = await _explain_inputs(client, group)
-        explanations.append(explanation)
-    return sorted(explanations, key=lambda explanation: explanation.detectors)
-
-
-async def _explain_inputs(client: JobsClient, reader: JobGroup) -> list[Explanation]:
-    """Omit the done jobs of a block that has other jobs, since those are what it waits for."""
-    inputs = {item.block: item for item in reader.missing_inputs}
-    groups = await client.explain_jobs(
-        {block: BitMap(range(item.job_count)) for block, item in inputs.items()}
-    )
-    explanations = []
-    for explanation in map(_convert_group, groups):
-        missing = inputs[explanation.block]
-        explanation.detail = missing.transfer or explanation.detail
-        if explanation.state not in DONE_STATES or all(
-            group.state in DONE_STATES for group in groups if group.block == missing.block
-        ):
-            explanations.append(explanation)
-    return explanations
-
-
-def _convert_group(group: JobGroup) -> Explanation:
-    job_count = len(BitMap.deserialize(group.jobs))
-    return Explanation(
-        group.block, job_count, group.owner, group.epoch, group.state, group.detail, group.exclusion_reason
-    )
 
 
 def _summarize_cause(by_site: dict[str, FailureGroup]) -> CauseSummary:

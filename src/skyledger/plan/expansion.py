@@ -117,7 +117,7 @@ class PlanExpander:
     def _expand_blocks_read_by(self, readers: tuple[int, ...]) -> dict[int, ImageJobs]:
         """Expands every block that all of `readers` read, since the same candidates contain them all."""
         graph, shards = self.plan.graph, self.plan.shards
-        blocks = [block for block in graph.inputs[readers[0]] if set(readers).issubset(graph.readers[block])]
+        blocks = graph.list_common_inputs(readers)
         exposure_index, detector = self._candidates.find_images([shards.get_cell(s) for s in readers])
         image_blocks = np.empty(len(detector), np.int32)
         sort_keys = np.arange(len(detector))

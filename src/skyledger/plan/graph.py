@@ -50,6 +50,10 @@ class BlockGraph(msgspec.Struct, frozen=True, dict=True):
     def image_job_count(self) -> int:
         return sum(self.job_counts[self.shard_count :])
 
+    def list_common_inputs(self, readers: tuple[int, ...]) -> list[int]:
+        """Returns the ascending image blocks that all of `readers` read."""
+        return [block for block in self.inputs[readers[0]] if set(readers).issubset(self.readers[block])]
+
     def is_patch_block(self, block: int) -> bool:
         return block < len(self.shard_centers)
 

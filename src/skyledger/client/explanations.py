@@ -1,0 +1,139 @@
+"""Builds the answer of `jobs why` from one query about whole blocks. `--json` prints it unchanged."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from typing import Literal
+
+import msgspec
+import numpy as np
+from pyroaring import BitMap
+
+from skyledger.client import lookup
+from skyledger.client.jobs import JobsClient
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.jobs import DONE_STATES, JobGroup, JobState
+
+MAX_EXPANDED_JOBS = 300_000  # About 0.2 s, and enough for the four median shards around a vertex.
+
+
+class Explanation(msgspec.Struct):
+    block: int
+    job_count: int
+    owner: str
+    epoch: int
+    state: JobState | Literal["mixed"]  # "mixed": the block has several states and was not expanded.
+    detail: str
+    exclusion_reason: str | None
+    detectors: list[int] = []
+    waits_for: list["Explanation"] = []  # Jobs of input blocks.
+
+
+async def explain_patch_job(client: JobsClient, graph: BlockGraph, block: int, job: int) -> list[Explanation]:
+    """The same query covers the input blocks, which saves a round trip if the job waits for them."""
+    groups = await _query_groups(
+        client, {block: BitMap([job])} | _select_all_jobs(graph, graph.inputs[block])
+    )
+    explanations = []
+    for group in groups[block]:
+        explanation = _convert_group(group)
+        for missing in group.missing_inputs:
+            # A block's done jobs are listed only if it has no others to wait for.
+            unfinished = [source for source in groups[missing.block] if source.state not in DONE_STATES]
+            for source in map(_convert_group, unfinished or groups[missing.block]):
+                source.detail = missing.transfer or source.detail
+                explanation.waits_for.append(source)
+        explanations.append(explanation)
+    return explanations
+
+
+async def explain_exposure(
+    client: JobsClient, expander: PlanExpander, exposure_id: int | str, detector: int | None = None
+) -> list[Explanation]:
+    """Finding a job's number expands its block, so that is done only where the answer depends on it."""
+    plan = expander.plan
+    index, detectors = lookup.find_exposure(plan, exposure_id), lookup.select_detectors(plan, detector)
+    blocks = expander.find_image_blocks(np.full(len(detectors), index), detectors)
+    groups = await _query_groups(client, _select_all_jobs(plan.graph, BitMap(blocks.tolist())))
+    ambiguous = [block for block in groups if len(groups[block]) > 1 or _quotes_failure(groups[block][0])]
+    job_detectors = {
+        block: lookup.find_block_jobs(expander, block, index, detectors)
+        for block in _limit_expansion(plan.graph, ambiguous)
+    }
+    explanations = [
+        _summarize_block(groups[block], detectors[blocks == block].tolist())
+        for block in groups
+        if block not in job_detectors
+    ]
+    failed_jobs: defaultdict[int, BitMap] = defaultdict(BitMap)
+    for block, by_job in job_detectors.items():
+        for group in groups[block]:
+            jobs = BitMap.deserialize(group.jobs) & BitMap(by_job)
+            if jobs and _quotes_failure(group):
+                failed_jobs[block] |= jobs
+            elif jobs:
+                explanations.append(_summarize_block([group], sorted(by_job[job] for job in jobs)))
+    for group in await client.explain_jobs(failed_jobs):
+        jobs = BitMap.deserialize(group.jobs)
+        explanations.append(_convert_group(group, sorted(job_detectors[group.block][job] for job in jobs)))
+    return sorted(explanations, key=lambda explanation: explanation.detectors)
+
+
+def _select_all_jobs(graph: BlockGraph, blocks: Iterable[int]) -> dict[int, BitMap]:
+    return {block: BitMap(range(graph.job_counts[block])) for block in blocks}
+
+
+async def _query_groups(client: JobsClient, jobs: dict[int, BitMap]) -> dict[int, list[JobGroup]]:
+    groups: dict[int, list[JobGroup]] = {block: [] for block in jobs}
+    for group in await client.explain_jobs(jobs):
+        groups[group.block].append(group)
+    return groups
+
+
+def _quotes_failure(group: JobGroup) -> bool:
+    """True if `group.detail` has the failure message of its first job, which may not be a requested one."""
+    return group.state == "exhausted" or "it failed with" in group.detail
+
+
+def _limit_expansion(graph: BlockGraph, blocks: list[int]) -> list[int]:
+    """Return the `blocks` that fit in MAX_EXPANDED_JOBS, and at least one, with interior blocks first."""
+    expanded = BitMap()
+    selected: list[int] = []
+    for block in sorted(blocks, key=lambda block: len(graph.readers[block])):
+        extended = expanded | BitMap(graph.list_common_inputs(graph.readers[block]))
+        job_count = sum(graph.job_counts[item] for item in extended)
+        if not selected or block in expanded or job_count <= MAX_EXPANDED_JOBS:
+            selected.append(block)
+            expanded = extended
+    return selected
+
+
+def _summarize_block(groups: list[JobGroup], detectors: list[int]) -> Explanation:
+    """Explain the jobs of `detectors`, which are among those of `groups`."""
+    explanation = _convert_group(groups[0], detectors)
+    if len(groups) > 1 or _quotes_failure(groups[0]):
+        job_counts: Counter[str] = Counter()
+        for group in groups:
+            job_counts[group.state] += len(BitMap.deserialize(group.jobs))
+        summary = ", ".join(f"{count:,} {state}" for state, count in job_counts.items())
+        explanation.detail = f"its block has {summary} job(s); pass --detector for one job's details"
+        explanation.state = "mixed" if len(job_counts) > 1 else explanation.state
+        if any(group.exclusion_reason != explanation.exclusion_reason for group in groups):
+            explanation.exclusion_reason = None
+            explanation.detail += " and exclusion"
+    elif explanation.state == "queued":
+        explanation.detail = f"at least {explanation.detail}"  # It counts up to the group's first job.
+    return explanation
+
+
+def _convert_group(group: JobGroup, detectors: Sequence[int] = ()) -> Explanation:
+    return Explanation(
+        block=group.block,
+        job_count=len(detectors or BitMap.deserialize(group.jobs)),
+        owner=group.owner,
+        epoch=group.epoch,
+        state=group.state,
+        detail=group.detail,
+        exclusion_reason=group.exclusion_reason,
+        detectors=list(detectors),
+    )

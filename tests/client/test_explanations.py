@@ -1,0 +1,49 @@
+import asyncio
+
+from pyroaring import BitMap
+
+from skyledger.client import explanations
+from skyledger.client.lookup import find_image_jobs
+from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.jobs import JobGroup
+
+
+class FakeJobsClient:
+    """Reports `done_jobs` as done and all other jobs as queued."""
+
+    def __init__(self, done_jobs):
+        self.done_jobs = done_jobs
+
+    async def explain_jobs(self, jobs):
+        groups = []
+        for block, selected in jobs.items():
+            done = selected & BitMap(item.job for item in self.done_jobs if item.block == block)
+            groups += [
+                JobGroup(block, subset.serialize(), "lyra", 1, state, "", None, [])
+                for state, subset in (("done", done), ("queued", selected - done))
+                if subset
+            ]
+        return groups
+
+
+def query_states(expander, done_jobs, detector=None):
+    client, exposure_id = FakeJobsClient(done_jobs), expander.plan.exposures.ids[0]
+    answer = asyncio.run(explanations.explain_exposure(client, expander, exposure_id, detector))
+    return {index: item.state for item in answer for index in item.detectors}
+
+
+def test_blocks_with_one_state_are_not_expanded(expander, monkeypatch):
+    monkeypatch.delattr(PlanExpander, "expand_image_block")
+    assert query_states(expander, []) == dict.fromkeys(range(189), "queued")
+
+
+def test_blocks_with_several_states_are_expanded_up_to_the_limit(expander, monkeypatch):
+    done_jobs = find_image_jobs(expander, expander.plan.exposures.ids[0])[::2]
+    expected = {detector: "queued" if detector % 2 else "done" for detector in range(189)}
+    assert query_states(expander, done_jobs) == expected
+
+    monkeypatch.setattr(explanations, "MAX_EXPANDED_JOBS", 0)
+    states = query_states(expander, done_jobs)
+    assert all(states[detector] in (state, "mixed") for detector, state in expected.items())
+    detector = next(detector for detector, state in states.items() if state == "mixed")
+    assert query_states(expander, done_jobs, detector) == {detector: expected[detector]}
