@@ -1,5 +1,6 @@
 import asyncio
 
+import numpy as np
 from pyroaring import BitMap
 
 from skyledger.client import explanations
@@ -26,8 +27,15 @@ class FakeJobsClient:
         return groups
 
 
+def select_exposure(expander):
+    """Return the id of the exposure that has jobs in the most blocks."""
+    ids, detectors = expander.plan.exposures.ids, np.arange(189)
+    blocks = (expander.find_image_blocks(np.full(189, index), detectors) for index in range(len(ids)))
+    return ids[np.argmax([len(set(item)) for item in blocks])]
+
+
 def query_states(expander, done_jobs, detector=None):
-    client, exposure_id = FakeJobsClient(done_jobs), expander.plan.exposures.ids[0]
+    client, exposure_id = FakeJobsClient(done_jobs), select_exposure(expander)
     answer = asyncio.run(explanations.explain_exposure(client, expander, exposure_id, detector))
     return {index: item.state for item in answer for index in item.detectors}
 
@@ -38,7 +46,7 @@ def test_blocks_with_one_state_are_not_expanded(expander, monkeypatch):
 
 
 def test_blocks_with_several_states_are_expanded_up_to_the_limit(expander, monkeypatch):
-    done_jobs = find_image_jobs(expander, expander.plan.exposures.ids[0])[::2]
+    done_jobs = find_image_jobs(expander, select_exposure(expander))[::2]
     expected = {detector: "queued" if detector % 2 else "done" for detector in range(189)}
     assert query_states(expander, done_jobs) == expected
 

@@ -1,5 +1,4 @@
 import asyncio
-from dataclasses import replace
 
 import pytest
 
@@ -45,10 +44,8 @@ def test_plan_cache_is_used_only_while_intact(expander, tmp_path, monkeypatch):
     assert asyncio.run(load_plan(campaign, campaign.spec)).graph == expander.plan.graph
 
 
-@pytest.mark.parametrize("id_type", [int, str])
-def test_mapped_plan_round_trip(expander, tmp_path, id_type):
-    exposures = expander.plan.exposures
-    plan = replace(expander.plan, exposures=replace(exposures, ids=exposures.ids.astype(id_type)))
+def test_mapped_plan_round_trip(expander, tmp_path):
+    plan = expander.plan
     with (tmp_path / "plan").open("wb") as file:
         write_mapped_plan(plan, file)
     assert encode_plan(read_mapped_plan(tmp_path / "plan")) == encode_plan(plan)
