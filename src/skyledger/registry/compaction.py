@@ -5,6 +5,7 @@ compacts to one only when no unaccepted block has rows before it.
 """
 
 import asyncio
+from itertools import takewhile
 
 from skyledger.protocol.work import Verdict
 from skyledger.raft.group import RaftGroup
@@ -28,10 +29,12 @@ async def run_compaction(group: RaftGroup[Verdict | None], machine: RegistryMach
             snapshot = machine.take_snapshot()
             snapshots.append((group.applied_index, snapshot))
             bytes_until_snapshot = max(MIN_BYTES_PER_SNAPSHOT, LOG_TO_SNAPSHOT_RATIO * len(snapshot))
-        first_needed = min(
-            (rows.log_index for rows in machine.iterate_rows()), default=group.applied_index + 1
-        )
-        if usable := [candidate for candidate in snapshots if candidate[0] < first_needed]:
+        if usable := list(takewhile(lambda candidate: not _has_rows_up_to(machine, candidate[0]), snapshots)):
             del snapshots[: len(usable)]
             await group.compact(*usable[-1])
         previous_log_bytes = group.log_bytes
+
+
+def _has_rows_up_to(machine: RegistryMachine, index: int) -> bool:
+    """The oldest block comes first, so this returns early while a site accepts nothing and its log grows."""
+    return any(rows.log_index <= index for rows in machine.iterate_rows())
