@@ -11,7 +11,7 @@ ValueT = TypeVar("ValueT")
 
 
 class Codec(Generic[ValueT]):
-    """One version byte, then the value. A `BitMap` is stored in its portable serialization."""
+    """An array of a one-byte version and the value. A `BitMap` is stored in its portable serialization."""
 
     def __init__(self, name: str, value_type: Any, version: int) -> None:
         self._name = name
@@ -20,12 +20,12 @@ class Codec(Generic[ValueT]):
         self._decoder = msgspec.msgpack.Decoder(value_type, dec_hook=lambda _, data: BitMap.deserialize(data))
 
     def encode(self, value: ValueT) -> bytes:
-        return bytes([self._version]) + self._encoder.encode(value)
+        return self._encoder.encode((self._version, value))
 
     def decode(self, data: bytes) -> ValueT:
-        if data[0] != self._version:
-            raise SkyledgerError(f"{self._name} has format version {data[0]}; expected {self._version}")
-        value: ValueT = self._decoder.decode(memoryview(data)[1:])
+        if data[1] != self._version:
+            raise SkyledgerError(f"{self._name} has format version {data[1]}; expected {self._version}")
+        value: ValueT = self._decoder.decode(memoryview(data)[2:])
         return value
 
 
