@@ -225,7 +225,7 @@ def main() -> None:
     add("--postgres-rows", type=float, default=40e6, help="limit for PostgreSQL, at about 900 bytes each")
     add("--batch-size", type=int, default=DETECTOR_COUNT, help="jobs per report and per COPY")
     add("--generators", type=int, default=4, help="processes that send reports")
-    add("--window", type=int, default=32, help="concurrent reports of each generator")
+    add("--window", type=int, default=128, help="concurrent reports of each generator")
     add("--postgres-clients", type=int, default=16, help="processes that send COPY")
     add("--no-sealing", action="store_true", help="stop the site's stores, to measure the log alone")
     add("--only", nargs="+", choices=("skyledger", "postgres"), help="contenders to run")

@@ -15,7 +15,7 @@ from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials, format_dns_name
 
 TLS_RECORD_BYTES = 16 << 10
-WRITE_BYTES = 256 << 10  # The unit of encryption: small enough to stay in the CPU cache.
+WRITE_BYTES = 2 << 20  # The unit of encryption. Each one must reacquire the GIL from other threads.
 
 
 class FrameStream(asyncio.Protocol, abc.ABC):
