@@ -31,7 +31,7 @@ average was 18 to 30 on 32 cores, so small differences are noise.
 The aim of 1 s at the 99th percentile is missed for patches on this machine. Imports take 0.2 to 0.35 s, reading and
 hashing the cached plan 0.04 s, decoding it 0.11 s and the geometry 0.04 s. I had planned to cache the decoded plan, but
 imports cost more. Disabling garbage collection took the median of nine alternating runs from 0.88 to 0.74 s.
-Without cached bytecode the imports took 0.58 s.
+Without cached bytecode the imports took 0.58 s. [Later changes](command-latency.md) halved these times.
 
 One trace with an empty cache took 1.08 s. Listing all 116,486 inputs of a deep patch took 23 s, and their digests
 reproduced its `input_digest`.
