@@ -10,7 +10,7 @@ from skyledger.handoff.coordinator import HoldCoordinator
 from skyledger.handoff.fetcher import Fetcher
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
-from skyledger.protocol.storage import HEARTBEAT_INTERVAL_S, SEND_HEARTBEAT, StoreHeartbeat
+from skyledger.protocol.storage import SEND_HEARTBEAT, StoreHeartbeat, compute_heartbeat_interval
 from skyledger.protocol.store import CACHE_DOCUMENT, HOLD_BLOCKS, HOLD_FILES, READ_LOCATIONS, SEAL_BLOCK
 from skyledger.protocol.trace import EXTRACT_ROWS
 from skyledger.release.service import ReleaseService
@@ -64,11 +64,13 @@ async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: D
         tasks.create_task(run_scrub(inventory, random))
         tasks.create_task(releases.evict_idle_plans())
         leader = LeaderClient(network, cluster.list_nodes(network.identity.site, Role.REGISTRY))
-        await _send_heartbeats(name, leader, inventory, receiver, fetcher, cleaner)
+        interval_s = compute_heartbeat_interval(len(cluster.sites[network.identity.site].stores))
+        await _send_heartbeats(name, interval_s, leader, inventory, receiver, fetcher, cleaner)
 
 
 async def _send_heartbeats(
     name: str,
+    interval_s: float,
     leader: LeaderClient,
     inventory: Inventory,
     receiver: FileReceiver,
@@ -92,4 +94,4 @@ async def _send_heartbeats(
             cleaner.apply_update(update)
             if update.blocks:
                 fetcher.cancel_refused()
-        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        await asyncio.sleep(interval_s)

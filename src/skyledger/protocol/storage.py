@@ -105,6 +105,12 @@ class RetentionUpdate(Message, frozen=True):
 
 
 HEARTBEAT_INTERVAL_S = 0.5
+MAX_HEARTBEATS_PER_S = 200  # Of all of a site's stores.
+
+
+def compute_heartbeat_interval(store_count: int) -> float:
+    return max(HEARTBEAT_INTERVAL_S, store_count / MAX_HEARTBEATS_PER_S)
+
 
 # Any registry node that is a voter answers READ_ROWS; only the leader answers SEND_HEARTBEAT.
 READ_ROWS = Method("registry.read_rows", RowsRequest, RowsReply, local_roles=(Role.STORE,))

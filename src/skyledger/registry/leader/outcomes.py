@@ -10,7 +10,7 @@ from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.validation import validate_outcome
 
 # Large reports wait here rather than in Raft's backlog, which would delay or refuse every other entry too.
-MAX_LARGE_REPORTS = 16
+MAX_LARGE_REPORTS = 8  # Together they fit the log's cache.
 LARGE_REPORT_BYTES = 256 << 10
 
 

@@ -8,11 +8,11 @@ import msgspec
 from skyledger.config.cluster import Role
 from skyledger.ledger import rules
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.storage import RetentionUpdate, StoreHeartbeat
+from skyledger.protocol.storage import RetentionUpdate, StoreHeartbeat, compute_heartbeat_interval
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
 
-STORE_TIMEOUT_S = 3.0
+MAX_HEARTBEAT_DELAY_S = 2.5
 # A store that restarts within this time costs no extra copies.
 REPLACE_COPIES_AFTER_S = 20.0
 MAX_CACHED_UPDATES = 16
@@ -22,6 +22,7 @@ class StoreMonitor:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
         self._heard_at = dict.fromkeys(context.cluster.list_nodes(context.site, Role.STORE), get_time())
+        self._timeout_s = compute_heartbeat_interval(len(self._heard_at)) + MAX_HEARTBEAT_DELAY_S
         self._heartbeats: dict[str, StoreHeartbeat] = {}
         # Most stores ask for the same few ranges of the ledger.
         self._get_update = lru_cache(MAX_CACHED_UPDATES)(self._build_update)
@@ -50,7 +51,7 @@ class StoreMonitor:
     def count_writable_stores(self) -> int:
         now = get_time()
         return sum(
-            heartbeat.is_writable and now - self._heard_at[store] <= STORE_TIMEOUT_S
+            heartbeat.is_writable and now - self._heard_at[store] <= self._timeout_s
             for store, heartbeat in self._heartbeats.items()
         )
 
