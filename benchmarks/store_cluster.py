@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, load_cluster, write_cluster
@@ -22,7 +23,7 @@ from skyledger.store.client import StoreClient
 from skyledger.testbed.links import Link, open_link
 from skyledger.testbed.ports import reserve_address
 
-SOURCE, TARGET = "lyra", "westhaven"
+SOURCE, TARGET, RELAY = "lyra", "westhaven", "northmoor"
 START_TIMEOUT_S = 60.0
 
 
@@ -35,9 +36,12 @@ class LocalStores:
 
 @contextlib.asynccontextmanager
 async def start_stores(
-    sites: Sequence[str], round_trip_ms: float = 150, mbit_s: float = 1000
+    sites: Sequence[str],
+    round_trip_ms: float = 150,
+    mbit_s: float = 1000,
+    link_caps: dict[str, float] | None = None,
 ) -> AsyncIterator[LocalStores]:
-    """Start three stores at each of `sites`, and no registry. The third site is down, so no detour helps."""
+    """Start three stores at each of `sites`, and no registry. Each site has its own cluster file."""
     async with contextlib.AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="skyledger-stores-")))
         cluster_path = directory / "cluster.toml"
@@ -47,8 +51,7 @@ async def start_stores(
 
         proxy = ProxyConfig((SOURCE, TARGET), *reserve_addresses(1))
         configs = {
-            site: SiteConfig(reserve_addresses(3), reserve_addresses(3))
-            for site in (SOURCE, TARGET, "northmoor")
+            site: SiteConfig(reserve_addresses(3), reserve_addresses(3)) for site in (SOURCE, TARGET, RELAY)
         }
         cluster = ClusterConfig(configs, (proxy,))
         write_cluster(cluster, cluster_path)
@@ -57,9 +60,14 @@ async def start_stores(
         link = await stack.enter_async_context(
             open_link(group, cluster, proxy, round_trip_ms=round_trip_ms, mbit_s=mbit_s)
         )
-        command = [*PYTHON_MODULE_COMMAND, "skyledger", "node", "store", "--cluster", str(cluster_path)]
-        names = [name for site in sites for name in cluster.list_nodes(site, Role.STORE)]
-        processes = [group.add_process(name, [*command, "--name", name]) for name in names]
+        processes = []
+        for site in sites:
+            site_config = msgspec.structs.replace(configs[site], link_mbit_s=(link_caps or {}).get(site))
+            site_path = directory / f"{site}.toml"
+            write_cluster(ClusterConfig(configs | {site: site_config}, (proxy,)), site_path)
+            command = [*PYTHON_MODULE_COMMAND, "skyledger", "node", "store", "--cluster", str(site_path)]
+            names = cluster.list_nodes(site, Role.STORE)
+            processes += [group.add_process(name, [*command, "--name", name]) for name in names]
         for process in processes:
             process.start()
             stack.callback(process.check_exit)

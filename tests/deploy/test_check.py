@@ -9,6 +9,7 @@ import pytest
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.deploy.check import ClusterChecker
 from skyledger.net import certificates
+from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.rpc import Identity
 from skyledger.node.diagnostics import Diagnostics
 from skyledger.protocol.deployment import DESCRIBE_NODE
@@ -25,6 +26,7 @@ def start_cluster(directory):
     for name, node in CLUSTER.nodes.items():
         network = fabric.connect(name, Identity(node.site, node.role))
         Diagnostics(name, CLUSTER, directory, network, SimulatedDisk()).register_handlers()
+        network.register_handler(RESERVE_LINK, LinkArbiter(CLUSTER).reserve_link)
     network = fabric.connect("operator", Identity("a", Role.OPERATOR))
     return fabric, ClusterChecker(CLUSTER, directory, network, Random(0))
 
@@ -73,6 +75,7 @@ def test_measured_bandwidth_is_near_the_cap(tmp_path, monkeypatch):
         return source != "c-store-0"
 
     monkeypatch.setattr(Diagnostics, "_can_connect_directly", can_connect_directly)
+    monkeypatch.setitem(CLUSTER.sites, "a", SiteConfig((), ("a:1",), link_mbit_s={"b": 10}))
 
     async def run():
         fabric, checker = start_cluster(tmp_path)
@@ -81,7 +84,8 @@ def test_measured_bandwidth_is_near_the_cap(tmp_path, monkeypatch):
         return await checker.check_cluster(1)
 
     report = run_simulation(run())
-    assert [link.measurement.mbit_s for link in report.links] == [pytest.approx(40, rel=0.15)] * 6
+    rates = sorted(link.measurement.mbit_s for link in report.links)
+    assert rates == pytest.approx([10, 10, 40, 40, 40, 40], rel=0.15)
     assert [link.measurement.round_trip_ms for link in report.links] == [pytest.approx(150, rel=0.15)] * 6
     assert [problem.subjects for problem in report.problems] == [
         ["c-store-0>a-store-0", "c-store-0>b-store-0"]

@@ -64,7 +64,7 @@ def show_status(
 def show_transfers(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH, site: SiteOption = None, as_json: JsonOption = False
 ) -> None:
-    """Show each link's backlog and traffic, and the transfers that hold up the most jobs."""
+    """Show each link's cap, backlog and traffic, and the transfers that hold up the most jobs."""
 
     async def get_status() -> Status:
         async with open_operator(cluster_path, site) as client:
@@ -78,10 +78,13 @@ def show_transfers(
     }
     stragglers = sorted((item for status in sites.values() for item in status.slow_transfers), reverse=True)
     stale_sites = [name for name, status in sites.items() if status.stale]
+    caps = {name: status.link_mbit_s for name, status in sites.items()}
     if as_json:
-        print_json({"links": links, "stragglers": stragglers, "stale_sites": stale_sites})
+        print_json(
+            {"links": links, "link_mbit_s": caps, "stragglers": stragglers, "stale_sites": stale_sites}
+        )
         return
-    _print_transfers(links, stragglers)
+    _print_transfers(links, caps, stragglers)
     for name in stale_sites:
         print(f"STALE: the figures for links to {name} are {sites[name].age_s:.0f} s old")
 
@@ -141,11 +144,22 @@ def describe_site_state(site: SiteStatus) -> str:
     return ", ".join(filter(None, (site.drain, "fenced" * site.fenced, "paused" * site.paused, contact)))
 
 
-def _print_transfers(links: dict[str, dict[str, int]], stragglers: list[Transfer]) -> None:
+def _format_cap(link: str, caps: dict[str, dict[str, float]]) -> str:
+    """Return the lower of the two sites' caps, and the site that set it."""
+    ends = link.split(">")
+    limits = [(caps[site][peer], site) for site, peer in (ends, ends[::-1]) if peer in caps[site]]
+    return "{:g} Mbit/s ({})".format(*min(limits)) if limits else "none"
+
+
+def _print_transfers(
+    links: dict[str, dict[str, int]], caps: dict[str, dict[str, float]], stragglers: list[Transfer]
+) -> None:
     kinds = ("backlog", "input", "frontier", "manifest", "published", "repeated")
-    table = _create_table("link", *kinds)
+    table = _create_table("link", *kinds, "cap")
     for link, counters in sorted(links.items()):
-        table.add_row(link, *(format_bytes(counters[f"{kind}_bytes"]) for kind in kinds))
+        table.add_row(
+            link, *(format_bytes(counters[f"{kind}_bytes"]) for kind in kinds), _format_cap(link, caps)
+        )
     console.print(table)
     for item in stragglers:
         print(

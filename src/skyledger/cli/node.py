@@ -24,8 +24,8 @@ from skyledger.cli.common import (
 from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
-from skyledger.node.addresses import watch_addresses
 from skyledger.node.diagnostics import Diagnostics
+from skyledger.node.reloading import watch_cluster_file
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 from skyledger.system.logs import configure_logging
@@ -182,7 +182,7 @@ def _serve_node(
             if as_json:
                 print_json({"name": name, "site": identity.site, "role": identity.role, "pid": os.getpid()})
             logging.getLogger(__name__).info("%s started", name)
-            watcher = asyncio.create_task(watch_addresses(cluster, cluster_path))
+            watcher = asyncio.create_task(watch_cluster_file(cluster, cluster_path))
             try:
                 await run_node(network)
             finally:

@@ -15,7 +15,7 @@ from skyledger.cli.common import (
 from skyledger.config.cluster import load_cluster
 from skyledger.config.hosts import split_address
 from skyledger.deploy.replacement import check_node_is_down, validate_replacement, write_address
-from skyledger.node.addresses import RELOAD_INTERVAL_S
+from skyledger.node.reloading import RELOAD_INTERVAL_S
 from skyledger.system.errors import InputError
 
 app = typer.Typer(name="cluster")

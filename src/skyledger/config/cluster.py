@@ -2,23 +2,24 @@
 
 import enum
 import hashlib
-import re
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
+import tomlkit
 
 from skyledger.config.hosts import expand_ranges, split_address, validate_address, validate_host
 from skyledger.config.loading import load_toml
 from skyledger.config.pipeline import AllowedPipeline
+from skyledger.config.schema import SITE_NAME, SITE_NAME_RULE
 from skyledger.system.errors import InputError
 
 SITE_COUNT = 3
 REGISTRY_NODE_COUNTS = (3, 5)
 MIN_PACK_COPIES = 2
 
-_SITE_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,31}")  # No "-": it separates the parts of a node name.
+LinkCap = Annotated[float, msgspec.Meta(ge=1, le=1e9)]  # Mbit/s
 
 
 class Role(enum.StrEnum):
@@ -56,6 +57,7 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     registry: tuple[str, ...]  # "host:port" of each node
     stores: tuple[str, ...]
     pack_copies: int | None = None
+    link_mbit_s: LinkCap | dict[str, LinkCap] | None = None  # For each direction. A table is by peer site.
     allowed_pipelines: tuple[AllowedPipeline, ...] = ()  # What workers may run, besides the synthetic one.
     pipeline_path: str | None = None  # A directory of pipeline modules, relative to the cluster file.
     workers: tuple[WorkerGroup, ...] = ()
@@ -108,6 +110,14 @@ class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
         config = self.sites[site]
         return config.pack_copies or (3 if len(config.stores) >= 5 else 2)
 
+    def get_link_cap(self, site: str, peer_site: str) -> float | None:
+        """Return the Mbit/s of bulk data that `site` allows to `peer_site`, and from it."""
+        caps = None if peer_site == site else self.sites[site].link_mbit_s
+        return caps.get(peer_site) if isinstance(caps, dict) else caps
+
+    def get_link_caps(self, site: str) -> dict[str, float]:
+        return {peer_site: cap for peer_site in self.sites if (cap := self.get_link_cap(site, peer_site))}
+
     def compute_digest(self) -> str:
         """Cover what all copies of the file must agree on. The other keys are each site's own settings."""
         shared = [self.nodes, [self.get_pack_copies(site) for site in self.sites]]
@@ -135,7 +145,7 @@ def load_cluster(path: str | Path) -> ClusterConfig:
 
 
 def write_cluster(cluster: ClusterConfig, path: str | Path) -> None:
-    Path(path).write_bytes(msgspec.toml.encode(cluster))
+    Path(path).write_text(tomlkit.dumps(msgspec.json.decode(msgspec.json.encode(cluster))), encoding="utf-8")
 
 
 def _expand_site(key: str, config: SiteConfig) -> SiteConfig:
@@ -163,12 +173,15 @@ def _validate_sites(cluster: ClusterConfig) -> None:
         raise ValueError(f"sites: names must differ in more than letter case, got {', '.join(cluster.sites)}")
     for site, config in cluster.sites.items():
         key, store_count = f"sites.{site}", len(config.stores)
-        if not _SITE_NAME.fullmatch(site):
-            raise ValueError(f"{key}: a site name is a letter and up to 31 letters, digits or underscores")
+        if not SITE_NAME.fullmatch(site):
+            raise ValueError(f"{key}: {SITE_NAME_RULE}")
         if len(config.registry) not in REGISTRY_NODE_COUNTS:
             raise ValueError(f"{key}.registry: expected 3 or 5 addresses, got {len(config.registry)}")
         if store_count < MIN_PACK_COPIES:
             raise ValueError(f"{key}.stores: expected {MIN_PACK_COPIES} or more addresses, got {store_count}")
+        for peer_site in config.link_mbit_s if isinstance(config.link_mbit_s, dict) else ():
+            if peer_site == site or peer_site not in cluster.sites:
+                raise ValueError(f"{key}.link_mbit_s: {peer_site!r} is not one of the other sites")
         if config.pack_copies is not None and not MIN_PACK_COPIES <= config.pack_copies <= store_count:
             raise ValueError(
                 f"{key}.pack_copies: expected {MIN_PACK_COPIES} to {store_count} (the number of stores), "

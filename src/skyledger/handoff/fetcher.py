@@ -8,6 +8,7 @@ from functools import partial
 from skyledger.config.cluster import ClusterConfig
 from skyledger.handoff.link import InboundLink
 from skyledger.handoff.queue import Download
+from skyledger.net.caps import Direction, create_budgets
 from skyledger.net.rpc import Network
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import Purpose, Sourcing
@@ -43,9 +44,14 @@ class Fetcher:
         self._receiver = receiver
         self._transfers: dict[FileRef, _Transfer] = {}
         sites = [site for site in cluster.sites if site != network.identity.site]
+        budgets = create_budgets(network, cluster, Direction.RECEIVE)
         self.links = {
             site: InboundLink(
-                tasks, network, receiver, next((other for other in sites if other != site), None)
+                tasks,
+                network,
+                receiver,
+                budgets[site],
+                next((other for other in sites if other != site), None),
             )
             for site in sites
         }

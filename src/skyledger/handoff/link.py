@@ -9,10 +9,11 @@ from itertools import zip_longest
 
 from skyledger.handoff.queue import Download, Extent
 from skyledger.handoff.scheduler import LinkScheduler, Request
-from skyledger.net.rpc import Network, RpcError
+from skyledger.net.caps import LinkBudget
+from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import LinkCounters, Purpose
-from skyledger.protocol.store import FIRST_BULK_LANE, READ_RANGES, FileRanges, FileState, Piece
+from skyledger.protocol.store import FETCH_RANGES, FIRST_BULK_LANE, FileRanges, FileState, Piece
 from skyledger.store.receiver import FileReceiver
 from skyledger.system.clock import get_time, wait_for_event
 
@@ -27,11 +28,17 @@ CONNECT_RETRY_DELAYS_S = (0.0, 0.5, 1.0, 2.0, 4.0, 8.0)
 
 class InboundLink:
     def __init__(
-        self, tasks: asyncio.TaskGroup, network: Network, receiver: FileReceiver, detour_site: str | None
+        self,
+        tasks: asyncio.TaskGroup,
+        network: Network,
+        receiver: FileReceiver,
+        budget: LinkBudget,
+        detour_site: str | None,
     ) -> None:
         self._tasks = tasks
         self._network = network
         self._receiver = receiver
+        self._budget = budget
         self._scheduler = LinkScheduler(detour_site)
         self._results: dict[Download, asyncio.Future[bool]] = {}
         self._counters: Counter[str] = Counter()  # By field of `LinkCounters`.
@@ -77,7 +84,7 @@ class InboundLink:
                     sent_at = get_time()
                     await self._network.call(
                         store,
-                        READ_RANGES,
+                        FETCH_RANGES,
                         [],
                         timeout_s=CONNECT_TIMEOUT_S,
                         lane=FIRST_BULK_LANE,
@@ -98,8 +105,17 @@ class InboundLink:
                 next_tick_at = now + TICK_INTERVAL_S
                 self._check_timeouts(now)
             if self._unwritten_bytes < MAX_UNWRITTEN_BYTES:
-                for request in self._scheduler.plan_requests(now, self._counters["backlog_bytes"]):
-                    self._tasks.create_task(self._send_request(request))
+                await self._start_requests(now)
+
+    async def _start_requests(self, now: float) -> None:
+        """Chunks wait for this site's cap in the priority queue, where no request timer runs."""
+        backlog_bytes = self._counters["backlog_bytes"]
+        for request in self._scheduler.plan_requests(now, backlog_bytes, self._budget.get_credit()):
+            self._budget.spend_credit(request.size)
+            self._tasks.create_task(self._send_request(request))
+        if required_bytes := self._scheduler.required_credit_bytes:
+            await self._budget.wait_for_credit(required_bytes, TICK_INTERVAL_S)
+            self._wakeup.set()
 
     def _check_timeouts(self, now: float) -> None:
         self._scheduler.hedge_requests(now)
@@ -115,7 +131,7 @@ class InboundLink:
         try:
             reply = await self._network.call(
                 request.store,
-                READ_RANGES,
+                FETCH_RANGES,
                 ranges,
                 timeout_s=REQUEST_TIMEOUT_S,
                 lane=request.lane,
@@ -123,9 +139,15 @@ class InboundLink:
             )
         except RpcError as error:
             logger.debug("a read from %s failed: %s", request.store, error)
-            self._handle_failure(request)
+            if error.code == ErrorCode.THROTTLED:
+                self.is_down = False
+                self._scheduler.record_throttling(get_time(), request)
+                self._wakeup.set()
+            else:
+                self._handle_failure(request)
         else:
-            await self._handle_reply(request, reply)
+            self._scheduler.is_sender_capped |= reply.was_delayed
+            await self._handle_reply(request, reply.results)
 
     def _handle_failure(self, request: Request) -> None:
         self._scheduler.record_failure(get_time(), request)

@@ -75,15 +75,18 @@ class DownloadQueue:
                     self._heaps[purpose], (-priority, download.sequence, next(self._sequences), download)
                 )
 
+    def list_waiting_purposes(self) -> list[Purpose]:
+        for heap in self._heaps.values():
+            while heap and not heap[0][-1].unrequested_chunks:
+                heapq.heappop(heap)
+        return [purpose for purpose, heap in self._heaps.items() if heap]
+
     def take_extent(self, max_bytes: int, get_load: Callable[[Download], int]) -> Extent | None:
         """Remove and return the most urgent chunks. `max_bytes` is at least one chunk.
 
         `get_load` returns the bytes in flight from the store that would serve a download.
         """
-        for heap in self._heaps.values():
-            while heap and not heap[0][-1].unrequested_chunks:
-                heapq.heappop(heap)
-        waiting = [purpose for purpose, heap in self._heaps.items() if heap]
+        waiting = self.list_waiting_purposes()
         if not waiting:
             return None
         is_contended = waiting[:2] == [Purpose.INPUT, Purpose.CHECKPOINT]

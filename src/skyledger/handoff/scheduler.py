@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from skyledger.handoff.detour import DetourPolicy
 from skyledger.handoff.queue import Download, DownloadQueue, Extent
 from skyledger.handoff.sources import SourceTable
-from skyledger.handoff.window import Window, WindowState
+from skyledger.handoff.window import MIN_WINDOW_BYTES, Window, WindowState
 
 # Counts the cost of a file on disk and on the wire, and keeps a request under MAX_REQUEST_FILES.
 MIN_EXTENT_BYTES = 2048
@@ -35,6 +35,9 @@ class LinkScheduler:
         self._detour = DetourPolicy()
         self.detour_site = detour_site
         self._failing_since = math.inf  # The first failure after the last reply.
+        self._credit_bytes = math.inf
+        self.required_credit_bytes = 0  # For the next request, if only this site's cap prevents it.
+        self.is_sender_capped = False  # The sender's cap has delayed a request since `plan_requests`.
 
     def record_round_trip(self, via_site: str | None, latency_s: float) -> None:
         self.windows[via_site].record_round_trip(latency_s)
@@ -48,16 +51,21 @@ class LinkScheduler:
     def reset_silence(self) -> None:
         self._failing_since = math.inf
 
-    def plan_requests(self, now: float, backlog_bytes: int) -> list[Request]:
-        """Fill the windows with the most urgent chunks."""
+    def plan_requests(self, now: float, backlog_bytes: int, credit_bytes: float = math.inf) -> list[Request]:
+        """Fill the windows with the most urgent chunks, up to `credit_bytes` in all."""
+        self._credit_bytes, self.required_credit_bytes = credit_bytes, 0
         routes = [self.detour_site, None] if self.detour_site and self._detour.is_enabled else [None]
-        requests = [request for via_site in routes for request in self._fill_window(now, via_site)]
+        requests = [
+            request for via_site in routes for request in self._fill_window(now, via_site, backlog_bytes)
+        ]
         direct = self.windows[None]
         is_saturated = direct.get_free_bytes() < direct.get_request_bytes()
-        self._detour.update_choice(now, backlog_bytes, is_saturated=is_saturated)
+        is_capped = self.is_sender_capped or self.required_credit_bytes > 0
+        self._detour.update_choice(now, backlog_bytes, is_saturated=is_saturated and not is_capped)
+        self.is_sender_capped = False
         return requests
 
-    def _fill_window(self, now: float, via_site: str | None) -> list[Request]:
+    def _fill_window(self, now: float, via_site: str | None, backlog_bytes: int) -> list[Request]:
         window = self.windows[via_site]
         request_bytes = window.get_request_bytes()
         requests: list[Request] = []
@@ -69,8 +77,10 @@ class LinkScheduler:
         def get_load(download: Download) -> int:
             return self.sources[choose_store(download)].in_flight_bytes
 
-        while window.get_free_bytes() >= request_bytes and (
-            extent := self.queue.take_extent(request_bytes, get_load)
+        while (
+            window.get_free_bytes() >= request_bytes
+            and self._check_credit(request_bytes, backlog_bytes)
+            and (extent := self.queue.take_extent(request_bytes, get_load))
         ):
             store = choose_store(extent.download)
             size = max(extent.size, MIN_EXTENT_BYTES)
@@ -82,6 +92,7 @@ class LinkScheduler:
             request.size += size
             window.in_flight_bytes += size
             self.sources[store].in_flight_bytes += size
+            self._credit_bytes -= size
         for request in requests:
             source = self.sources[request.store]
             request.lane = source.choose_lane(via_site, request_bytes)
@@ -90,6 +101,16 @@ class LinkScheduler:
             source.lane_bytes[via_site, request.lane] += request.size
             self.requests[request] = None
         return requests
+
+    def _check_credit(self, request_bytes: int, backlog_bytes: int) -> bool:
+        """Return whether the credit covers the next request. If not, set `required_credit_bytes`."""
+        if self._credit_bytes >= request_bytes:
+            return True
+        unrequested_bytes = backlog_bytes - sum(window.in_flight_bytes for window in self.windows.values())
+        required_bytes = min(request_bytes, max(unrequested_bytes, MIN_EXTENT_BYTES))
+        if self._credit_bytes < required_bytes and self.queue.list_waiting_purposes():
+            self.required_credit_bytes = required_bytes
+        return self._credit_bytes >= required_bytes
 
     def hedge_requests(self, now: float) -> None:
         """Queue the chunks of overdue requests again, for another replica. The first reply wins."""
@@ -112,6 +133,15 @@ class LinkScheduler:
         if request.is_on_open_lane and reply_bytes:
             window = self.windows[request.via_site]
             window.record_reply(now, now - request.sent_at, request.size, request.window_state)
+
+    def record_throttling(self, now: float, request: Request) -> None:
+        """The sender's cap rejected `request`. Queue its chunks again, and keep fewer requests waiting."""
+        self.record_reply(now, request, 0)
+        self.is_sender_capped = True
+        window = self.windows[request.via_site]
+        window.size = max(window.size - request.size, MIN_WINDOW_BYTES)
+        for extent in request.extents:
+            self.queue.requeue_chunks(extent.download, extent.chunks)
 
     def record_failure(self, now: float, request: Request) -> None:
         self._release_request(request)

@@ -92,6 +92,7 @@ def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) 
         slot_seconds=report.slot_seconds or SlotUsage(),
         inbound_links=report.inbound_links,
         slow_transfers=report.slow_transfers,
+        link_mbit_s=report.link_mbit_s,
     )
 
 

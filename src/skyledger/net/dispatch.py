@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from skyledger.net.codec import decode_body, encode_body, encode_error
 from skyledger.net.frames import Frame, FrameKind
+from skyledger.net.limited_log import RateLimitedLog
 from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError
 
 logger = logging.getLogger(__name__)
@@ -18,6 +19,7 @@ MethodTable = dict[bytes, tuple[Method[Any, Any], Callable[[Identity, Any], Resu
 class Dispatcher:
     def __init__(self, site: str) -> None:
         self._site = site
+        self._drop_log = RateLimitedLog(logger)
         self.handlers: MethodTable[Awaitable[Any]] = {}
         self.receivers: MethodTable[None] = {}
 
@@ -41,7 +43,9 @@ class Dispatcher:
         try:
             self._invoke_method(self.receivers, caller, frame)
         except RpcError as error:
-            logger.warning("dropped a one-way message from %s-%s: %s", caller.site, caller.role, error)
+            # A starting node listens before it has registered its receivers.
+            log = self._drop_log.log_warning if frame.name in self.receivers else logger.debug
+            log("dropped a one-way message from %s-%s: %s", caller.site, caller.role, error)
         except Exception:
             logger.exception("receiver of %s failed", frame.name.decode())
 

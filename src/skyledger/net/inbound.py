@@ -10,6 +10,7 @@ from skyledger.net import liveness
 from skyledger.net.codec import encode_error
 from skyledger.net.dispatch import Dispatcher
 from skyledger.net.frames import Frame, FrameError, FrameKind
+from skyledger.net.limited_log import RateLimitedLog
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.net.stream import FrameStream
@@ -34,6 +35,7 @@ class ServerState:
     relay: Relay
     tasks: TaskSet
     connections: set["InboundConnection"] = field(default_factory=set)
+    rejection_log: RateLimitedLog = field(default_factory=lambda: RateLimitedLog(logger))
 
     def close_connections(self, reason: str, *, inactive_since: float) -> None:
         for connection in list(self.connections):
@@ -96,7 +98,8 @@ class InboundConnection(FrameStream):
             self._pause_timer.cancel()
 
     def _reject_peer(self, error: ssl.SSLError | FrameError) -> None:
-        logger.warning("closing the connection from %s: %s", self.transport.get_extra_info("peername"), error)
+        address = self.transport.get_extra_info("peername")
+        self._server.rejection_log.log_warning("closing the connection from %s: %s", address, error)
         if isinstance(error, FrameError):  # The response lets a client of another version report ours.
             self.write_frame(FrameKind.ERROR, body=encode_error(RpcError(ErrorCode.INVALID, str(error))))
             self._flush_queue()
@@ -135,13 +138,17 @@ class InboundConnection(FrameStream):
         self.write_frame(kind, frame.call_id, b"", body)
 
     async def _open_tunnel(self, frame: Frame) -> None:
+        assert self.peer is not None
+        target = frame.name.decode(errors="replace")
         try:
-            target_transport = await self._server.relay.connect_target(frame.name.decode(errors="replace"))
+            target_transport = await self._server.relay.connect_target(target)
         except RpcError as error:
             self.write_frame(FrameKind.ERROR, frame.call_id, body=encode_error(error))
         else:
             self.write_frame(FrameKind.REPLY, frame.call_id)
-            self._server.relay.splice_transports(self.detach_transport(), target_transport)
+            self._server.relay.splice_transports(
+                self.detach_transport(), self.peer.site, target_transport, target
+            )
 
     def _repeat_keepalive(self) -> None:
         if not self._is_writing_paused:  # The client is waiting for this node, so it is not idle.

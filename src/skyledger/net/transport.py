@@ -55,7 +55,7 @@ class TlsNetwork:
         connector = Connector(cluster, self.identity.site, name)
         self._dialer = Dialer(cluster, credentials, connector)
         self._dispatcher = Dispatcher(self.identity.site)
-        relay = Relay(cluster, self.identity, connector)
+        relay = Relay(cluster, self, connector)
         self._server = ServerState(credentials, self._dispatcher, relay, self._tasks)
         self._channels: dict[tuple[str, int, str | None], Channel] = {}
         self._create_sender = partial(TlsNetwork, cluster, credentials, name)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from skyledger.config.cluster import ClusterConfig
+from skyledger.net.caps import Direction, create_budgets
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.net.sockets import Connector, DialError
 from skyledger.net.tls import get_certificate_path
@@ -49,6 +50,8 @@ class Diagnostics:
         self._get_problem = get_problem
         self._build_id = compute_build_id()  # At the start, because an upgrade changes the files.
         self._measurement_lock = asyncio.Lock()
+        self._send_budgets = create_budgets(network, cluster, Direction.SEND)
+        self._receive_budgets = create_budgets(network, cluster, Direction.RECEIVE)
 
     def register_handlers(self) -> None:
         self._network.register_handler(DESCRIBE_NODE, self._describe_node)
@@ -66,9 +69,10 @@ class Diagnostics:
             problem=self._get_problem(),
         )
 
-    async def _read_padding(self, _caller: Identity, size: int) -> bytes:
+    async def _read_padding(self, caller: Identity, size: int) -> bytes:
         if not 0 <= size <= PADDING_BYTES:
             raise RpcError(ErrorCode.INVALID, f"size = {size} must be from 0 to {PADDING_BYTES}")
+        await self._send_budgets[caller.site].acquire_credit(size)
         return bytes(size)
 
     async def _measure_link(self, _caller: Identity, source: str) -> LinkMeasurement:
@@ -101,7 +105,8 @@ class Diagnostics:
             byte_count = 0
             async with window:
                 while get_time() < end_time:
-                    await self._time_call(source, lane, PADDING_BYTES)
+                    if not await self._fetch_padding(source, lane):
+                        continue
                     window.release()  # Each reply admits another reader, so a slow link gets no long queue.
                     byte_count += PADDING_BYTES if start_time <= get_time() < end_time else 0
             return byte_count
@@ -109,6 +114,17 @@ class Diagnostics:
         windows = {lane: asyncio.Semaphore(1) for lane in MEASUREMENT_LANES}
         readers = [read_repeatedly(*entry) for entry in windows.items() for _ in range(CALLS_PER_LANE)]
         return sum(await asyncio.gather(*readers)) / MEASUREMENT_S
+
+    async def _fetch_padding(self, source: str, lane: int) -> bool:
+        """Return False if the link cap of either site rejects the read."""
+        try:
+            await self._receive_budgets[self._cluster.nodes[source].site].acquire_credit(PADDING_BYTES)
+            await self._time_call(source, lane, PADDING_BYTES)
+        except RpcError as error:
+            if error.code != ErrorCode.THROTTLED:
+                raise
+            return False
+        return True
 
     async def _time_call(self, source: str, lane: int, size: int) -> float:
         started_at = time.time()  # The event loop's clock has a resolution of 1 ms.

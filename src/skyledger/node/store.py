@@ -8,6 +8,7 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.handoff.blocks import BlockCoordinator
 from skyledger.handoff.coordinator import HoldCoordinator
 from skyledger.handoff.fetcher import Fetcher
+from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.protocol.storage import SEND_HEARTBEAT, StoreHeartbeat, compute_heartbeat_interval
@@ -47,7 +48,8 @@ async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: D
         cleaner = Cleaner(inventory, receiver, pack_lists)
         fetcher = Fetcher(tasks, cluster, network, inventory, receiver)
         coordinator = HoldCoordinator(tasks, name, client.peers, inventory, receiver, fetcher)
-        FileServer(inventory, receiver).register_handlers(network)
+        FileServer(network, cluster, inventory, receiver).register_handlers(network)
+        network.register_handler(RESERVE_LINK, LinkArbiter(cluster).reserve_link)
         network.register_handler(HOLD_FILES, coordinator.hold_files)
         network.register_handler(HOLD_BLOCKS, BlockCoordinator(client, pack_lists).hold_blocks)
         network.register_handler(SEAL_BLOCK, BlockSealer(tasks, network, client).seal_block)

@@ -70,6 +70,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     slot_seconds: SlotUsage
     inbound_links: dict[str, dict[str, int]]  # `LinkCounters` fields, by source site.
     slow_transfers: tuple[Transfer, ...] = ()  # The worst few inbound ones.
+    link_mbit_s: dict[str, float] = msgspec.field(default_factory=dict)  # The site's caps, by peer site.
     refused_workers: tuple[RefusedWorkers, ...] = ()
 
 

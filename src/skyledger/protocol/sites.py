@@ -42,6 +42,7 @@ class SiteReport(Message, frozen=True):
     slot_seconds: SlotUsage | None = None
     inbound_links: dict[str, dict[str, int]] = msgspec.field(default_factory=dict)
     slow_transfers: tuple[Transfer, ...] = ()
+    link_mbit_s: dict[str, float] = msgspec.field(default_factory=dict)
 
 
 class AgedReport(Message, frozen=True):

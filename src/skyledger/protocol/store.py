@@ -38,6 +38,11 @@ class FileRanges(Message, frozen=True):
     sizes: list[int]
 
 
+class FetchReply(Message, frozen=True):
+    results: list[bytes | FileState]
+    was_delayed: bool  # By the sender's link cap, which also applies to a detour.
+
+
 class CheckReply(Message, frozen=True):
     states: list[FileState]
     # None until the store has its first `RetentionUpdate`: it cannot tell ABSENT from REFUSED before.
@@ -71,6 +76,9 @@ _REMOTE_READERS = (Role.STORE, Role.REGISTRY, Role.OPERATOR)
 PUT_PIECES = Method("store.put", list[Piece], list[FileState], (Role.WORKER, Role.STORE, Role.OPERATOR))
 # For each `FileRanges`: its ranges concatenated, or the reason why the store cannot read them.
 READ_RANGES = Method("store.read", list[FileRanges], list[bytes | FileState], _ALL_ROLES, _REMOTE_READERS)
+FETCH_RANGES = Method(
+    "store.fetch", list[FileRanges], FetchReply, remote_roles=(Role.STORE,)
+)  # For handoffs.
 CHECK_FILES = Method("store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMOTE_READERS)
 READ_LOCATIONS = Method("store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES)
 CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES)

@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from skyledger.config.cluster import ClusterConfig
+from skyledger.net.caps import Direction, create_budgets
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES
@@ -33,6 +34,7 @@ class StorePeers:
         self.cluster = cluster
         self.site = network.identity.site
         self.placements = {site: Placement(cluster, site) for site in cluster.sites}
+        self.receive_budgets = create_budgets(network, cluster, Direction.RECEIVE)
         self._backoffs: dict[str, _Backoff] = {}
         self._full_until: dict[str, float] = {}
         self.avoided_site: str | None = None  # Known to be down, which saves a timeout on each of its stores.

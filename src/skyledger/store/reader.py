@@ -1,5 +1,6 @@
 """Reads byte ranges from whichever store has a copy."""
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import cycle
@@ -16,6 +17,7 @@ REQUEST_BYTES = 4 << 20
 RANGE_OVERHEAD_BYTES = 16  # Bounds the size of a request for many tiny ranges.
 PIPELINE_DEPTH = 8
 READ_TIMEOUT_S = 120.0
+MAX_THROTTLED_ATTEMPTS = 3600  # A capped store delays each attempt by a second.
 
 
 @dataclass(slots=True)
@@ -109,10 +111,17 @@ class RangeReader:
 
     async def _read_batch(self, store: str, batch: list[_Read]) -> bool:
         """Return whether `store` answered."""
-        is_local = self._peers.cluster.nodes[store].site == self._peers.site
-        lane = FIRST_BULK_LANE if is_local else next(self._remote_lanes)
+        site = self._peers.cluster.nodes[store].site
+        lane = FIRST_BULK_LANE if site == self._peers.site else next(self._remote_lanes)
         request = [read.ranges for read in batch]
-        reply = await self._peers.call_store(store, READ_RANGES, request, timeout_s=READ_TIMEOUT_S, lane=lane)
+        if (budget := self._peers.receive_budgets[site]).is_capped:
+            await budget.acquire_credit(sum(sum(ranges.sizes) for ranges in request), timeout_s=math.inf)
+        for _ in range(MAX_THROTTLED_ATTEMPTS):
+            reply = await self._peers.call_store(
+                store, READ_RANGES, request, timeout_s=READ_TIMEOUT_S, lane=lane
+            )
+            if not isinstance(reply, RpcError) or reply.code != ErrorCode.THROTTLED:
+                break
         if isinstance(reply, RpcError):
             return False
         for read, data in zip(batch, reply, strict=True):

@@ -2,18 +2,21 @@
 
 import operator
 
-from skyledger.config.cluster import Role
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.caps import Direction, create_budgets
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.store import (
     CHECK_FILES,
     CHUNK_BYTES,
+    FETCH_RANGES,
     MAX_READ_BYTES,
     MAX_REQUEST_FILES,
     PACK_KINDS,
     PUT_PIECES,
     READ_RANGES,
     CheckReply,
+    FetchReply,
     FileRanges,
     FileState,
     Piece,
@@ -21,6 +24,7 @@ from skyledger.protocol.store import (
 from skyledger.store.inventory import Inventory
 from skyledger.store.layout import validate_file
 from skyledger.store.receiver import FileReceiver
+from skyledger.system.clock import get_time
 
 _WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
     Role.WORKER: PACK_KINDS,
@@ -30,13 +34,18 @@ _WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
 
 
 class FileServer:
-    def __init__(self, inventory: Inventory, receiver: FileReceiver) -> None:
+    def __init__(
+        self, network: Network, cluster: ClusterConfig, inventory: Inventory, receiver: FileReceiver
+    ) -> None:
         self._inventory = inventory
         self._receiver = receiver
+        # By role, or the small requests of handoffs would spend the credit that a large read accumulates.
+        self._budgets = {role: create_budgets(network, cluster, Direction.SEND) for role in Role}
 
     def register_handlers(self, network: Network) -> None:
         network.register_handler(PUT_PIECES, self._put_pieces)
         network.register_handler(READ_RANGES, self._read_ranges)
+        network.register_handler(FETCH_RANGES, self._fetch_ranges)
         network.register_handler(CHECK_FILES, self._check_files)
 
     async def _put_pieces(self, caller: Identity, pieces: list[Piece]) -> list[FileState]:
@@ -50,12 +59,20 @@ class FileServer:
                 self._inventory.count_if_revoked(piece.file)
         return await self._receiver.write_pieces(pieces)
 
-    async def _read_ranges(self, _caller: Identity, requests: list[FileRanges]) -> list[bytes | FileState]:
+    async def _fetch_ranges(self, caller: Identity, requests: list[FileRanges]) -> FetchReply:
+        received_at = get_time()
+        results = await self._read_ranges(caller, requests)
+        return FetchReply(results, self._budgets[caller.role][caller.site].delayed_until > received_at)
+
+    async def _read_ranges(self, caller: Identity, requests: list[FileRanges]) -> list[bytes | FileState]:
         validate_files([request.file for request in requests])
         for request in requests:
             _validate_ranges(request)
         if (size := sum(sum(request.sizes) for request in requests)) > MAX_READ_BYTES:
             raise RpcError(ErrorCode.INVALID, f"a read of {size} bytes exceeds the limit of {MAX_READ_BYTES}")
+        if (budget := self._budgets[caller.role][caller.site]).is_capped:
+            held = (each for each in requests if self._inventory.get_state(each.file) == FileState.HELD)
+            await budget.acquire_credit(sum(sum(request.sizes) for request in held))
         return await self._inventory.read_ranges(requests)
 
     async def _check_files(self, _caller: Identity, files: list[FileRef]) -> CheckReply:

@@ -50,7 +50,8 @@ class Receiver:
         return [offer.seal.manifest for offer in self._missing[Purpose.INPUT].values()]
 
     def list_slow_transfers(self) -> tuple[Transfer, ...]:
-        transfers = []
+        """A block may have several offers and purposes in transit. Report the oldest."""
+        transfers: dict[tuple[str, int], Transfer] = {}
         for (purpose, offer), started_at in self._started_at.items():
             if purpose != Purpose.REPAIR and (age_s := get_time() - started_at) > SLOW_TRANSFER_S:
                 campaign, block = (
@@ -60,10 +61,10 @@ class Receiver:
                 waiting_blocks = filter(campaign.is_assigned, campaign.graph.readers[block])
                 job_count = sum(campaign.graph.job_counts[each] for each in (block, *waiting_blocks))
                 source = campaign.ledger.records[block].owner
-                transfers.append(
-                    Transfer(job_count, round(age_s, 1), block, source, campaign.site, offer.size)
-                )
-        return tuple(heapq.nlargest(MAX_SLOW_TRANSFERS, transfers))
+                transfer = Transfer(job_count, round(age_s, 1), block, source, campaign.site, offer.size)
+                key = offer.seal.manifest.campaign, block
+                transfers[key] = max(transfer, transfers.get(key, transfer))
+        return tuple(heapq.nlargest(MAX_SLOW_TRANSFERS, transfers.values()))
 
     async def receive_offer(self, caller: Identity, offer: Offer) -> OfferReply:
         manifest = offer.seal.manifest

@@ -65,6 +65,7 @@ class Reporter:
             refused_file_count=self._receiver.refused_file_count + self._monitor.count_refused_files(),
             inbound_links=self._monitor.sum_link_counters(),
             slow_transfers=self._receiver.list_slow_transfers(),
+            link_mbit_s=context.cluster.get_link_caps(context.site),
         )
         if (campaign := context.machine.latest_campaign) is None:
             return report

@@ -1,8 +1,10 @@
-"""Applies changed addresses from the cluster file to a running process."""
+"""Applies changed addresses and link caps from the cluster file to a running process."""
 
 import asyncio
 import logging
 from pathlib import Path
+
+import msgspec
 
 from skyledger.config.cluster import ClusterConfig, load_cluster
 from skyledger.system.errors import InputError
@@ -12,7 +14,7 @@ logger = logging.getLogger(__name__)
 RELOAD_INTERVAL_S = 5.0
 
 
-async def watch_addresses(cluster: ClusterConfig, cluster_path: Path) -> None:
+async def watch_cluster_file(cluster: ClusterConfig, cluster_path: Path) -> None:
     """Run until cancelled. Other changes to the file take effect at the next start."""
     applied_contents = None
     while True:
@@ -20,9 +22,11 @@ async def watch_addresses(cluster: ClusterConfig, cluster_path: Path) -> None:
         try:
             if (contents := await asyncio.to_thread(cluster_path.read_bytes)) != applied_contents:
                 applied_contents = contents
-                _update_addresses(cluster, await asyncio.to_thread(load_cluster, cluster_path))
+                new_cluster = await asyncio.to_thread(load_cluster, cluster_path)
+                _update_addresses(cluster, new_cluster)
+                _update_link_caps(cluster, new_cluster)
         except (OSError, InputError) as error:
-            logger.warning("keeping the current addresses: %s", error)
+            logger.warning("keeping the current addresses and link caps: %s", error)
 
 
 def _update_addresses(cluster: ClusterConfig, new_cluster: ClusterConfig) -> None:
@@ -32,3 +36,10 @@ def _update_addresses(cluster: ClusterConfig, new_cluster: ClusterConfig) -> Non
         if node != cluster.nodes[name]:
             logger.info("%s has moved from %s to %s", name, cluster.nodes[name].address, node.address)
             cluster.nodes[name] = node
+
+
+def _update_link_caps(cluster: ClusterConfig, new_cluster: ClusterConfig) -> None:
+    for site, config in new_cluster.sites.items():
+        if config.link_mbit_s != cluster.sites[site].link_mbit_s:
+            logger.info("sites.%s.link_mbit_s is now %s", site, config.link_mbit_s or "unset")
+            cluster.sites[site] = msgspec.structs.replace(cluster.sites[site], link_mbit_s=config.link_mbit_s)
