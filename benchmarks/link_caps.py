@@ -12,6 +12,7 @@ from store_cluster import RELAY, SOURCE, TARGET, make_pack, open_client, start_s
 from skyledger.config.cluster import Role
 from skyledger.protocol.storage import Availability, Purpose, Sourcing
 from skyledger.testbed.emulator.messages import Conditions
+from skyledger.testbed.links import Link
 
 SITES = {"sender": SOURCE, "receiver": TARGET, "relay": RELAY}
 FILE_COUNT = 200
@@ -40,17 +41,13 @@ async def run_benchmark(arguments: argparse.Namespace) -> dict[str, float]:
         await uploader.put_files(packs)
         if is_relayed:
             await stores.link.add_conditions(Conditions(cut_sources=(SOURCE, TARGET)))
-
-        async def take_sample() -> tuple[float, int]:
-            return time.monotonic(), (await stores.link.read_byte_counts()).get(f"{SOURCE}>{TARGET}", 0)
-
-        samples = [await take_sample()]
-        sourcing = Sourcing((SOURCE,), Purpose.INPUT)
-        handoff = asyncio.create_task(client.hold_files([file for file, _ in packs], sourcing))
+        samples = [await take_sample(stores.link)]
+        files = [file for file, _ in packs]
+        handoff = asyncio.create_task(client.hold_files(files, Sourcing((SOURCE,), Purpose.INPUT)))
         while (await asyncio.wait([handoff], timeout=SAMPLE_INTERVAL_S))[1]:
-            samples.append(await take_sample())
-        last_sample = await take_sample()
-        if (results := set(handoff.result())) != {Availability.HELD}:
+            samples.append(await take_sample(stores.link))
+        last_sample = await take_sample(stores.link)
+        if (results := set(await handoff)) != {Availability.HELD}:
             raise SystemExit(f"expected every file to be HELD, got {results}")
     report = {"payload_mbit_s": 8e-6 * FILE_COUNT * file_bytes / (last_sample[0] - samples[0][0])}
     if not is_relayed:
@@ -58,6 +55,10 @@ async def run_benchmark(arguments: argparse.Namespace) -> dict[str, float]:
         rates = itertools.starmap(compute_mbit_s, itertools.pairwise(samples))
         report["peak_link_mbit_s"] = max(rates, default=report["link_mbit_s"])
     return report
+
+
+async def take_sample(link: Link) -> tuple[float, int]:
+    return time.monotonic(), (await link.read_byte_counts()).get(f"{SOURCE}>{TARGET}", 0)
 
 
 def compute_mbit_s(first_sample: tuple[float, int], last_sample: tuple[float, int]) -> float:

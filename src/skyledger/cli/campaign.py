@@ -144,23 +144,17 @@ def describe_site_state(site: SiteStatus) -> str:
     return ", ".join(filter(None, (site.drain, "fenced" * site.fenced, "paused" * site.paused, contact)))
 
 
-def _format_cap(link: str, caps: dict[str, dict[str, float]]) -> str:
-    """Return the lower of the two sites' caps, and the site that set it."""
-    ends = link.split(">")
-    limits = [(caps[site][peer], site) for site, peer in (ends, ends[::-1]) if peer in caps[site]]
-    return "{:g} Mbit/s ({})".format(*min(limits)) if limits else "none"
-
-
 def _print_transfers(
     links: dict[str, dict[str, int]], caps: dict[str, dict[str, float]], stragglers: list[Transfer]
 ) -> None:
     kinds = ("backlog", "input", "frontier", "manifest", "published", "repeated")
-    table = _create_table("link", *kinds, "cap")
+    table = _create_table("link", *kinds)
     for link, counters in sorted(links.items()):
-        table.add_row(
-            link, *(format_bytes(counters[f"{kind}_bytes"]) for kind in kinds), _format_cap(link, caps)
-        )
+        table.add_row(link, *(format_bytes(counters[f"{kind}_bytes"]) for kind in kinds))
     console.print(table)
+    for site, site_caps in caps.items():
+        for peer_site, mbit_s in site_caps.items():
+            print(f"{site} caps its link with {peer_site} at {mbit_s:,g} Mbit/s in each direction")
     for item in stragglers:
         print(
             f"{item.source}>{item.target}: block {item.block} ({format_bytes(item.size)}) has held up "
