@@ -138,3 +138,18 @@ def test_transient_failures_do_not_displace_the_report_of_an_exhausted_job():
         site.complete_jobs(I1, [job])
     (group,) = list_failure_groups(site.campaign)
     assert (group.cause, group.examples, group.retrying) == ("OSError: bad", ["job 0"], [])
+
+
+def test_every_third_lost_worker_uses_one_attempt():
+    site, attempts = SiteHarness(LedgerHarness(max_attempts=2)), []
+    for index in range(6):
+        (lease,) = site.poll_work(f"worker-{index}", 1)
+        worker = site.leases.workers[f"worker-{index}"]
+        failures = site.scheduler.losses.record_loss(worker)
+        site.scheduler.remove_worker(worker, 0.0)
+        site.leases.remove_worker(worker)
+        attempts.append([failure.attempt for failure in failures])
+        for failure in failures:
+            site.apply_entry(failure)
+    assert attempts == [[], [], [1], [], [], [2]]
+    assert site.campaign.progress[lease.block].exhausted == decode_jobs(lease)

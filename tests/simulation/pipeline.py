@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -37,11 +38,13 @@ class PipelineBehavior:
     is_deterministic: bool = False
     failing_jobs: dict[JobKey, str] = field(default_factory=dict)  # Every attempt raises the message.
     first_start_delays_s: dict[JobKey, float] = field(default_factory=dict)
+    on_start: Callable[[JobKey], None] = lambda key: None
     start_counts: Counter[JobKey] = field(default_factory=Counter)
 
     async def run_attempt(self, key: JobKey, attempt: int) -> bytes:
         """Return 16 bytes that differ between attempts, unless `is_deterministic`."""
         self.start_counts[key] += 1
+        self.on_start(key)
         slowdown = 12 if self.random.random() < self.straggler_rate else self.random.uniform(0.8, 1.2)
         await asyncio.sleep(self.job_seconds * slowdown + self.first_start_delays_s.pop(key, 0.0))
         if key in self.failing_jobs:

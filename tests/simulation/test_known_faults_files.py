@@ -1,10 +1,11 @@
 """Refused reads, damaged sources, interrupted deletions and lost replies. See journal/known-faults.md."""
 
 import asyncio
+import re
 
 import pytest
 
-from skyledger.client import triage
+from skyledger.client import explanations
 from skyledger.client.jobs import JobsClient
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
@@ -26,26 +27,22 @@ from tests.simulation.test_outages import fence_northmoor
 NO_PREFETCH = Policy(push_borders_early=False)
 
 
-@pytest.mark.parametrize("code", [ErrorCode.UNAVAILABLE, ErrorCode.INTERNAL])
-def test_refused_reads_leave_no_hole_in_a_stack_and_use_no_attempt(code: ErrorCode) -> None:
-    @simulate_cluster(policy=Policy(max_attempts=1), pipeline={"job_seconds": 0.1})
-    async def run_script(cluster: SimulatedCluster) -> None:
-        def is_input_read(event: NetworkEvent) -> bool:
-            return event.method is READ_RANGES and any(
-                (item.file.block, item.file.kind) == (block, FileKind.INPUT) for item in event.request
-            )
+@simulate_cluster(policy=Policy(max_attempts=1), pipeline={"job_seconds": 0.1})
+async def test_refused_reads_leave_no_hole_in_a_stack_and_use_no_attempt(cluster: SimulatedCluster) -> None:
+    def is_input_read(event: NetworkEvent) -> bool:
+        return event.method is READ_RANGES and any(
+            (item.file.block, item.file.kind) == (block, FileKind.INPUT) for item in event.request
+        )
 
-        graph = cluster.plan.graph
-        block = next(block for block, readers in enumerate(graph.readers) if len(readers) == 1)
-        cluster.fabric.refusals.append((is_input_read, code))
-        await cluster.submit_campaign()
-        await cluster.wait_for_event(lambda event: is_input_read(event) and "worker" in event.source)
-        await asyncio.sleep(4)
-        assert cluster.campaign.records[graph.readers[block][0]].seal is None
-        cluster.fabric.refusals.clear()
-        await cluster.finish_campaign()
-
-    run_script()
+    graph = cluster.plan.graph
+    block = next(block for block, readers in enumerate(graph.readers) if len(readers) == 1)
+    cluster.fabric.refusals.append((is_input_read, ErrorCode.UNAVAILABLE))
+    await cluster.submit_campaign()
+    await cluster.wait_for_event(lambda event: is_input_read(event) and "worker" in event.source)
+    await asyncio.sleep(4)
+    assert cluster.campaign.records[graph.readers[block][0]].seal is None
+    cluster.fabric.refusals.clear()
+    await cluster.finish_campaign()
 
 
 async def accept_input_without_its_reader(cluster: SimulatedCluster) -> tuple[BlockRecord, BlockRecord]:
@@ -72,21 +69,26 @@ async def accept_input_without_its_reader(cluster: SimulatedCluster) -> tuple[Bl
     return cluster.campaign.records[block], reader
 
 
-async def explain_missing_input(cluster: SimulatedCluster, reader: BlockRecord) -> triage.Explanation:
+async def explain_missing_input(cluster: SimulatedCluster, reader: BlockRecord) -> explanations.Explanation:
     client = await JobsClient.connect(cluster.operators[LYRA], None)
-    (explanation,) = await triage.explain_jobs(client, {(reader.block, 0): None})
+    (explanation,) = await explanations.explain_patch_job(client, cluster.plan.graph, reader.block, 0)
     (missing_input,) = explanation.waits_for
     return missing_input
 
 
 @simulate_cluster(policy=NO_PREFETCH, pipeline={"job_seconds": 0.1})
-async def test_the_last_jobs_start_when_their_input_arrives(cluster: SimulatedCluster) -> None:
+async def test_a_failing_transfer_is_shown_and_its_readers_start_when_it_ends(
+    cluster: SimulatedCluster,
+) -> None:
     source, reader = await accept_input_without_its_reader(cluster)
     await asyncio.sleep(5)
     assert cluster.campaign.records[reader.block].seal is None
-    assert (await explain_missing_input(cluster, reader)).block == source.block
+    assert re.search(r"has failed for [45] s: ", (await explain_missing_input(cluster, reader)).detail)
+    (transfer,) = (await cluster.operators[LYRA].get_status()).sites[reader.owner].slow_transfers
+    assert transfer.block == source.block and transfer.age_s > 3
     cluster.fabric.refusals.clear()
     await cluster.finish_campaign()
+    assert not (await cluster.operators[LYRA].get_status()).sites[reader.owner].slow_transfers
 
 
 @simulate_cluster(policy=NO_PREFETCH, pipeline={"job_seconds": 0.1})
@@ -100,7 +102,7 @@ async def test_an_input_that_is_corrupt_at_every_source_is_reported(cluster: Sim
     await wait_until_blocked(cluster)
     with pytest.raises(ReleaseRefusedError, match=f"{source.seal.manifest}.* is gone from every site"):
         await publish_release(cluster.operators[LYRA])
-    assert (await explain_missing_input(cluster, reader)).block == source.block
+    assert "its files are lost" in (await explain_missing_input(cluster, reader)).detail
 
 
 @simulate_cluster()

@@ -217,10 +217,10 @@ def test_result_of_a_script_that_changed_is_not_recorded(install_script):
 
 def test_unusable_temporary_directory_uses_no_attempt(install_script, monkeypatch, tmp_path, caplog):
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
-    monkeypatch.setattr("skyledger.worker.slots.LOCAL_FAULT_DELAY_S", 0)
     site = install_script("touch image mask")
     run_images(site, [0])
     assert not site.completions and not site.failures and "cannot create a job directory" in caplog.text
+    assert site.polls[-1].slot_count == 0 and "TMPDIR" in site.polls[-1].problem
 
 
 def test_child_processes_read_the_same_inputs_as_a_plain_function(install_script, install_pipeline):

@@ -51,7 +51,7 @@ class PollRequest(Message, frozen=True):
     samples: list[DurationSample]  # Since the last poll.
     unreadable_blocks: list[int]  # Inputs that could not be read. Their readers' leases were dropped.
     pipeline_version: str | None = None  # The version that it has loaded.
-    problem: str | None = None  # Why it cannot load the current version.
+    problem: str | None = None  # A local fault, or why it cannot load the current version.
 
 
 class PollReply(Message, frozen=True):

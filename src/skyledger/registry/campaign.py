@@ -28,6 +28,8 @@ class SiteFacts(msgspec.Struct, array_like=True):
     slot_seconds: SlotUsage = msgspec.field(default_factory=SlotUsage)
     frozen_view: ViewFrozen | None = None
     failures: FailureTable = msgspec.field(default_factory=FailureTable)  # Of the blocks in `progress`.
+    # Slot-seconds per job in the latest completion of the image stage, and of the patch stage.
+    job_seconds: list[float | None] = msgspec.field(default_factory=lambda: [None, None])
 
 
 class SiteCampaign:
@@ -63,6 +65,11 @@ class SiteCampaign:
         return self.remove_excluded_jobs(
             block, jobs - progress.done - progress.exhausted if progress else jobs
         )
+
+    def select_next_attempt(self, block: int, jobs: BitMap) -> tuple[int, BitMap]:
+        """Return the highest next attempt number among the runnable `jobs`, and those that have it."""
+        jobs, progress = self.select_runnable_jobs(block, jobs), self.progress.get(block)
+        return progress.select_next_attempt(jobs) if progress else (1, jobs)
 
     def remove_excluded_jobs(self, block: int, jobs: BitMap) -> BitMap:
         for excluded, _ in self.ledger.exclusions.get(block, ()):
@@ -163,9 +170,11 @@ class SiteCampaign:
             usage.redone += completion.slot_seconds
             return Verdict(is_revoked=True, duplicate_jobs=serialize_jobs(BitMap()))
         progress = self._open_block(block)
-        previous_seconds = progress.slot_seconds
+        previous_seconds, previous_count = progress.slot_seconds, len(progress.done)
         duplicates = progress.record_completion(completion, location)
         useful_seconds = progress.slot_seconds - previous_seconds
+        if useful_seconds > 0 and (job_count := len(progress.done) - previous_count):
+            self.facts.job_seconds[self.graph.is_patch_block(block)] = useful_seconds / job_count
         usage.useful += useful_seconds
         usage.speculative += max(0.0, completion.slot_seconds - useful_seconds)
         return Verdict(is_revoked=False, duplicate_jobs=serialize_jobs(duplicates))

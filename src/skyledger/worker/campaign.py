@@ -17,7 +17,7 @@ from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.preparation import LeasePreparer
 from skyledger.worker.results import ResultConverter, Results
-from skyledger.worker.slots import LOCAL_FAULT_DELAY_S, MAX_CALL_JOBS, SlotPool
+from skyledger.worker.slots import MAX_CALL_JOBS, SlotPool
 from skyledger.worker.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
@@ -48,7 +48,7 @@ class CampaignRunner:
         self._preparer = LeasePreparer(plan, context.site, context.stores)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, name, self._table)
-        self._slots = SlotPool(context.slot_count, context.executor, self._outbox, self)
+        self._slots = SlotPool(context, self._outbox, self)
 
     @property
     def has_leases(self) -> bool:
@@ -63,18 +63,19 @@ class CampaignRunner:
         self._is_draining = True
         self._return_unstarted_jobs()
 
-    def build_poll(self, sequence: int, slot_count: int) -> PollRequest:
-        now = get_time()
+    def build_poll(self, sequence: int, slot_count: int, problem: str | None) -> PollRequest:
         return PollRequest(
             worker=self._context.worker_id,
             sequence=sequence,
             slot_count=slot_count,
             campaign=self._name,
-            leases=[lease.describe_jobs(now) for lease in self._table.leases.values()],
+            leases=self._table.describe_leases(
+                get_time(), with_unreported=not self._context.faults.is_stalled
+            ),
             samples=self._durations.take_samples(),
             unreadable_blocks=list(self._unreadable_blocks),
             pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
-            problem=self._versions.problem,
+            problem=problem or self._versions.problem,
         )
 
     def apply_reply(self, request: PollRequest, reply: PollReply) -> None:
@@ -144,8 +145,7 @@ class CampaignRunner:
             self._unreadable_blocks.append(error.block)
             self._cancel_lease(lease)
         except OSError as error:
-            logger.error("cannot spool the inputs of block %d under TMPDIR: %s", lease.grant.block, error)
-            await asyncio.sleep(LOCAL_FAULT_DELAY_S)
+            self._context.faults.suspend_worker(f"cannot spool inputs under TMPDIR: {error}")
             self._cancel_lease(lease)
         else:
             if lease.grant.exclusion_reason is not None:

@@ -10,6 +10,7 @@ from skyledger.net.leader import LeaderClient
 from skyledger.protocol.work import POLL_INTERVAL_S
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time, wait_for_event
+from skyledger.worker.faults import LocalFaults
 
 MIN_POLL_INTERVAL_S = 0.1
 
@@ -52,3 +53,4 @@ class WorkerContext:
     near_store: str  # Its position in the tree that distributes the plan.
     executor: Executor  # Only for pipeline code, which could otherwise starve uploads of threads.
     poll_timer: PollTimer
+    faults: LocalFaults

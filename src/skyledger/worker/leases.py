@@ -46,10 +46,10 @@ class LeaseState:
         # Columns parallel to `jobs`, set when the lease is prepared. They outlive its inputs.
         self.provenance: dict[str, NDArray[Any]] = {}
 
-    def describe_jobs(self, now: float) -> HeldLease:
+    def describe_jobs(self, now: float, *, with_unreported: bool) -> HeldLease:
         grant = self.grant
         unfinished = encode_jobs(self.jobs[self.job_states == _JobState.UNFINISHED.value])
-        unreported = encode_jobs(self.jobs[self.job_states == _JobState.UNREPORTED.value])
+        unreported = encode_jobs(self.jobs[(self.job_states == _JobState.UNREPORTED.value) & with_unreported])
         age_s = now - self.received_at
         return HeldLease(grant.lease_id, grant.block, grant.epoch, unfinished, unreported, age_s)
 
@@ -63,6 +63,14 @@ class LeaseTable:
 
     def has_unfinished_jobs(self, block: int) -> bool:
         return block in self._unfinished_counts
+
+    def describe_leases(self, now: float, *, with_unreported: bool) -> list[HeldLease]:
+        """Unless `with_unreported`, the leader leases the finished jobs again. The first report wins (R3)."""
+        return [
+            lease.describe_jobs(now, with_unreported=with_unreported)
+            for lease in self.leases.values()
+            if with_unreported or lease.unfinished_count
+        ]
 
     def add_lease(self, grant: Lease, pipeline: PipelineSpec, now: float) -> LeaseState:
         lease = self.leases[grant.lease_id] = LeaseState(grant, pipeline, now)

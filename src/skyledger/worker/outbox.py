@@ -26,7 +26,7 @@ MAX_UNREPORTED_BYTES = 256 << 20  # No job starts above this.
 MAX_UNREPORTED_JOBS = 2 * MAX_COMPLETION_JOBS
 MAX_CONCURRENT_DELIVERIES = 16
 MAX_REPORT_FAILURES = 64
-LEADER_TIMEOUT_S = 10.0
+LEADER_TIMEOUT_S = 3.0  # Several attempts fit in STALL_TIMEOUT_S.
 # Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
 REPORT_TIMEOUT_S = 300.0
 MIN_RETRY_DELAY_S = 0.05
@@ -120,7 +120,9 @@ class Outbox:
             self._context.home,
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
-        if await _retry_call(f"storing packs of {subject}", partial(self._context.stores.put_files, packs)):
+        if await self._retry_call(
+            f"storing packs of {subject}", partial(self._context.stores.put_files, packs)
+        ):
             await self._send_report(subject, ReportRequest([completion], [], 0.0))
         for lease, indexes in buffer.list_jobs():
             self._leases.release_jobs(lease, indexes)
@@ -133,7 +135,9 @@ class Outbox:
             if not self._failures:
                 self._has_unsuccessful_work.clear()
             if logs := {item.failure.log: item.log for item in items if item.failure.log}:
-                await _retry_call("storing logs", partial(self._context.stores.put_files, list(logs.items())))
+                await self._retry_call(
+                    "storing logs", partial(self._context.stores.put_files, list(logs.items()))
+                )
             request = ReportRequest([], [item.failure for item in items], self._cancelled_seconds)
             self._cancelled_seconds = 0.0
             await self._send_report("failed and cancelled jobs", request)
@@ -145,7 +149,7 @@ class Outbox:
 
     async def _send_report(self, subject: str, request: ReportRequest) -> None:
         leader = self._context.leader
-        await _retry_call(
+        await self._retry_call(
             f"reporting {subject}",
             lambda: leader.call(
                 REPORT_WORK,
@@ -156,24 +160,31 @@ class Outbox:
             ),
         )
 
+    async def _retry_call(self, description: str, call: Callable[[], Awaitable[object]]) -> bool:
+        """Return True once `call` succeeds, or False if it is refused permanently.
 
-async def _retry_call(description: str, call: Callable[[], Awaitable[object]]) -> bool:
-    """Return True once `call` succeeds, or False if it is refused permanently.
-
-    There is no limit on attempts, since results may have taken hours. MAX_UNREPORTED_BYTES bounds them.
-    """
-    delay_s = MIN_RETRY_DELAY_S
-    while True:
+        There is no limit on attempts, since results may have taken hours. MAX_UNREPORTED_BYTES bounds them.
+        """
+        faults, delay_s = self._context.faults, MIN_RETRY_DELAY_S
         try:
-            await call()
-        except RpcError as error:
-            if error.code not in (*RETRYABLE_CODES, ErrorCode.INTERNAL):
-                level = logging.INFO if error.code is ErrorCode.REVOKED else logging.ERROR
-                logger.log(level, "%s was refused: %s", description, error)
-                return False
-            if delay_s == MIN_RETRY_DELAY_S:
-                logger.warning("%s failed, and is retried until it succeeds: %s", description, error)
+            while True:
+                try:
+                    await call()
+                    return True
+                except RpcError as error:
+                    if error.code not in (*RETRYABLE_CODES, ErrorCode.INTERNAL):
+                        self._record_refusal(description, error)
+                        return False
+                    if delay_s == MIN_RETRY_DELAY_S:
+                        logger.warning("%s failed, and is retried until it succeeds: %s", description, error)
+                    faults.record_delivery_failure(call, f"{description} fails: {error}")
+                await asyncio.sleep(delay_s)
+                delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+        finally:
+            faults.end_delivery(call)
+
+    def _record_refusal(self, description: str, error: RpcError) -> None:
+        if error.code is ErrorCode.REVOKED:
+            logger.info("%s was refused: %s", description, error)
         else:
-            return True
-        await asyncio.sleep(delay_s)
-        delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+            self._context.faults.suspend_worker(f"{description} was refused: {error}")

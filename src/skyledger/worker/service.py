@@ -16,9 +16,11 @@ from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.work import POLL_INTERVAL_S, POLL_WORK, PollReply, PollRequest
 from skyledger.store.client import StoreClient
+from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError, find_first_error
 from skyledger.worker.campaign import CampaignRunner
 from skyledger.worker.context import PollTimer, WorkerContext
+from skyledger.worker.faults import LocalFaults
 from skyledger.worker.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
@@ -60,6 +62,7 @@ async def run_worker(
         near_store=home_store or random.choice(placement.stores),
         executor=ThreadPoolExecutor(slot_count, thread_name_prefix="slot"),
         poll_timer=PollTimer(),
+        faults=LocalFaults(),
     )
     try:
         async with asyncio.TaskGroup() as tasks:
@@ -108,13 +111,15 @@ class _Worker:
     async def _poll_leader(self) -> tuple[PollRequest, PollReply]:
         """Retry until a leader answers. Each attempt describes the worker's state at that time."""
         context = self._context
-        delay_s = 0.0
+        delay_s, started_at = 0.0, get_time()
         while True:
             context.poll_timer.start_interval()
             request = self._build_poll(next(self._sequences))
             try:
                 return request, await context.leader.call_once(POLL_WORK, request, timeout_s=POLL_TIMEOUT_S)
             except RpcError as error:
+                if get_time() - started_at > POLL_TIMEOUT_S:
+                    context.faults.record_registry_outage()
                 if error.code not in RETRYABLE_CODES:
                     logger.error("poll %d was refused: %s", request.sequence, error)
                     delay_s = POLL_INTERVAL_S
@@ -122,10 +127,11 @@ class _Worker:
             delay_s = min(delay_s + RETRY_DELAY_S, MAX_RETRY_DELAY_S)
 
     def _build_poll(self, sequence: int) -> PollRequest:
-        slot_count = 0 if self._is_draining else self._context.slot_count
+        problem = self._context.faults.get_problem()
+        slot_count = 0 if self._is_draining or problem else self._context.slot_count
         if self._runner is not None:
-            return self._runner.build_poll(sequence, slot_count)
-        return PollRequest(self._context.worker_id, sequence, slot_count, None, [], [], [])
+            return self._runner.build_poll(sequence, slot_count, problem)
+        return PollRequest(self._context.worker_id, sequence, slot_count, None, [], [], [], problem=problem)
 
     def _switch_campaign(self, plan_file: FileRef | None, pipeline: PipelineSpec | None) -> None:
         if self._campaign_task is not None:
@@ -148,9 +154,10 @@ class _Worker:
         while True:
             try:
                 contents = await self._context.stores.read_document(plan_file, self._context.near_store)
+                self._context.faults.end_suspension()
                 return await asyncio.to_thread(decode_plan, contents)
             except RpcError as error:
-                logger.warning("cannot read the plan of campaign %s: %s", plan_file.campaign, error)
+                self._context.faults.suspend_worker(f"cannot read the plan of {plan_file.campaign}: {error}")
             except ValueError as error:
                 raise InputError(f"campaign {plan_file.campaign}: {error}") from error
             await asyncio.sleep(PLAN_RETRY_DELAY_S)

@@ -1,9 +1,7 @@
 """Starts queued jobs as slots become free."""
 
 import asyncio
-import logging
 from collections import deque
-from concurrent.futures import Executor
 from contextlib import aclosing
 from functools import partial
 from typing import Protocol
@@ -11,16 +9,14 @@ from typing import Protocol
 from skyledger.pipeline.loader import Pipeline
 from skyledger.pipeline.versions import CodeMismatchError
 from skyledger.worker.calls import TIME_SLICE_S, Call, FunctionCall, JobGroup
+from skyledger.worker.context import WorkerContext
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.processes.calls import ProcessCall
 from skyledger.worker.processes.functions import FunctionPool
 from skyledger.worker.results import Results
 
-logger = logging.getLogger(__name__)
-
 MAX_CALL_JOBS = 4096
-LOCAL_FAULT_DELAY_S = 5.0  # Before jobs are given back, since the leader may grant them again at once.
 # An async generator frees slots one by one, and each call has a fixed cost. Slots are therefore refilled
 # together, at intervals of this share of a job's duration.
 REFILL_INTERVAL_SHARE = 0.02
@@ -42,10 +38,11 @@ class SlotListener(Protocol):
 
 
 class SlotPool:
-    def __init__(self, slot_count: int, executor: Executor, outbox: Outbox, listener: SlotListener) -> None:
-        self._slot_count = slot_count
-        self._free_slot_count = slot_count
-        self._executor = executor
+    def __init__(self, context: WorkerContext, outbox: Outbox, listener: SlotListener) -> None:
+        self._slot_count = context.slot_count
+        self._free_slot_count = context.slot_count
+        self._executor = context.executor
+        self._faults = context.faults
         self._outbox = outbox
         self._listener = listener
         self._functions = FunctionPool()
@@ -133,8 +130,7 @@ class SlotPool:
             self._listener.reject_pipeline(group.pipeline)
             self._listener.return_jobs(group)
         except OSError as error:
-            logger.error("cannot start a job of block %d under TMPDIR: %s", group.lease.grant.block, error)
-            await asyncio.sleep(LOCAL_FAULT_DELAY_S)
+            self._faults.suspend_worker(f"cannot start a job under TMPDIR: {error}")
             self._listener.return_jobs(group)
 
     def _accept_results(self, call: Call, results: Results) -> None:

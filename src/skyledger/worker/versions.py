@@ -5,10 +5,10 @@ import logging
 
 from skyledger.config.pipeline import PipelineSpec
 from skyledger.pipeline.loader import Pipeline, load_pipeline
-from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from skyledger.system.clock import wait_for_event
 from skyledger.system.errors import InputError
 from skyledger.worker.context import WorkerContext
+from skyledger.worker.faults import format_problem
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +44,7 @@ class VersionTracker:
                 load_pipeline, spec, context.allowed_pipelines, context.pipeline_path
             )
         except (InputError, OSError) as error:
-            problem = str(error)[:MAX_FAILURE_MESSAGE_LENGTH].encode(errors="replace").decode()
+            problem = format_problem(str(error))
             if spec is self.spec and problem != self.problem:
                 logger.error("cannot load pipeline version %r, and will retry: %s", spec.version, problem)
                 self.problem = problem

@@ -202,6 +202,8 @@ class Dispatcher:
         for worker in silent:
             self._release_poll(worker.name)
             if scheduler:
+                for failure in scheduler.losses.record_loss(worker):
+                    self._context.start_task(self._context.commit_entry, failure)
                 scheduler.remove_worker(worker, now)
             self.leases.remove_worker(worker)
             self._awaited_workers.discard(worker.name)

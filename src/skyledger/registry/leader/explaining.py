@@ -12,6 +12,7 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import find_failure_message
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.system.clock import get_time
@@ -24,6 +25,7 @@ class JobExplainer:
     link: LedgerLink
     dispatcher: Dispatcher
     reporter: Reporter
+    receiver: Receiver
 
     def explain_jobs(self, campaign: SiteCampaign, block: int, jobs: BitMap) -> Iterator[JobGroup]:
         record = campaign.ledger.records[block]
@@ -141,4 +143,6 @@ class JobExplainer:
             return None
         sources = [site for site in record.holders if site != campaign.site]
         transfer = f"{record.seal.input_bytes:,} bytes are in transfer from {' or '.join(sources)}"
+        if failure := self.receiver.get_failed_transfer(record.seal):
+            transfer += f", which has failed for {get_time() - failure.started_at:.0f} s: {failure.cause}"
         return "; ".join([transfer, *filter(None, map(self._describe_silence, sources))])

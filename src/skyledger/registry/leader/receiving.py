@@ -4,9 +4,10 @@ import asyncio
 import heapq
 import itertools
 from collections.abc import Callable
+from typing import NamedTuple
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.files import FileRef
+from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.operator import Transfer
 from skyledger.protocol.records import BlockRecord
@@ -24,6 +25,11 @@ SLOW_TRANSFER_S = 2.0
 MAX_SLOW_TRANSFERS = 3
 
 
+class FailedTransfer(NamedTuple):
+    started_at: float  # Of the first attempt in this term.
+    cause: str  # Of the latest failure.
+
+
 class Receiver:
     def __init__(self, context: LeaderContext, holder: Holder, get_priority: Callable[[int], float]) -> None:
         self._context = context
@@ -34,6 +40,7 @@ class Receiver:
         }
         self._missing: dict[Purpose, dict[tuple[str, int], Offer]] = {purpose: {} for purpose in MAX_FETCHES}
         self._started_at: dict[tuple[Purpose, Offer], float] = {}
+        self._failed_inputs: dict[Offer, FailedTransfer] = {}  # A subset of the missing inputs.
         self._scanned_sequence = 0
         self._scanned_fences: tuple[str, ...] = ()
         self._prefetch_count = 0
@@ -49,10 +56,14 @@ class Receiver:
         self._scan_ledger()
         return [offer.seal.manifest for offer in self._missing[Purpose.INPUT].values()]
 
+    def get_failed_transfer(self, seal: Seal) -> FailedTransfer | None:
+        return self._failed_inputs.get(Offer(seal, with_inputs=True))
+
     def list_slow_transfers(self) -> tuple[Transfer, ...]:
         """A block may have several offers and purposes in transit. Report the oldest."""
         transfers: dict[tuple[str, int], Transfer] = {}
-        for (purpose, offer), started_at in self._started_at.items():
+        retried = {(Purpose.INPUT, offer): item.started_at for offer, item in self._failed_inputs.items()}
+        for (purpose, offer), started_at in itertools.chain(retried.items(), self._started_at.items()):
             if purpose != Purpose.REPAIR and (age_s := get_time() - started_at) > SLOW_TRANSFER_S:
                 campaign, block = (
                     self._context.get_campaign(offer.seal.manifest.campaign),
@@ -124,10 +135,22 @@ class Receiver:
             )
             if result == Availability.HELD:
                 await self._context.commit_entry(Receipt(seal, campaign.site, offer.with_inputs))
+            else:
+                self._record_failure(purpose, offer, f"its files are {result.name.lower()}")
             return result
+        except RpcError as error:
+            self._record_failure(purpose, offer, str(error))
+            raise
         finally:
             del self._transfers[purpose][offer], self._started_at[purpose, offer]
             self._classify_block(campaign, campaign.ledger.records[block])
+
+    def _record_failure(self, purpose: Purpose, offer: Offer, cause: str) -> None:
+        manifest = offer.seal.manifest
+        if self._missing[Purpose.INPUT].get((manifest.campaign, manifest.block)) == offer:
+            previous = self._failed_inputs.get(offer)
+            started_at = previous.started_at if previous else self._started_at[purpose, offer]
+            self._failed_inputs[offer] = FailedTransfer(started_at, cause)
 
     async def _fetch_plan(self) -> None:
         campaign = self._context.machine.latest_campaign
@@ -166,12 +189,15 @@ class Receiver:
     def _classify_block(self, campaign: SiteCampaign, record: BlockRecord) -> None:
         """Put an accepted block that this site should hold, and does not, at the end of its queue."""
         key = (campaign.name, record.block)
-        for missing in self._missing.values():
-            missing.pop(key, None)
+        self._missing[Purpose.REPAIR].pop(key, None)
+        offer = self._missing[Purpose.INPUT].pop(key, None)
+        failure = self._failed_inputs.pop(offer, None) if offer else None
         readers = campaign.ledger.list_unaccepted_readers(record.block)
         if record.seal is None or campaign.holds_accepted_block(record, with_inputs=bool(readers)):
             return
         if any(map(campaign.is_assigned, readers)):
-            self._missing[Purpose.INPUT][key] = Offer(record.seal, with_inputs=True)
+            offer = self._missing[Purpose.INPUT][key] = Offer(record.seal, with_inputs=True)
+            if failure:
+                self._failed_inputs[offer] = failure
         elif len(set(record.holders).difference(self._context.machine.ledger.fenced_sites)) < 2:
             self._missing[Purpose.REPAIR][key] = Offer(record.seal, with_inputs=bool(readers))

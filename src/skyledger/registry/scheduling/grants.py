@@ -52,7 +52,7 @@ class GrantBuilder:
                 continue
             uncopied = self.table.find_uncopied_jobs(straggler)
             needed = self.campaign.select_needed_jobs(block, straggler.epoch, uncopied)
-            attempt, jobs = self._select_next_attempt(block, needed)
+            attempt, jobs = self.campaign.select_next_attempt(block, needed)
             if jobs:
                 if self.budget.size_lease(block, len(jobs)) == 0:
                     break
@@ -70,7 +70,7 @@ class GrantBuilder:
                 if self._add_probe(block) or skipped_count == MAX_PROBED_BLOCKS:
                     return
                 continue
-            attempt, jobs = self._select_next_attempt(block, self.queue.unleased[block])
+            attempt, jobs = self.campaign.select_next_attempt(block, self.queue.unleased[block])
             if not jobs:  # The last attempt failed on a worker that had timed out.
                 self.queue.refresh_block(block)
             elif job_count := self.budget.size_lease(block, len(jobs)):
@@ -91,10 +91,6 @@ class GrantBuilder:
 
     def _get_health(self, block: int) -> StageHealth:
         return self.health[self.campaign.graph.is_patch_block(block)]
-
-    def _select_next_attempt(self, block: int, jobs: BitMap) -> tuple[int, BitMap]:
-        jobs, progress = self.campaign.select_runnable_jobs(block, jobs), self.campaign.progress.get(block)
-        return progress.select_next_attempt(jobs) if progress else (1, jobs)
 
     def _add_lease(
         self, block: int, jobs: BitMap, attempt: int, generation: int = 0, exclusion_reason: str | None = None

@@ -31,7 +31,7 @@ class WorkerState:
     slot_count: int = 0
     polled_at: float = 0.0
     pipeline_version: str | None = None
-    problem: str | None = None  # Why it cannot load the current version.
+    problem: str | None = None  # Why it cannot run jobs.
     leases: dict[int, ActiveLease] = field(default_factory=dict)
 
 

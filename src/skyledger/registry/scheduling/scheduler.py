@@ -19,16 +19,18 @@ from skyledger.protocol.work import (
 )
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Donation, Entry
-from skyledger.registry.scheduling.durations import DurationModel
+from skyledger.registry.scheduling.durations import DurationModel, Estimate
 from skyledger.registry.scheduling.grants import GrantBuilder
 from skyledger.registry.scheduling.health import StageHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
+from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget
 from skyledger.registry.scheduling.stragglers import find_stragglers
 
 MAX_LISTED_PROBLEMS = 8
 MAX_LISTED_WORKERS = 8
+DEFAULT_P90_TO_MEAN_RATIO = 2.0
 
 
 class Scheduler:
@@ -38,6 +40,7 @@ class Scheduler:
         self.campaign = campaign
         self.queue = RunQueue(campaign, leases, suspect_blocks)
         self.durations = DurationModel(campaign.graph)
+        self.losses = LossCounter(campaign)
         self._leases = leases
         self._lease_ids = lease_ids
         self.health = self._create_health()
@@ -110,7 +113,7 @@ class Scheduler:
 
     def detect_stragglers(self) -> bool:
         """Choose the leases to copy at the next polls. Return whether there are any."""
-        self._stragglers = find_stragglers(self._leases, self.durations, is_busy=self.queue.has_jobs)
+        self._stragglers = find_stragglers(self._leases, self._estimate_duration, is_busy=self.queue.has_jobs)
         self._stragglers.sort(key=lambda lease: self.queue.ranks.get(lease.block, 0))
         return bool(self._stragglers)
 
@@ -155,6 +158,15 @@ class Scheduler:
         slot_seconds = self.queue.image_job_count * (self.durations.image_seconds or 0.0)
         slot_seconds += self.queue.patch_job_count * (self.durations.patch_seconds or 0.0)
         return WorkerBudget(worker, self.durations, slot_seconds / max(1, self._leases.slot_count))
+
+    def _estimate_duration(self, block: int) -> Estimate | None:
+        """A new leader has no samples, and gets none if only stragglers remain, so it uses the site's log."""
+        estimate = self.durations.estimate_duration(block)
+        if estimate is None and (
+            mean_s := self.campaign.facts.job_seconds[self.campaign.graph.is_patch_block(block)]
+        ):
+            return Estimate(mean_s, DEFAULT_P90_TO_MEAN_RATIO * mean_s)
+        return estimate
 
     def _create_health(self) -> list[StageHealth]:
         """Return that of the image stage, then that of the patch stage."""

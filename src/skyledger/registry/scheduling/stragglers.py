@@ -1,6 +1,8 @@
 """Which leases deserve a speculative copy."""
 
-from skyledger.registry.scheduling.durations import DurationModel
+from collections.abc import Callable
+
+from skyledger.registry.scheduling.durations import Estimate
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable
 
 MAX_GENERATION = 3
@@ -10,12 +12,14 @@ BUSY_DELAY_FACTOR = 2.0
 BUSY_SLOT_SHARE = 0.05
 
 
-def find_stragglers(leases: LeaseTable, durations: DurationModel, *, is_busy: bool) -> list[ActiveLease]:
+def find_stragglers(
+    leases: LeaseTable, estimate_duration: Callable[[int], Estimate | None], *, is_busy: bool
+) -> list[ActiveLease]:
     """Return the overdue leases that have a job with no running copy."""
     delay_factor = BUSY_DELAY_FACTOR if is_busy else 1.0
     stragglers = []
     for lease in leases:
-        estimate = durations.estimate_duration(lease.block)
+        estimate = estimate_duration(lease.block)
         if estimate is None or lease.is_cancelled or lease.generation >= MAX_GENERATION:
             continue
         expected_s = MIN_DELAY_S + 2 * lease.queue_s + estimate.p90_s
