@@ -27,9 +27,7 @@ def create_listeners(host: str, port: int, count: int) -> list[socket.socket]:
 @contextlib.asynccontextmanager
 async def open_http_server(application: web.Application, listener: socket.socket) -> AsyncIterator[str]:
     """Yield the server's URL."""
-    runner = web.AppRunner(
-        application, access_log=None, handler_cancellation=True, shutdown_timeout=SHUTDOWN_TIMEOUT_S
-    )
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
     await runner.setup()
     try:
         site = web.SockSite(runner, listener, backlog=LISTEN_BACKLOG)

@@ -71,11 +71,11 @@ class RegistryServer:
     async def run(self) -> None:
         while True:
             term = await self._group.wait_for_leadership()
-            logger.info("leading site %s in term %d", self._machine.site, term)
+            logger.info("leading site %s in term %d", self._machine.site, term, extra={"term": term})
             try:
                 await self._lead_term(term)
             except* _TermEndedError:
-                logger.info("term %d ended", term)
+                logger.info("term %d ended", term, extra={"term": term})
             finally:
                 self._duties = None
                 self._machine.observers.clear()

@@ -162,6 +162,9 @@ class Reassigner:
     async def _propose_moves(self, command: Reassign) -> None:
         decision = await self._link.propose_command(command)
         result = decision.refusal or "committed"
-        logger.info(
-            "%s of %d blocks of %s: %s", command.reason, len(command.moves), command.previous_owner, result
-        )
+        fields = {
+            "reason": command.reason,
+            "block_count": len(command.moves),
+            "previous_owner": command.previous_owner,
+        }
+        logger.info("%s of %d blocks of %s: %s", *fields.values(), result, extra=fields)

@@ -43,7 +43,9 @@ async def stream_file(
             chunk = await file.read_range(offset, min(CHUNK_BYTES, stop - offset))
             await response.prepare(request)  # After the first read, so that its failure gets an error status.
             await response.write(chunk)
-    except (SkyledgerError, ConnectionError) as error:
+    except ConnectionError:
+        response.force_close()
+    except SkyledgerError as error:
         if not response.prepared:
             raise
         logger.warning("aborting the response to %s: %s", request.path, error, extra={"path": request.path})
