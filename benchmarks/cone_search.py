@@ -172,7 +172,7 @@ def main() -> None:
     add("--cones", type=int, default=30_000, help="requests in each case")
     add("--arcseconds", type=float, default=10, help="radius of the cones")
     add("--processes", type=int, default=4, help="the server's processes")
-    add("--cache-mib", type=int, default=128, help="the server's cache; a decoded leaf takes 0.9 MiB")
+    add("--cache-mib", type=int, default=128, help="the server's cache; a whole decoded leaf takes 0.9 MiB")
     with tempfile.TemporaryDirectory(prefix="benchmark-") as directory:
         uvloop.run(run_benchmark(parser.parse_args(), Path(directory)))
 

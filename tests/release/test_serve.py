@@ -3,21 +3,28 @@
 import asyncio
 import contextlib
 import json
+import re
 import shutil
 import subprocess
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
+import numpy as np
 import pyarrow as pa
 import pytest
 import pyvo
 import requests
 
 from skyledger.deploy.processes import SKYLEDGER_COMMAND
+from skyledger.formats.catalog import encode_leaf, read_leaf_schema
 from skyledger.ledger.state import Campaign
 from skyledger.net.http import create_listeners, open_http_server
+from skyledger.plan import search
+from skyledger.plan.healpix import compute_positions
 from skyledger.release.publish import publish_release
-from skyledger.release.serve import cone, responses
+from skyledger.release.serve import cone, leaves, responses
 from skyledger.release.serve.cache import ByteSemaphore, LoadingCache
+from skyledger.release.serve.catalog import Catalog, CatalogFile
 from skyledger.release.serve.exported import ExportedRelease
 from skyledger.release.serve.server import build_application
 from skyledger.release.serve.stored import StoredRelease
@@ -130,6 +137,34 @@ def test_pyvo_matches_brute_force(url, campaign):
     assert (found[0].id, found[0].pos.dec.deg) == (found[0]["object_id"], found[0]["dec"])
     assert found.to_table()["ra"].unit == "deg"
     assert len(service.search((180, 0), 1)) == 0
+
+
+@pytest.mark.parametrize("tail_bytes", [100, leaves.TAIL_BYTES])
+def test_cones_read_only_the_row_groups_that_they_overlap(monkeypatch, tail_bytes):
+    monkeypatch.setattr(leaves, "TAIL_BYTES", tail_bytes)
+    ra, dec = compute_positions(np.full(22_222, 77_777), 9, *np.random.default_rng(0).random((2, 22_222)))
+    contents = encode_leaf(pa.table({"ra": ra, "dec": dec, "row": np.arange(len(ra))}), 77_777, 9).contents
+    read_sizes = []
+
+    async def read_range(offset, size):
+        read_sizes.append(size)
+        return contents[offset : offset + size]
+
+    async def open_leaf(patch, _order):
+        return CatalogFile(len(contents), read_range) if patch == 77_777 else None
+
+    async def search_cone(*circle):
+        catalog = Catalog(
+            SimpleNamespace(campaign="dr1", open_leaf=open_leaf), 9, 0, read_leaf_schema(contents)
+        )
+        async with asyncio.TaskGroup() as tasks:
+            return await cone.ConeSearcher(tasks, 0).search_cone(catalog, cone.ConeQuery(*circle, 2))
+
+    for circle in zip(ra, dec, [0.003] * 38 + [0.03, 0.2], strict=False):
+        rows = re.findall(rb"(\d+)</TD></TR>", asyncio.run(search_cone(*circle)))
+        expected = np.flatnonzero(search.compute_separations(ra, dec, *circle[:2]) <= circle[2])
+        assert sorted(map(int, rows)) == expected.tolist()
+    assert sum(read_sizes) < 0.5 * 40 * len(contents)
 
 
 def test_verbosity_selects_columns_and_names_ignore_case(url):

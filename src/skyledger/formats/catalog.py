@@ -1,5 +1,6 @@
 """A patch job's catalog table as a finished HATS leaf file."""
 
+import math
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +22,7 @@ COLUMN_METADATA_KEYS = ("unit", "ucd", "description")
 COLUMNS_KEY = b"skyledger.columns.v1"  # In the footer: that metadata as JSON, by column name.
 
 _ROW_INDEX_BITS = 32  # object_id is the patch, then the row's index in its leaf.
+_MAX_GROUP_ROWS = 8192  # A cone search reads whole row groups (journal/catalog-server.md).
 _MIN_ZSTD_ROWS = 500  # In a smaller leaf, zstd doubles the time to write for a few percent of the bytes.
 
 
@@ -124,9 +126,10 @@ def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
         use_dictionary=False,
         column_encoding=encodings,
         compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
-        write_statistics=False,
+        write_statistics=[INDEX_COLUMN],
         store_schema=False,
     ) as writer:
-        writer.write_table(table)
+        group_count = math.ceil(table.num_rows / _MAX_GROUP_ROWS)
+        writer.write_table(table, row_group_size=math.ceil(table.num_rows / group_count))
         writer.add_key_value_metadata({COLUMNS_KEY: column_metadata})
     return bytes(sink.getvalue())

@@ -3,34 +3,28 @@
 import asyncio
 import math
 from collections.abc import Iterable
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import INDEX_COLUMN, read_degrees
+from skyledger.formats.catalog import INDEX_COLUMN
 from skyledger.formats.columns import convert_to_arrow
-from skyledger.plan.arrays import FloatArray
+from skyledger.plan.arrays import IntArray, sort_unique
 from skyledger.plan.healpix import compute_cell_side
 from skyledger.plan.search import compute_separations, find_cone_cells
 from skyledger.release.pipelining import run_pipelined
-from skyledger.release.serve.cache import ByteSemaphore, LoadingCache
-from skyledger.release.serve.catalog import Catalog, CatalogFile
+from skyledger.release.serve.catalog import Catalog
+from skyledger.release.serve.leaves import LeafReader, RowGroup
 from skyledger.release.serve.votable import REQUIRED_FIELDS, encode_table
-from skyledger.system.disk import Buffer
-from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.system.errors import InputError
 
 MAX_RADIUS_PATCH_SIDES = 16  # Such a cone reads about 900 leaves.
 MAX_RESULT_VALUES = 800_000  # Rows times columns: about 20 MB of XML.
-MAX_LOADING_BYTES = 128 << 20
 MAX_SMALL_CONE_LEAVES = 4
 MAX_CONCURRENT_LARGE_CONES = 8
-# Larger work runs in a thread, so that it does not delay other requests. For smaller work, passing the
-# interpreter lock costs as much as the thread gains.
-MAX_INLINE_LEAF_BYTES = 1 << 20
-MAX_INLINE_VALUES = 2000
+MAX_INLINE_VALUES = 2000  # A larger result is encoded in a thread, so that it does not delay small ones.
+REFINEMENT_ORDERS = 3  # Cells this much finer than a patch select the row groups of a small cone.
 
 
 class ConeQuery(NamedTuple):
@@ -40,15 +34,10 @@ class ConeQuery(NamedTuple):
     verbosity: int
 
 
-class _DecodedLeaf(NamedTuple):
-    table: pa.Table
-    ra: FloatArray
-    dec: FloatArray
-
-    def select_rows(self, query: ConeQuery) -> pa.Table:
-        rows = np.flatnonzero((self.dec >= query.dec - query.radius) & (self.dec <= query.dec + query.radius))
-        separations = compute_separations(self.ra[rows], self.dec[rows], query.ra, query.dec)
-        return self.table.take(convert_to_arrow(rows[separations <= query.radius]))
+class _Cover(NamedTuple):
+    patches: list[int]
+    cells: IntArray
+    cell_order: int
 
 
 def compute_max_radius(catalog: Catalog) -> float:
@@ -88,11 +77,10 @@ def parse_query(parameters: Iterable[tuple[str, str]], max_radius: float) -> Con
 
 
 class ConeSearcher:
-    """Searches every catalog of one server, through one cache of decoded leaves."""
+    """Searches every catalog of one server, through one cache of row groups."""
 
     def __init__(self, tasks: asyncio.TaskGroup, cache_bytes: int) -> None:
-        self._leaves = LoadingCache[_DecodedLeaf](tasks, cache_bytes, _estimate_size)
-        self._loading = ByteSemaphore(MAX_LOADING_BYTES)
+        self._leaves = LeafReader(tasks, cache_bytes)
         self._large_cones = asyncio.Semaphore(MAX_CONCURRENT_LARGE_CONES)
         self._encoding = (
             asyncio.Lock()
@@ -100,58 +88,46 @@ class ConeSearcher:
 
     async def search_cone(self, catalog: Catalog, query: ConeQuery) -> bytes:
         """Return a VOTable in `object_id` order. A radius of 0 requests only the columns' metadata."""
-        patches = find_cone_cells(*query[:3], catalog.order).tolist() if query.radius else []
-        if len(patches) <= MAX_SMALL_CONE_LEAVES:
-            return await self._search_patches(catalog, query, patches)
+        cover = _cover_cone(query, catalog.order)
+        if len(cover.patches) <= MAX_SMALL_CONE_LEAVES:
+            return await self._search_patches(catalog, query, cover)
         async with self._large_cones:
-            return await self._search_patches(catalog, query, patches)
+            return await self._search_patches(catalog, query, cover)
 
-    async def _search_patches(self, catalog: Catalog, query: ConeQuery, patches: list[int]) -> bytes:
+    async def _search_patches(self, catalog: Catalog, query: ConeQuery, cover: _Cover) -> bytes:
         tables: list[pa.Table] = []
         row_count, max_row_count = 0, compute_max_row_count(catalog)
 
-        def append_rows(table: pa.Table | None) -> None:
+        async def search_leaf(patch: int) -> list[pa.Table]:
             nonlocal row_count
-            if table is not None:
-                tables.append(table)
-                row_count += table.num_rows
-            if row_count > max_row_count:
-                raise InputError(
-                    f"SR: the cone has over {max_row_count} rows; reduce SR or read the HATS catalog"
-                )
+            if (file := await catalog.files.open_leaf(patch, catalog.order)) is None:
+                return []
+            key, selections = (catalog.files.campaign, patch), []
+            async for group in self._leaves.iterate_row_groups(key, file, cover.cells, cover.cell_order):
+                selections.append(_select_rows(group, query))
+                if (row_count := row_count + selections[-1].num_rows) > max_row_count:
+                    raise InputError(f"SR: the cone has over {max_row_count} rows; reduce SR or use HATS")
+            return selections
 
-        await run_pipelined((self._search_leaf(catalog, query, patch) for patch in patches), append_rows)
+        await run_pipelined(map(search_leaf, cover.patches), tables.extend)
         fields = _select_fields(catalog.schema, query.verbosity)
         if row_count * len(fields) <= MAX_INLINE_VALUES:
             return encode_table(catalog.files.campaign, fields, tables)
         async with self._encoding:
             return await asyncio.to_thread(encode_table, catalog.files.campaign, fields, tables)
 
-    async def _search_leaf(self, catalog: Catalog, query: ConeQuery, patch: int) -> pa.Table | None:
-        if (file := await catalog.files.open_leaf(patch, catalog.order)) is None:
-            return None
-        key = (catalog.files.campaign, patch)
-        return (await self._leaves.get_value(key, partial(self._load_leaf, file, patch))).select_rows(query)
 
-    async def _load_leaf(self, file: CatalogFile, patch: int) -> _DecodedLeaf:
-        async with self._loading.reserve_bytes(file.size):
-            contents = await file.read_contents()
-            if file.size <= MAX_INLINE_LEAF_BYTES:
-                return _decode_leaf(contents, patch)
-            return await asyncio.to_thread(_decode_leaf, contents, patch)
+def _cover_cone(query: ConeQuery, patch_order: int) -> _Cover:
+    refinement = REFINEMENT_ORDERS if math.radians(query.radius) < compute_cell_side(patch_order) else 0
+    cells = find_cone_cells(query.ra, query.dec, query.radius, patch_order + refinement)
+    patches = sort_unique(cells >> 2 * refinement).tolist() if query.radius else []
+    return _Cover(patches, cells, patch_order + refinement)
 
 
-def _decode_leaf(contents: Buffer, patch: int) -> _DecodedLeaf:
-    try:
-        table = pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False).read(use_threads=False)
-    except (OSError, pa.ArrowException) as error:
-        raise SkyledgerError(f"the leaf of patch {patch} is corrupt: {error}") from error
-    return _DecodedLeaf(table, read_degrees(table, "ra"), read_degrees(table, "dec"))
-
-
-def _estimate_size(leaf: _DecodedLeaf) -> int:
-    """Arrow's objects take about 1 KiB per column, which dominates in a small leaf."""
-    return int(leaf.table.get_total_buffer_size() + 1024 * leaf.table.num_columns)
+def _select_rows(group: RowGroup, query: ConeQuery) -> pa.Table:
+    rows = np.flatnonzero(np.abs(group.dec - query.dec) <= query.radius)
+    separations = compute_separations(group.ra[rows], group.dec[rows], query.ra, query.dec)
+    return group.table.take(convert_to_arrow(rows[separations <= query.radius]))
 
 
 def _select_fields(schema: pa.Schema, verbosity: int) -> list[pa.Field]:
