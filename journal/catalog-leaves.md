@@ -49,6 +49,9 @@ brotli 5, 19.47 and 16 ms; gzip 1, 19.72 and 14 ms. Byte-stream-split for `_heal
 The only large saving is not lossless, so it is the pipeline's choice: positions rounded to multiples of 2^-25 degrees
 (0.1 mas) give **14.82** bytes per row.
 
+[Cone searches](catalog-server.md) later needed row groups, which cost 11% more time and 0.15 bytes per row: more than
+this pass saved.
+
 ## Units and UCDs
 
 The pipeline's units, UCDs and descriptions are JSON in the leaf's footer, because the stored Arrow schema would repeat
