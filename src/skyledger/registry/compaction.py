@@ -25,7 +25,7 @@ async def run_compaction(group: RaftGroup[Verdict | None], machine: RegistryMach
         bytes_until_snapshot -= max(0, group.log_bytes - previous_log_bytes)
         if bytes_until_snapshot <= 0:
             if len(snapshots) >= MAX_PENDING_SNAPSHOTS:
-                del snapshots[::2]
+                del snapshots[_find_redundant_snapshot([index for index, _ in snapshots])]
             snapshot = machine.take_snapshot()
             snapshots.append((group.applied_index, snapshot))
             bytes_until_snapshot = max(MIN_BYTES_PER_SNAPSHOT, LOG_TO_SNAPSHOT_RATIO * len(snapshot))
@@ -38,3 +38,8 @@ async def run_compaction(group: RaftGroup[Verdict | None], machine: RegistryMach
 def _has_rows_up_to(machine: RegistryMachine, index: int) -> bool:
     """The oldest block comes first, so this returns early while a site accepts nothing and its log grows."""
     return any(rows.log_index <= index for rows in machine.iterate_rows())
+
+
+def _find_redundant_snapshot(log_indexes: list[int]) -> int:
+    """Return the position of the one with the closest neighbours. The oldest stays: it is usable first."""
+    return min(range(1, len(log_indexes) - 1), key=lambda each: log_indexes[each + 1] - log_indexes[each - 1])

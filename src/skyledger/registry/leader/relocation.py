@@ -6,7 +6,7 @@ from skyledger.registry.leader.context import LeaderContext
 INTERVAL_S = 5.0
 MAX_BYTES_PER_ROUND = 64 << 20
 MIN_GARBAGE_BYTES = 1 << 30
-MAX_LOG_TO_ROWS_RATIO = 4
+MAX_LOG_TO_ROWS_RATIO = 2
 
 
 async def relocate_old_rows(context: LeaderContext) -> None:
