@@ -31,6 +31,8 @@ from skyledger.system.errors import InputError
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_process
 
+WORKER_NICENESS = 5  # Beside a store, which other machines wait for.
+
 app = typer.Typer(name="node", help="Run one node of a cluster.", no_args_is_help=True)
 
 NameOption = Annotated[str, typer.Option(help="The node's name in the cluster file: SITE-ROLE-INDEX.")]
@@ -115,6 +117,8 @@ def serve_worker(
     """Run jobs. Workers may start and stop at any time. On SIGTERM, running jobs finish first."""
     if core is not None:
         pin_process(core)
+    if home_store is not None:
+        os.nice(WORKER_NICENESS)
     from skyledger.worker.service import run_worker
 
     cluster = load_cluster(cluster_path)

@@ -17,6 +17,7 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import PlanHeld
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.holding import Holder
+from skyledger.store.placement import SMALL_FILE_BYTES
 from skyledger.system.clock import get_time
 
 MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 32}
@@ -126,8 +127,7 @@ class Receiver:
 
     async def _transfer_block(self, campaign: SiteCampaign, offer: Offer, purpose: Purpose) -> Availability:
         seal, block = offer.seal, offer.seal.manifest.block
-        # Within a checkpoint's share, manifests go before frontier packs, which may become unnecessary.
-        priority = self._get_priority(block) if purpose == Purpose.INPUT else float(not offer.with_inputs)
+        priority = self._get_priority(block) if purpose == Purpose.INPUT else _rank_offer(offer)
         self._started_at[purpose, offer] = get_time()
         try:
             result = await self._holder.hold_block(
@@ -201,3 +201,14 @@ class Receiver:
                 self._failed_inputs[offer] = failure
         elif len(set(record.holders).difference(self._context.machine.ledger.fenced_sites)) < 2:
             self._missing[Purpose.REPAIR][key] = Offer(record.seal, with_inputs=bool(readers))
+
+
+def _rank_offer(offer: Offer) -> float:
+    """Return the priority of `offer` within the checkpoints' share of a link.
+
+    Frontier packs may become unnecessary, so they follow manifests. They precede large published outputs,
+    whose steady flow would otherwise keep the next checkpoint waiting for ever.
+    """
+    if offer.with_inputs:
+        return 1.0
+    return 2.0 if offer.seal.published_bytes < SMALL_FILE_BYTES else 0.0
