@@ -18,8 +18,6 @@ from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.protocol.control import UpdatePipeline
-from skyledger.protocol.jobs import GET_CAMPAIGN_SUMMARY
-from skyledger.protocol.operator import CampaignQuery
 
 app = typer.Typer(name="pipeline", help="Change a running campaign's pipeline.", no_args_is_help=True)
 
@@ -38,7 +36,7 @@ def update_pipeline(
 
     async def commit_update() -> str:
         async with open_operator(cluster_path, site) as client:
-            current = (await client.call_leader(GET_CAMPAIGN_SUMMARY, CampaignQuery(config.name))).pipeline
+            current = (await client.get_outline(config.name)).pipeline
             if pipeline != current:
                 await client.commit_action(config.name, UpdatePipeline(pipeline), reason)
             return current.version

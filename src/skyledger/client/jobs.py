@@ -13,8 +13,8 @@ from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol import jobs as protocol
 from skyledger.protocol.control import ExcludeJobs, JobSet, RetryJobs
-from skyledger.protocol.jobs import CampaignSummary, FailureGroup, FailureReport, JobGroup, JobQuery
-from skyledger.protocol.operator import CampaignQuery
+from skyledger.protocol.jobs import FailureGroup, FailureReport, JobGroup, JobQuery
+from skyledger.protocol.operator import GET_OUTLINE, CampaignOutline, CampaignQuery
 from skyledger.system.errors import SkyledgerError
 
 SITE_TIMEOUT_S = 4.0
@@ -29,7 +29,7 @@ class ExclusionCounts(msgspec.Struct):
 
 
 class JobsClient:
-    def __init__(self, client: OperatorClient, campaign: CampaignSummary, sites: list[str]) -> None:
+    def __init__(self, client: OperatorClient, campaign: CampaignOutline, sites: list[str]) -> None:
         """`sites` are those that may answer. The first supplied `campaign`."""
         self.client = client
         self.campaign = campaign
@@ -42,13 +42,10 @@ class JobsClient:
         sites = sorted(client.cluster.sites, key=lambda site: site != client.site)
         for index, site in enumerate(sites):
             try:
-                summary = await client.call_leader(
-                    protocol.GET_CAMPAIGN_SUMMARY,
-                    CampaignQuery(campaign),
-                    site=site,
-                    timeout_s=SITE_TIMEOUT_S,
+                outline = await client.call_leader(
+                    GET_OUTLINE, CampaignQuery(campaign), site=site, timeout_s=SITE_TIMEOUT_S
                 )
-                return cls(client, summary, sites[index:])
+                return cls(client, outline, sites[index:])
             except RpcError as error:
                 if error.code not in RETRYABLE_CODES:
                     raise

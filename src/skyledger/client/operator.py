@@ -15,7 +15,7 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import operator
 from skyledger.protocol.control import COMMIT_ACTION, Action, AuditRecord, CommitAction
 from skyledger.protocol.files import describe_document
-from skyledger.protocol.operator import CampaignQuery, CampaignRecords, NodeStatus, Status
+from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
 from skyledger.protocol.records import CampaignSpec, Release
 from skyledger.system.errors import InputError, ReleaseRefusedError
 
@@ -108,6 +108,9 @@ class OperatorClient:
 
     async def get_status(self, campaign: str | None = None, *, timeout_s: float = LEADER_TIMEOUT_S) -> Status:
         return await self.call_leader(operator.GET_STATUS, CampaignQuery(campaign), timeout_s=timeout_s)
+
+    async def get_outline(self, campaign: str | None = None) -> CampaignOutline:
+        return await self.call_leader(operator.GET_OUTLINE, CampaignQuery(campaign))
 
     async def get_records(self, campaign: str | None = None) -> CampaignRecords:
         """Return this site's copy of the ledger's records."""

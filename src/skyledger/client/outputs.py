@@ -9,9 +9,7 @@ from skyledger.client.plans import load_plan
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.files import FileKind
-from skyledger.protocol.operator import CampaignQuery
 from skyledger.protocol.trace import (
-    GET_OUTLINE,
     QUERY_ROWS,
     QUERY_TIMEOUT_S,
     OutputRecord,
@@ -34,7 +32,7 @@ async def find_output(
     client: OperatorClient, campaign: str | None, key: int | tuple[int | str, int], name: str
 ) -> JobOutput:
     """`key` is a patch, or an exposure id and a detector."""
-    outline = await client.call_leader(GET_OUTLINE, CampaignQuery(campaign))
+    outline = await client.get_outline(campaign)
     expander = PlanExpander(await load_plan(client, outline))
     if isinstance(key, int):
         (block, job), stage = find_patch_job(expander, key), expander.plan.pipeline.patch

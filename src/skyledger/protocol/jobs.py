@@ -6,11 +6,10 @@ from typing import Literal
 from pyroaring import BitMap
 
 from skyledger.config.cluster import Role
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import JobSet
-from skyledger.protocol.files import FileRef, Message
+from skyledger.protocol.files import Message
 from skyledger.protocol.operator import CampaignQuery
 from skyledger.protocol.work import Failure
 
@@ -36,12 +35,6 @@ class SitePause(Message, frozen=True, tag="pause"):
     """Stops or restarts leasing at one site. It is an entry of that site's log, so it needs no other site."""
 
     is_paused: bool
-
-
-class CampaignSummary(Message, frozen=True):
-    name: str
-    plan: FileRef
-    pipeline: PipelineSpec  # The current version.
 
 
 class JobQuery(Message, frozen=True):
@@ -91,7 +84,6 @@ def encode_job_sets(jobs: Mapping[int, BitMap]) -> list[JobSet]:
 
 _OPERATOR = (Role.OPERATOR,)
 PAUSE_SITE = Method("site.pause", SitePause, type(None), _OPERATOR)  # Only for the site's own operators.
-GET_CAMPAIGN_SUMMARY = Method("jobs.campaign", CampaignQuery, CampaignSummary, _OPERATOR, _OPERATOR)
 LIST_FAILURES = Method("jobs.failures", CampaignQuery, list[FailureGroup], _OPERATOR, _OPERATOR)
 LIST_FAILURE_REPORTS = Method("jobs.reports", JobQuery, list[FailureReport], _OPERATOR, _OPERATOR)
 # A leader forwards an operator's query to the jobs' owners, to which it already has connections.

@@ -5,9 +5,10 @@ from typing import Literal
 import msgspec
 
 from skyledger.config.cluster import Role
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.control import AuditRecord, FenceSite
-from skyledger.protocol.files import Message
+from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
 
 # "blocked": nothing more can run, and `Status.problems` prevent the release.
@@ -120,6 +121,16 @@ class NodeStatus(msgspec.Struct):
     ledger: GroupStatus
 
 
+class CampaignOutline(Message, frozen=True):
+    """The facts whose size, unlike that of `CampaignRecords`, does not depend on the number of blocks."""
+
+    name: str
+    plan: FileRef
+    pipeline: PipelineSpec  # The current version.
+    pipelines: list[PipelineSpec]
+    root_digest: bytes | None
+
+
 class CampaignRecords(Message, frozen=True):
     spec: CampaignSpec
     blocks: list[BlockRecord]
@@ -143,6 +154,7 @@ class PublishReply(Message, frozen=True):
 _OPERATOR = (Role.OPERATOR,)
 SUBMIT_CAMPAIGN = Method("campaign.submit", SubmitRequest, type(None), _OPERATOR)
 GET_STATUS = Method("campaign.status", CampaignQuery, Status, _OPERATOR, _OPERATOR)
+GET_OUTLINE = Method("campaign.outline", CampaignQuery, CampaignOutline, _OPERATOR, _OPERATOR)
 GET_RECORDS = Method("campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR)
 PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERATOR)
 PREVIEW_FENCE = Method("site.preview_fence", FenceSite, FenceCost, _OPERATOR)

@@ -7,10 +7,8 @@ site would first spend two or three round trips on handshakes. Stores extract th
 from typing import Literal
 
 from skyledger.config.cluster import Role
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message
-from skyledger.protocol.operator import CampaignQuery
 from skyledger.protocol.storage import SealRequest
 
 MAX_QUERY_RECORDS = 1024  # It bounds the selections of a query too.
@@ -18,13 +16,6 @@ QUERY_TIMEOUT_S = 30.0
 
 # "provisional": the owner's result, which a reassignment may still revoke.
 RowsState = Literal["accepted", "provisional", "unaccepted", "unreachable"]
-
-
-class CampaignOutline(Message, frozen=True):
-    name: str
-    plan: FileRef
-    pipelines: list[PipelineSpec]
-    root_digest: bytes | None
 
 
 class RowSelection(Message, frozen=True):
@@ -80,7 +71,6 @@ class RowExtraction(Message, frozen=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-GET_OUTLINE = Method("trace.outline", CampaignQuery, CampaignOutline, _OPERATOR)
 QUERY_ROWS = Method("trace.query_rows", RowQuery, list[SelectedRows], _OPERATOR, (Role.REGISTRY,))
 EXTRACT_ROWS = Method(
     "trace.extract_rows", list[RowExtraction], list[SelectedRows], (Role.REGISTRY, Role.STORE)

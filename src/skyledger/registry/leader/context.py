@@ -69,6 +69,11 @@ class LeaderContext:
             raise RpcError(ErrorCode.NOT_FOUND, f"site {self.site} has no campaign {name or 'yet'}")
         return campaign
 
+    async def read_campaign(self, name: str | None) -> SiteCampaign:
+        """Like `get_campaign`, but linearizable: a deposed leader cannot answer."""
+        await self.group.confirm_leadership()
+        return self.get_campaign(name)
+
     def get_campaign_of_block(self, name: str, block: int) -> SiteCampaign:
         campaign = self.get_campaign(name)
         if block not in campaign.ledger.records:

@@ -7,7 +7,7 @@ from skyledger.ledger import view
 from skyledger.ledger.outages import estimate_fence_cost
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.control import FenceSite, Published
-from skyledger.protocol.operator import CampaignQuery, CampaignRecords, FenceCost, Status
+from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, FenceCost, Status
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.leader.context import LeaderContext, repeat_step
@@ -32,9 +32,15 @@ class QueryHandler:
             context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
         )
 
+    async def get_outline(self, _caller: Identity, query: CampaignQuery) -> CampaignOutline:
+        campaign = (await self._context.read_campaign(query.campaign)).ledger
+        root_digest = campaign.header.release.root_digest if campaign.header.release else None
+        return CampaignOutline(
+            campaign.name, campaign.spec.plan, campaign.pipeline, campaign.pipelines, root_digest
+        )
+
     async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:
-        await self._context.group.confirm_leadership()
-        campaign = self._context.get_campaign(query.campaign).ledger
+        campaign = (await self._context.read_campaign(query.campaign)).ledger
         records = [campaign.records[block] for block in range(campaign.graph.block_count)]
         header, actions = campaign.header, campaign.actions
         earlier = list(itertools.takewhile(lambda record: not isinstance(record.action, Published), actions))

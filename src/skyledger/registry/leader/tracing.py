@@ -3,14 +3,12 @@
 from msgspec.structs import replace
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.operator import CampaignQuery
 from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.trace import (
     MAX_QUERY_RECORDS,
     QUERY_ROWS,
     QUERY_TIMEOUT_S,
-    CampaignOutline,
     RowExtraction,
     RowQuery,
     RowSelection,
@@ -27,12 +25,6 @@ class RowRouter:
     def __init__(self, context: LeaderContext, peers: Peers) -> None:
         self._context = context
         self._peers = peers
-
-    async def get_outline(self, _caller: Identity, query: CampaignQuery) -> CampaignOutline:
-        await self._context.group.confirm_leadership()
-        campaign = self._context.get_campaign(query.campaign).ledger
-        root_digest = campaign.header.release.root_digest if campaign.header.release else None
-        return CampaignOutline(campaign.spec.name, campaign.spec.plan, campaign.pipelines, root_digest)
 
     async def query_rows(self, caller: Identity, query: RowQuery) -> list[SelectedRows]:
         selections = query.selections

@@ -9,14 +9,7 @@ from pyroaring import BitMap
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Identity
 from skyledger.protocol import jobs as protocol
-from skyledger.protocol.jobs import (
-    CampaignSummary,
-    FailureGroup,
-    FailureReport,
-    JobGroup,
-    JobQuery,
-    SitePause,
-)
+from skyledger.protocol.jobs import FailureGroup, FailureReport, JobGroup, JobQuery, SitePause
 from skyledger.protocol.operator import CampaignQuery
 from skyledger.registry import failure_queries
 from skyledger.registry.campaign import SiteCampaign
@@ -38,19 +31,15 @@ class TriageHandler:
     async def pause_site(self, _caller: Identity, request: SitePause) -> None:
         await self._context.commit_entry(request)
 
-    async def get_summary(self, _caller: Identity, query: CampaignQuery) -> CampaignSummary:
-        ledger = (await self._read_campaign(query.campaign)).ledger
-        return CampaignSummary(ledger.name, ledger.spec.plan, ledger.pipeline)
-
     async def list_failures(self, _caller: Identity, query: CampaignQuery) -> list[FailureGroup]:
-        return failure_queries.list_failure_groups(await self._read_campaign(query.campaign))
+        return failure_queries.list_failure_groups(await self._context.read_campaign(query.campaign))
 
     async def list_reports(self, _caller: Identity, query: JobQuery) -> list[FailureReport]:
-        campaign = await self._read_campaign(query.campaign)
+        campaign = await self._context.read_campaign(query.campaign)
         return failure_queries.list_failure_reports(campaign, decode_job_query(query, campaign.graph))
 
     async def explain_jobs(self, caller: Identity, query: JobQuery) -> list[JobGroup]:
-        campaign = await self._read_campaign(query.campaign)
+        campaign = await self._context.read_campaign(query.campaign)
         by_site: defaultdict[str, dict[int, BitMap]] = defaultdict(dict)
         for block, jobs in decode_job_query(query, campaign.graph).items():
             record = campaign.ledger.records[block]
@@ -58,10 +47,6 @@ class TriageHandler:
             by_site[record.owner if can_forward else campaign.site][block] = jobs
         replies = await asyncio.gather(*(self._ask_site(campaign, *item) for item in by_site.items()))
         return list(itertools.chain.from_iterable(replies))
-
-    async def _read_campaign(self, name: str | None) -> SiteCampaign:
-        await self._context.group.confirm_leadership()
-        return self._context.get_campaign(name)
 
     async def _ask_site(self, campaign: SiteCampaign, site: str, jobs: dict[int, BitMap]) -> list[JobGroup]:
         if self._peers.is_live(site):

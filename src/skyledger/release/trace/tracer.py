@@ -12,10 +12,8 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.expansion import PlanExpander
-from skyledger.protocol.operator import CampaignQuery
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.protocol.trace import (
-    GET_OUTLINE,
     MAX_QUERY_RECORDS,
     QUERY_ROWS,
     QUERY_TIMEOUT_S,
@@ -149,7 +147,7 @@ class Tracer:
 
 
 async def connect_tracer(client: OperatorClient, campaign: str | None = None) -> Tracer:
-    outline = await client.call_leader(GET_OUTLINE, CampaignQuery(campaign))
+    outline = await client.get_outline(campaign)
 
     async def read_rows(selections: list[RowSelection]) -> list[SelectedRows]:
         return await client.call_leader(
