@@ -109,7 +109,7 @@ def test_rejoining_does_not_end_an_operators_fence():
     ledger.apply_command(NORTHMOOR, Rejoin())
     assert "takes no blocks" in ledger.move_blocks(LYRA, NORTHMOOR, I0, epoch=2).refusal
     ledger.commit_action(control.ResumeSite(NORTHMOOR), WESTHAVEN)
-    assert ledger.machine.ledger.fenced_sites == ()
+    assert ledger.machine.ledger.out_of_service_sites == ()
     entries = build_audit_log(GRAPH, ledger.campaign.actions, ledger.campaign.history)
     assert [(entry.site, entry.action, entry.reason) for entry in entries] == [
         (LYRA, "submit", ""),

@@ -102,7 +102,7 @@ def test_reassignment_is_void_if_any_block_has_changed(ledger):
     ledger.accept_blocks(NORTHMOOR, SEALS[I0])
     assert ledger.move_blocks(NORTHMOOR, LYRA, I0, I1).offending_blocks == (I0,)
     assert ledger.campaign.records[I1].owner == NORTHMOOR
-    assert ledger.machine.ledger.fenced_sites == ()
+    assert ledger.machine.ledger.out_of_service_sites == ()
 
 
 def test_only_the_owner_can_give_up_blocks(ledger):
@@ -113,9 +113,9 @@ def test_only_the_owner_can_give_up_blocks(ledger):
 
 def test_fenced_site_rejoins(ledger):
     ledger.move_blocks(NORTHMOOR, LYRA, I0)
-    assert ledger.machine.ledger.fenced_sites == (NORTHMOOR,)
+    assert ledger.machine.ledger.out_of_service_sites == (NORTHMOOR,)
     ledger.apply_command(NORTHMOOR, Rejoin())
-    assert ledger.machine.ledger.fenced_sites == ()
+    assert ledger.machine.ledger.out_of_service_sites == ()
 
 
 def test_holder_is_added_only_to_accepted_blocks(ledger):

@@ -75,7 +75,7 @@ async def test_a_fenced_site_that_has_not_read_the_ledger_is_refused(cluster: Si
         host.process.resume()
     cluster.pipeline.job_seconds = 0.1
     copy = cluster.find_leader(LYRA).node.registry.ledger
-    await cluster.wait_until(lambda: not copy.fenced_sites, "northmoor rejoins")
+    await cluster.wait_until(lambda: not copy.out_of_service_sites, "northmoor rejoins")
     await cluster.finish_campaign()
     status = await cluster.operators[LYRA].get_status()
     assert status.refused_checkpoint_count == 1

@@ -214,7 +214,7 @@ class Ledger:
         self.campaigns: dict[str, Campaign] = {}
 
     @property
-    def fenced_sites(self) -> tuple[str, ...]:
+    def out_of_service_sites(self) -> tuple[str, ...]:
         """The sites whose copies do not count towards R6, so that the others restore them."""
         modes = self.site_modes
         return tuple(sorted({*modes.silent, *modes.fenced, *modes.drained}))

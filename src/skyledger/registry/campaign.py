@@ -52,6 +52,9 @@ class SiteCampaign:
             and (progress is None or progress.donated_to is None)
         )
 
+    def has_assigned_reader(self, block: int) -> bool:
+        return any(map(self.is_assigned, self.graph.readers[block]))
+
     def select_needed_jobs(self, block: int, epoch: int, jobs: BitMap) -> BitMap:
         """Return those of `jobs` for which the site would accept an outcome under `epoch`."""
         if not self.is_assigned(block, epoch):
@@ -154,7 +157,7 @@ class SiteCampaign:
     def exceeds_unaccepted_limit(self) -> bool:
         """Count only sealed blocks, because a checkpoint can always bring their number down."""
         sealed_blocks = (block for block, progress in self.progress.items() if progress.seal)
-        return sum(self.graph.job_counts[block] for block in sealed_blocks) > self.policy.max_unaccepted_jobs
+        return self.ledger.count_jobs(sealed_blocks) > self.policy.max_unaccepted_jobs
 
     def describe_move(self, block: int, owner: str) -> Move:
         return Move(block, self.ledger.records[block].epoch, owner)

@@ -58,14 +58,14 @@ class RegistryServer:
         self._route_to_leader(sites.CONFIRM_FILES, lambda duties: duties.publisher.confirm_files)
         self._route_to_leader(trace.QUERY_ROWS, lambda duties: duties.row_router.query_rows)
         self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda duties: duties.publisher.submit_campaign)
-        self._route_to_leader(operator.PUBLISH_RELEASE, lambda duties: duties.controller.publish_release)
+        self._route_to_leader(operator.PUBLISH_RELEASE, lambda duties: duties.publisher.publish_release)
         self._route_to_leader(control.COMMIT_ACTION, lambda duties: duties.controller.commit_action)
         self._route_to_leader(operator.PREVIEW_FENCE, lambda duties: duties.queries.preview_fence)
         self._route_to_leader(operator.GET_STATUS, lambda duties: duties.queries.get_status)
         self._route_to_leader(operator.GET_OUTLINE, lambda duties: duties.queries.get_outline)
         self._route_to_leader(operator.GET_RECORDS, lambda duties: duties.queries.get_records)
-        self._route_to_leader(monitoring.GET_LEDGER_DELTA, lambda duties: duties.monitoring.get_ledger_delta)
-        self._route_to_leader(monitoring.GET_SITE_REPORTS, lambda duties: duties.monitoring.get_site_reports)
+        self._route_to_leader(monitoring.GET_LEDGER_DELTA, lambda duties: duties.queries.get_ledger_delta)
+        self._route_to_leader(monitoring.GET_SITE_REPORTS, lambda duties: duties.queries.get_site_reports)
 
     async def run(self) -> None:
         while True:

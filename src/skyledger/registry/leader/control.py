@@ -1,27 +1,21 @@
-"""Carries operators' actions to the ledger, and refuses the requests that those actions rule out."""
+"""Carries operators' actions to the ledger, and refuses the offers that those actions rule out."""
 
-from skyledger.ledger.rules import list_unaccepted_work
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.control import CommitAction
-from skyledger.protocol.operator import PublishReply, PublishRequest
 from skyledger.protocol.sites import Offer, OfferReply
 from skyledger.protocol.storage import Availability
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
-from skyledger.registry.leader.publishing import Publisher
 from skyledger.registry.leader.receiving import Receiver
 
 
 class Controller:
-    def __init__(
-        self, context: LeaderContext, link: LedgerLink, peers: Peers, receiver: Receiver, publisher: Publisher
-    ) -> None:
+    def __init__(self, context: LeaderContext, link: LedgerLink, peers: Peers, receiver: Receiver) -> None:
         self._context = context
         self._link = link
         self._peers = peers
         self._receiver = receiver
-        self._publisher = publisher
 
     async def commit_action(self, _caller: Identity, request: CommitAction) -> None:
         if not self._link.is_fresh:  # A proposal could take effect long after the command has failed.
@@ -30,18 +24,12 @@ class Controller:
         if decision.refusal:
             raise RpcError(ErrorCode.INVALID, decision.refusal)
 
-    async def publish_release(self, caller: Identity, request: PublishRequest) -> PublishReply:
-        campaign = self._context.get_campaign(request.campaign).ledger
-        if campaign.is_cancelled:
-            return PublishReply(list_unaccepted_work(campaign), is_permanent=True)
-        return await self._publisher.publish_release(caller, request)
-
     async def receive_offer(self, caller: Identity, offer: Offer) -> OfferReply:
         """A drained or fenced site takes a new copy only if it reads it, or if no other site can."""
         context, manifest = self._context, offer.seal.manifest
         if context.machine.ledger.site_modes.is_disabled(context.site):
             campaign = context.get_campaign_of_block(manifest.campaign, manifest.block)
-            is_input = any(map(campaign.is_assigned, campaign.graph.readers[manifest.block]))
+            is_input = campaign.has_assigned_reader(manifest.block)
             if not is_input and all(map(self._can_hold_copies, context.other_sites)):
                 return OfferReply(failure=Availability.UNREACHABLE)
         return await self._receiver.receive_offer(caller, offer)
@@ -50,6 +38,6 @@ class Controller:
         store_count = self._peers.get_reports()[site].report.capacity.store_count
         return (
             self._peers.is_live(site)
-            and site not in self._context.machine.ledger.fenced_sites
+            and site not in self._context.machine.ledger.out_of_service_sites
             and store_count >= self._context.cluster.get_pack_copies(site)
         )

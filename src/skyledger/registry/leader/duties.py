@@ -11,7 +11,6 @@ from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.explaining import JobExplainer
 from skyledger.registry.leader.holding import Holder
 from skyledger.registry.leader.ledger_link import LedgerLink
-from skyledger.registry.leader.monitoring import MonitoringHandler
 from skyledger.registry.leader.outcomes import OutcomeRecorder
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.publishing import Publisher
@@ -40,16 +39,15 @@ class Duties:
         self.receiver = Receiver(context, holder, self.dispatcher.get_input_priority)
         self.reporter = Reporter(context, peers, self.monitor, holder, self.dispatcher, self.receiver)
         self.queries = QueryHandler(context, link, self.reporter)
-        self.monitoring = MonitoringHandler(context, self.reporter)
         self.publisher = Publisher(context, link, peers, holder, self.queries)
-        self.controller = Controller(context, link, peers, self.receiver, self.publisher)
+        self.controller = Controller(context, link, peers, self.receiver)
         explainer = JobExplainer(link, self.dispatcher, self.reporter, self.receiver)
         self.triage = TriageHandler(context, peers, explainer)
-        self.sealer = Sealer(context)
+        Sealer(context)
         self.row_router = RowRouter(context, peers)
-        self.pusher = BorderPusher(context, peers)
-        self.checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)
-        self.reassigner = Reassigner(context, link, peers, self.dispatcher, self.reporter)
+        BorderPusher(context, peers)
+        Checkpointer(context, link, peers, repairer.suspect_blocks)
+        Reassigner(context, link, peers, self.dispatcher, self.reporter)
         context.start_task(
             repeat_step, partial(relocation.relocate_old_rows, context), None, relocation.INTERVAL_S
         )

@@ -61,6 +61,5 @@ class Holder:
         return [
             manifest
             for manifest in self.lost_manifests
-            if manifest.campaign == campaign.name
-            and any(map(campaign.is_assigned, campaign.graph.readers[manifest.block]))
+            if manifest.campaign == campaign.name and campaign.has_assigned_reader(manifest.block)
         ]

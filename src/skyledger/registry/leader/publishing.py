@@ -64,6 +64,8 @@ class Publisher:
 
     async def publish_release(self, _caller: Identity, request: PublishRequest) -> PublishReply:
         campaign, release = self._context.get_campaign(request.campaign), request.release
+        if campaign.ledger.is_cancelled:
+            return PublishReply(list_unaccepted_work(campaign.ledger), is_permanent=True)
         if not campaign.ledger.is_complete:
             await attempt_step(self._link.confirm_copy)
         if reasons := list_unaccepted_work(campaign.ledger):

@@ -7,7 +7,9 @@ from skyledger.ledger import view
 from skyledger.ledger.outages import estimate_fence_cost
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.control import FenceSite, Published
+from skyledger.protocol.ledger import LedgerDelta
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, FenceCost, Status
+from skyledger.protocol.sites import AgedReport
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.leader.context import LeaderContext, repeat_step
@@ -53,6 +55,12 @@ class QueryHandler:
             earlier,
             actions[len(earlier) :],
         )
+
+    async def get_ledger_delta(self, _caller: Identity, base_sequence: int) -> LedgerDelta:
+        return self._context.machine.ledger.build_delta(base_sequence)
+
+    async def get_site_reports(self, _caller: Identity, _request: None) -> dict[str, AgedReport]:
+        return self._reporter.collect_reports()
 
     async def preview_fence(self, _caller: Identity, fence: FenceSite) -> FenceCost:
         if fence.site not in (sites := self._context.cluster.sites):

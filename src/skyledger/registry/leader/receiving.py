@@ -43,7 +43,7 @@ class Receiver:
         self._started_at: dict[tuple[Purpose, Offer], float] = {}
         self._failed_inputs: dict[Offer, FailedTransfer] = {}  # A subset of the missing inputs.
         self._scanned_sequence = 0
-        self._scanned_fences: tuple[str, ...] = ()
+        self._scanned_outages: tuple[str, ...] = ()
         self._prefetch_count = 0
         self._held_releases: set[str] = set()
         self.refused_file_count = 0
@@ -66,15 +66,13 @@ class Receiver:
         retried = {(Purpose.INPUT, offer): item.started_at for offer, item in self._failed_inputs.items()}
         for (purpose, offer), started_at in itertools.chain(retried.items(), self._started_at.items()):
             if purpose != Purpose.REPAIR and (age_s := get_time() - started_at) > SLOW_TRANSFER_S:
-                campaign, block = (
-                    self._context.get_campaign(offer.seal.manifest.campaign),
-                    offer.seal.manifest.block,
-                )
+                manifest = offer.seal.manifest
+                campaign, block = self._context.get_campaign(manifest.campaign), manifest.block
                 waiting_blocks = filter(campaign.is_assigned, campaign.graph.readers[block])
-                job_count = sum(campaign.graph.job_counts[each] for each in (block, *waiting_blocks))
+                job_count = campaign.ledger.count_jobs((block, *waiting_blocks))
                 source = campaign.ledger.records[block].owner
                 transfer = Transfer(job_count, round(age_s, 1), block, source, campaign.site, offer.size)
-                key = offer.seal.manifest.campaign, block
+                key = campaign.name, block
                 transfers[key] = max(transfer, transfers.get(key, transfer))
         return tuple(heapq.nlargest(MAX_SLOW_TRANSFERS, transfers.values()))
 
@@ -82,7 +80,7 @@ class Receiver:
         manifest = offer.seal.manifest
         campaign = self._admit_file(caller, manifest)
         if not campaign.get_receipt(manifest, with_inputs=offer.with_inputs):
-            is_input = any(map(campaign.is_assigned, campaign.graph.readers[manifest.block]))
+            is_input = campaign.has_assigned_reader(manifest.block)
             transfer = self._start_transfer(
                 campaign, offer, Purpose.INPUT if is_input else Purpose.CHECKPOINT
             )
@@ -177,14 +175,14 @@ class Receiver:
 
     def _scan_ledger(self) -> None:
         ledger = self._context.machine.ledger
+        base_sequence = self._scanned_sequence if ledger.out_of_service_sites == self._scanned_outages else 0
         for campaign in self._context.machine.campaigns.values():
-            base_sequence = self._scanned_sequence if ledger.fenced_sites == self._scanned_fences else 0
             changed = [record.block for record in campaign.ledger.list_changed_records(base_sequence)]
             inputs = itertools.chain.from_iterable(map(campaign.graph.inputs.__getitem__, changed))
             for block in dict.fromkeys([*changed, *inputs]):
                 if (record := campaign.ledger.records[block]).seal:
                     self._classify_block(campaign, record)
-        self._scanned_sequence, self._scanned_fences = ledger.sequence, ledger.fenced_sites
+        self._scanned_sequence, self._scanned_outages = ledger.sequence, ledger.out_of_service_sites
 
     def _classify_block(self, campaign: SiteCampaign, record: BlockRecord) -> None:
         """Put an accepted block that this site should hold, and does not, at the end of its queue."""
@@ -199,7 +197,7 @@ class Receiver:
             offer = self._missing[Purpose.INPUT][key] = Offer(record.seal, with_inputs=True)
             if failure:
                 self._failed_inputs[offer] = failure
-        elif len(set(record.holders).difference(self._context.machine.ledger.fenced_sites)) < 2:
+        elif len(set(record.holders).difference(self._context.machine.ledger.out_of_service_sites)) < 2:
             self._missing[Purpose.REPAIR][key] = Offer(record.seal, with_inputs=bool(readers))
 
 

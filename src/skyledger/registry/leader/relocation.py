@@ -11,13 +11,11 @@ MAX_LOG_TO_ROWS_RATIO = 2
 
 async def relocate_old_rows(context: LeaderContext) -> None:
     group, rows = context.group, list(context.machine.iterate_rows())
-    if not rows or group.log_bytes < MIN_GARBAGE_BYTES + MAX_LOG_TO_ROWS_RATIO * sum(
-        item.size for item in rows
-    ):
+    max_log_bytes = MIN_GARBAGE_BYTES + MAX_LOG_TO_ROWS_RATIO * sum(item.size for item in rows)
+    if not rows or group.log_bytes < max_log_bytes:
         return
     log_indexes = sorted(item.log_index for item in rows)
     old_indexes = [index for index in log_indexes if index <= (log_indexes[0] + group.applied_index) // 2]
-    for index, data in zip(
-        old_indexes, await group.read_entries(old_indexes, MAX_BYTES_PER_ROUND), strict=False
-    ):
+    entries = await group.read_entries(old_indexes, MAX_BYTES_PER_ROUND)
+    for index, data in zip(old_indexes, entries, strict=False):
         await context.commit_entry(Relocation(index, decode_completion(data)))

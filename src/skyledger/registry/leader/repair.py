@@ -4,10 +4,11 @@ import asyncio
 import logging
 from collections.abc import Iterable
 
-from skyledger.protocol.files import FileKind, Seal
+from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import Reassign, Receipt
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Sourcing
+from skyledger.protocol.store import PACK_KINDS
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry, StoresAudited, decode_completion
 from skyledger.registry.leader.context import LeaderContext, repeat_step
@@ -21,7 +22,6 @@ AUDIT_INTERVAL_S = 1.0
 AUDIT_CONCURRENCY = 32
 READ_BATCH_BYTES = 8 << 20
 LOCAL_SOURCING = Sourcing((), Purpose.REPAIR)
-PACK_KINDS = (FileKind.PUBLISHED, FileKind.INPUT, FileKind.INTERMEDIATE)
 SETTLED = (Availability.HELD, Availability.LOST)
 
 

@@ -51,17 +51,25 @@ class Sealer:
     def _build_request(self, campaign: SiteCampaign, block: int, epoch: int) -> SealRequest:
         # Followers take turns to serve rows, because the leader's network already carries them three times.
         self._followers = self._followers[1:] + self._followers[:1]
-        return SealRequest(
-            campaign=campaign.name,
-            block=block,
-            epoch=epoch,
-            site=campaign.site,
-            is_patch_block=campaign.graph.is_patch_block(block),
-            job_count=campaign.graph.job_counts[block],
-            plan_digest=campaign.ledger.spec.plan.digest,
-            pipeline=campaign.ledger.spec.pipeline,
-            inputs=campaign.get_inputs(block) or [],
-            log_indexes=[rows.log_index for rows in campaign.progress[block].rows],
-            registry_nodes=[*self._followers, self._context.node],
-            home=self._homes[campaign.name, block, epoch],
-        )
+        nodes = [*self._followers, self._context.node]
+        return build_seal_request(campaign, block, nodes, self._homes[campaign.name, block, epoch])
+
+
+def build_seal_request(
+    campaign: SiteCampaign, block: int, registry_nodes: list[str], home: int | None = None
+) -> SealRequest:
+    """`block` must be in `campaign.progress`."""
+    return SealRequest(
+        campaign=campaign.name,
+        block=block,
+        epoch=campaign.ledger.records[block].epoch,
+        site=campaign.site,
+        is_patch_block=campaign.graph.is_patch_block(block),
+        job_count=campaign.graph.job_counts[block],
+        plan_digest=campaign.ledger.spec.plan.digest,
+        pipeline=campaign.ledger.spec.pipeline,
+        inputs=campaign.get_inputs(block) or [],
+        log_indexes=[rows.log_index for rows in campaign.progress[block].rows],
+        registry_nodes=registry_nodes,
+        home=home,
+    )

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.records import BlockRecord
-from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.trace import (
     MAX_QUERY_RECORDS,
     QUERY_ROWS,
@@ -17,6 +16,7 @@ from skyledger.protocol.trace import (
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.peers import Peers
+from skyledger.registry.leader.sealing import build_seal_request
 from skyledger.store.concurrency import gather_results
 from skyledger.store.extraction import request_rows
 
@@ -82,7 +82,7 @@ class RowRouter:
     def _locate_rows(
         self, campaign: SiteCampaign, selection: RowSelection, *, includes_provisional: bool
     ) -> RowExtraction | None:
-        block, spec = selection.block, campaign.ledger.spec
+        block = selection.block
         record, progress = campaign.ledger.records[block], campaign.progress.get(block)
         if record.seal:
             return RowExtraction(selection, "accepted", record.seal.manifest)
@@ -90,17 +90,5 @@ class RowRouter:
             return None
         if progress.seal:
             return RowExtraction(selection, "provisional", progress.seal.manifest)
-        request = SealRequest(
-            campaign=spec.name,
-            block=block,
-            epoch=record.epoch,
-            site=campaign.site,
-            is_patch_block=spec.graph.is_patch_block(block),
-            job_count=spec.graph.job_counts[block],
-            plan_digest=spec.plan.digest,
-            pipeline=spec.pipeline,
-            inputs=[],
-            log_indexes=[rows.log_index for rows in progress.rows],
-            registry_nodes=[self._context.node],
-        )
+        request = build_seal_request(campaign, block, [self._context.node])
         return RowExtraction(selection, "provisional", None, request)
