@@ -55,7 +55,7 @@ async def explain_exposure(
     index, detectors = lookup.find_exposure(plan, exposure_id), lookup.select_detectors(plan, detector)
     blocks = expander.find_image_blocks(np.full(len(detectors), index), detectors)
     groups = await _query_groups(client, _select_all_jobs(plan.graph, BitMap(blocks.tolist())))
-    ambiguous = [block for block in groups if len(groups[block]) > 1 or _quotes_failure(groups[block][0])]
+    ambiguous = [block for block in groups if len(groups[block]) > 1 or groups[block][0].quotes_failure]
     job_detectors = {
         block: lookup.find_block_jobs(expander, block, index, detectors)
         for block in _limit_expansion(plan.graph, ambiguous)
@@ -69,7 +69,7 @@ async def explain_exposure(
     for block, by_job in job_detectors.items():
         for group in groups[block]:
             jobs = BitMap.deserialize(group.jobs) & BitMap(by_job)
-            if jobs and _quotes_failure(group):
+            if jobs and group.quotes_failure:
                 failed_jobs[block] |= jobs
             elif jobs:
                 explanations.append(_summarize_block([group], sorted(by_job[job] for job in jobs)))
@@ -90,11 +90,6 @@ async def _query_groups(client: JobsClient, jobs: dict[int, BitMap]) -> dict[int
     return groups
 
 
-def _quotes_failure(group: JobGroup) -> bool:
-    """True if `group.detail` has the failure message of its first job, which may not be a requested one."""
-    return group.state == "exhausted" or "it failed with" in group.detail
-
-
 def _limit_expansion(graph: BlockGraph, blocks: list[int]) -> list[int]:
     """Return the `blocks` that fit in MAX_EXPANDED_JOBS, and at least one, with interior blocks first."""
     expanded = BitMap()
@@ -111,7 +106,7 @@ def _limit_expansion(graph: BlockGraph, blocks: list[int]) -> list[int]:
 def _summarize_block(groups: list[JobGroup], detectors: list[int]) -> Explanation:
     """Explain the jobs of `detectors`, which are among those of `groups`."""
     explanation = _convert_group(groups[0], detectors)
-    if len(groups) > 1 or _quotes_failure(groups[0]):
+    if len(groups) > 1 or groups[0].quotes_failure:
         job_counts: Counter[str] = Counter()
         for group in groups:
             job_counts[group.state] += len(BitMap.deserialize(group.jobs))

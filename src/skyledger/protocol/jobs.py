@@ -76,6 +76,7 @@ class JobGroup(Message, frozen=True):
     detail: str
     exclusion_reason: str | None  # An operator's; it has no effect on a job that was done first.
     missing_inputs: list[MissingInput]
+    quotes_failure: bool = False  # `detail` has the failure message of the first of `jobs` only.
 
 
 def encode_job_sets(jobs: Mapping[int, BitMap]) -> list[JobSet]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
@@ -17,7 +18,12 @@ from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.system.clock import get_time
 
-_Part = tuple[BitMap, JobState, str]
+
+class _Part(NamedTuple):
+    jobs: BitMap
+    state: JobState
+    detail: str
+    quotes_failure: bool = False
 
 
 @dataclass
@@ -34,11 +40,19 @@ class JobExplainer:
             (jobs & excluded, reason) for excluded, reason in campaign.ledger.exclusions.get(block, ())
         ]
         for subset, reason in subsets:
-            for part, state, detail in self._classify_jobs(campaign, block, subset, reason is not None):
-                if part:
-                    inputs = self._list_missing_inputs(campaign, block) if state == "waiting" else []
+            for part in self._classify_jobs(campaign, block, subset, reason is not None):
+                if part.jobs:
+                    inputs = self._list_missing_inputs(campaign, block) if part.state == "waiting" else []
                     yield JobGroup(
-                        block, serialize_jobs(part), record.owner, record.epoch, state, detail, reason, inputs
+                        block=block,
+                        jobs=serialize_jobs(part.jobs),
+                        owner=record.owner,
+                        epoch=record.epoch,
+                        state=part.state,
+                        detail=part.detail,
+                        exclusion_reason=reason,
+                        missing_inputs=inputs,
+                        quotes_failure=part.quotes_failure,
                     )
 
     def _classify_jobs(
@@ -46,17 +60,19 @@ class JobExplainer:
     ) -> Iterator[_Part]:
         record, progress = campaign.ledger.records[block], campaign.progress.get(block)
         if campaign.ledger.is_cancelled:
-            yield jobs, "cancelled", f"campaign {campaign.name} was cancelled"
+            yield _Part(jobs, "cancelled", f"campaign {campaign.name} was cancelled")
         elif record.seal:
-            yield jobs, "accepted", f"held by {', '.join(record.holders)}"
+            yield _Part(jobs, "accepted", f"held by {', '.join(record.holders)}")
         elif record.owner != campaign.site:
-            yield jobs, "unknown", self._describe_silence(record.owner) or f"{record.owner} did not answer"
+            yield _Part(
+                jobs, "unknown", self._describe_silence(record.owner) or f"{record.owner} did not answer"
+            )
         elif progress and progress.donated_to:
-            yield jobs, "moving", f"waits for the ledger to move it to {progress.donated_to}"
+            yield _Part(jobs, "moving", f"waits for the ledger to move it to {progress.donated_to}")
         elif progress and progress.seal:
-            yield jobs, "sealed", self._describe_acceptance(campaign, block)
+            yield _Part(jobs, "sealed", self._describe_acceptance(campaign, block))
         elif (scheduler := self.dispatcher.scheduler) is None:
-            yield jobs, "waiting", f"{campaign.site} is fetching the plan"
+            yield _Part(jobs, "waiting", f"{campaign.site} is fetching the plan")
         else:
             yield from self._classify_owned_jobs(scheduler, block, jobs, is_excluded)
 
@@ -68,32 +84,27 @@ class JobExplainer:
         if progress:
             remaining_count = campaign.graph.job_counts[block] - len(progress.done)
             awaited = f"{remaining_count:,} more job(s)" if remaining_count else "a store to seal it"
-            yield jobs & progress.done, "done", f"its block waits for {awaited}"
+            yield _Part(jobs & progress.done, "done", f"its block waits for {awaited}")
             jobs = jobs - progress.done
         for lease in self.dispatcher.leases.list_leases(block, campaign.ledger.records[block].epoch):
             if leased := jobs & lease.jobs:
                 age_s = get_time() - lease.granted_at
-                yield (
-                    leased,
-                    "running",
-                    f"attempt {lease.attempt}, leased to {lease.worker} {age_s:.0f} s ago",
-                )
+                detail = f"attempt {lease.attempt}, leased to {lease.worker} {age_s:.0f} s ago"
+                yield _Part(leased, "running", detail)
                 jobs = jobs - leased
         if progress and not is_excluded:
             if exhausted := jobs & progress.exhausted:
                 message = find_failure_message(campaign, block, exhausted.min())
-                yield exhausted, "exhausted", f"needs a retry, an exclusion or a pipeline update: {message}"
+                detail = f"needs a retry, an exclusion or a pipeline update: {message}"
+                yield _Part(exhausted, "exhausted", detail, quotes_failure=True)
             failed = jobs & progress.find_failed_jobs()
             if retrying := failed - exhausted:
                 state, detail = self._describe_wait(scheduler, block, retrying.min())
-                yield (
-                    retrying,
-                    state,
-                    f"{detail}; it failed with {find_failure_message(campaign, block, retrying.min())}",
-                )
+                message = find_failure_message(campaign, block, retrying.min())
+                yield _Part(retrying, state, f"{detail}; it failed with {message}", quotes_failure=True)
             jobs = jobs - failed
         if jobs:
-            yield jobs, *self._describe_wait(scheduler, block, jobs.min())
+            yield _Part(jobs, *self._describe_wait(scheduler, block, jobs.min()))
 
     def _describe_wait(self, scheduler: Scheduler, block: int, job: int) -> tuple[JobState, str]:
         campaign, site = scheduler.campaign, scheduler.campaign.site
