@@ -135,7 +135,7 @@ def check_audit_logs(release: Path) -> None:
         )
     )
     assert released == expected
-    assert current == [*expected, ("publish", "lyra", "", "")]
+    assert current == [*expected, ("publish", "lyra", "vera", "")]
 
 
 def test_operator_repairs_a_refused_campaign_drains_a_site_and_publishes(tmp_path, monkeypatch):

@@ -11,10 +11,10 @@ from skyledger.ledger.state import Ledger
 from skyledger.protocol import control
 from skyledger.protocol.control import CommitAction, JobSet
 from skyledger.protocol.ledger import CreateCampaign, Publish, Rejoin, SiteModes
+from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import Release
 from tests.ledger.fixtures import (
     CAMPAIGN,
-    GRAPH,
     I0,
     I1,
     LYRA,
@@ -110,7 +110,9 @@ def test_rejoining_does_not_end_an_operators_fence():
     assert "takes no blocks" in ledger.move_blocks(LYRA, NORTHMOOR, I0, epoch=2).refusal
     ledger.commit_action(control.ResumeSite(NORTHMOOR), WESTHAVEN)
     assert ledger.machine.ledger.out_of_service_sites == ()
-    entries = build_audit_log(GRAPH, ledger.campaign.actions, ledger.campaign.history)
+    campaign = ledger.campaign
+    records = CampaignRecords(campaign.spec, [], campaign.history, None, None, campaign.actions)
+    entries = build_audit_log(records, LYRA)
     assert [(entry.site, entry.action, entry.reason) for entry in entries] == [
         (LYRA, "submit", ""),
         (NORTHMOOR, "reassign", "fence"),

@@ -10,7 +10,6 @@ from pyroaring import BitMap
 
 from skyledger.net.rpc import RpcError
 from skyledger.protocol import control
-from skyledger.protocol.jobs import PAUSE_SITE, SitePause
 from tests.simulation.cluster import POLL_INTERVAL_S, SimulatedCluster
 from tests.simulation.faults import DURATIONS_S
 from tests.simulation.settings import SITES
@@ -112,4 +111,4 @@ class RandomOperator:
 
     async def _attempt_site_pause(self, site: str, *, is_paused: bool) -> None:
         with contextlib.suppress(RpcError):
-            await self._cluster.operators[site].call_leader(PAUSE_SITE, SitePause(is_paused))
+            await self._cluster.operators[site].set_site_pause(is_paused=is_paused)

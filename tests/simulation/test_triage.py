@@ -11,7 +11,7 @@ from skyledger.client.jobs import ExclusionCounts, JobsClient
 from skyledger.client.lookup import find_image_jobs
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
-from skyledger.protocol.jobs import PAUSE_SITE, SitePause
+from skyledger.ledger.audit_log import build_audit_log
 from skyledger.protocol.records import MoveReason
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign, wait_until_blocked
@@ -63,7 +63,7 @@ async def test_isolated_site_pauses_itself_across_a_failover(cluster: SimulatedC
     await start_campaign(cluster)
     operator = cluster.operators[NORTHMOOR]
     cluster.isolate_site(NORTHMOOR)
-    await operator.call_leader(PAUSE_SITE, SitePause(is_paused=True))
+    await operator.set_site_pause(is_paused=True, reason="cooling")
     await asyncio.sleep(3)
     done_job_count, leader = count_done_jobs(cluster, NORTHMOOR), cluster.find_leader(NORTHMOOR)
     assert leader
@@ -76,8 +76,13 @@ async def test_isolated_site_pauses_itself_across_a_failover(cluster: SimulatedC
     assert await client.list_failures() == [] and client.silent_sites == [NORTHMOOR]
     assert (await operator.get_status()).sites[NORTHMOOR].paused
     assert count_done_jobs(cluster, NORTHMOOR) == done_job_count
-    await operator.call_leader(PAUSE_SITE, SitePause(is_paused=False))
+    await operator.set_site_pause(is_paused=False)
     await cluster.wait_until(lambda: count_done_jobs(cluster, NORTHMOOR) > done_job_count, "it works again")
+    entries = build_audit_log(await operator.get_records(), NORTHMOOR)
+    assert [(entry.site, entry.action, entry.reason) for entry in entries[-2:]] == [
+        (NORTHMOOR, "pause_local", "cooling"),
+        (NORTHMOOR, "resume_local", ""),
+    ]
 
 
 @simulate_cluster()
@@ -85,11 +90,11 @@ async def test_paused_site_without_workers_keeps_its_done_jobs(cluster: Simulate
     cluster.monitor.allowed_moves = {MoveReason.REBALANCE}
     await start_campaign(cluster)
     operator, workers = cluster.operators[LYRA], cluster.list_hosts(LYRA, Role.WORKER)
-    await operator.call_leader(PAUSE_SITE, SitePause(is_paused=True))
+    await operator.set_site_pause(is_paused=True)
     for worker in workers:
         worker.lose_power()
     await asyncio.sleep(15)
-    await operator.call_leader(PAUSE_SITE, SitePause(is_paused=False))
+    await operator.set_site_pause(is_paused=False)
     for worker in workers:
         worker.start()
     await cluster.finish_campaign()

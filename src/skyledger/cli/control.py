@@ -18,8 +18,7 @@ from skyledger.cli.common import (
 )
 from skyledger.ledger.audit_log import AuditEntry, build_audit_log
 from skyledger.protocol.control import Cancel, Pause, Resume
-from skyledger.protocol.jobs import PAUSE_SITE, SitePause
-from skyledger.protocol.operator import CampaignRecords, Status
+from skyledger.protocol.operator import Status
 from skyledger.system.errors import InputError
 
 ReasonOption = Annotated[str, typer.Option("--reason", help="Recorded in the audit log.")]
@@ -98,14 +97,14 @@ def show_audit_log(
 ) -> None:
     """List the submission, operators' actions, reassignments, rejoins and the publication."""
 
-    async def get_records() -> CampaignRecords:
+    async def read_audit_log() -> tuple[str, list[AuditEntry]]:
         async with open_operator(cluster_path, site) as client:
-            return await client.get_records(campaign)
+            records = await client.get_records(campaign)
+            return records.spec.name, build_audit_log(records, client.site)
 
-    records = run_coroutine(get_records())
-    entries = build_audit_log(records.spec.graph, records.actions + records.later_actions, records.history)
+    name, entries = run_coroutine(read_audit_log())
     if as_json:
-        print_json({"campaign": records.spec.name, "entries": entries})
+        print_json({"campaign": name, "entries": entries})
     else:
         print("\n".join(map(_format_entry, entries)))
 
@@ -119,11 +118,11 @@ async def _set_pause(
     is_local: bool,
     is_paused: bool,
 ) -> Status:
-    if is_local and (campaign or reason):
-        raise InputError("--local takes neither --campaign nor --reason: it is not recorded in the ledger")
+    if is_local and campaign:
+        raise InputError("--local takes no --campaign: it applies to every campaign")
     async with open_operator(cluster_path, site) as client:
         if is_local:
-            await client.call_leader(PAUSE_SITE, SitePause(is_paused))
+            await client.set_site_pause(is_paused=is_paused, reason=reason)
         else:
             await client.commit_action(campaign, Pause() if is_paused else Resume(), reason)
         return await client.get_status(campaign)

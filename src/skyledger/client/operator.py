@@ -13,8 +13,9 @@ from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import operator
-from skyledger.protocol.control import COMMIT_ACTION, Action, AuditRecord, CommitAction
+from skyledger.protocol.control import COMMIT_ACTION, Action, AuditRecord, CommitAction, SitePause
 from skyledger.protocol.files import describe_document
+from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
 from skyledger.protocol.records import CampaignSpec, Release
 from skyledger.system.errors import InputError, ReleaseRefusedError
@@ -106,6 +107,10 @@ class OperatorClient:
             COMMIT_ACTION, CommitAction(campaign, record), call_timeout_s=COMMAND_TIMEOUT_S
         )
 
+    async def set_site_pause(self, *, is_paused: bool, reason: str = "") -> None:
+        """Pause or resume the operator's own site, with or without a ledger quorum."""
+        await self.call_leader(PAUSE_SITE, SitePause(is_paused, time.time(), get_operator_name(), reason))
+
     async def get_status(self, campaign: str | None = None, *, timeout_s: float = LEADER_TIMEOUT_S) -> Status:
         return await self.call_leader(operator.GET_STATUS, CampaignQuery(campaign), timeout_s=timeout_s)
 
@@ -140,7 +145,7 @@ class OperatorClient:
 
     async def commit_release(self, campaign: str, release: Release | None) -> None:
         """Publish `release`, or only check if it is None. After an `RpcError` the result is unknown."""
-        request = operator.PublishRequest(campaign, release)
+        request = operator.PublishRequest(campaign, release, get_operator_name())
         reply = await self.call_leader(operator.PUBLISH_RELEASE, request, call_timeout_s=COMMAND_TIMEOUT_S)
         if reply.refusal_reasons:
             raise ReleaseRefusedError(reply.refusal_reasons, is_permanent=reply.is_permanent)

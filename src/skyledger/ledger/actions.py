@@ -14,15 +14,21 @@ MAX_TEXT_LENGTH = 1000
 
 def find_refusal(ledger: Ledger, campaign: Campaign, record: AuditRecord) -> str | None:
     """Return why `record` cannot be applied, or None if it can."""
-    for name, text in (("reason", record.reason), ("operator", record.operator)):
-        if len(text) > MAX_TEXT_LENGTH:
-            return f"{name} has {len(text)} characters; expected at most {MAX_TEXT_LENGTH}"
+    if refusal := find_overlong_text(record):
+        return refusal
     action = record.action
     if isinstance(action, control.LedgerEvent):
         return f"{type(action).__name__} is not an operator's action"
     if isinstance(action, SiteAction):
         return _find_site_refusal(ledger, record.site, action)
     return _find_campaign_refusal(campaign, record)
+
+
+def find_overlong_text(record: AuditRecord | control.SitePause) -> str | None:
+    for name, text in (("reason", record.reason), ("operator", record.operator)):
+        if len(text) > MAX_TEXT_LENGTH:
+            return f"{name} has {len(text)} characters; expected at most {MAX_TEXT_LENGTH}"
+    return None
 
 
 def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | None:

@@ -2,7 +2,6 @@
 
 import heapq
 from collections import Counter
-from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -11,6 +10,7 @@ from pyroaring import BitMap
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import control
 from skyledger.protocol.control import AuditRecord
+from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import OwnershipEvent
 
 
@@ -23,15 +23,15 @@ class AuditEntry(msgspec.Struct):
     details: dict[str, Any]
 
 
-def build_audit_log(
-    graph: BlockGraph, actions: Sequence[AuditRecord], history: Sequence[OwnershipEvent]
-) -> list[AuditEntry]:
-    """Interleave `actions` and `history` by time. Each keeps the ledger's order despite clock skew."""
-    reassignments = (_describe_reassignment(graph, event) for event in history)
-    return list(heapq.merge(map(_describe_record, actions), reassignments, key=lambda entry: entry.time))
+def build_audit_log(records: CampaignRecords, site: str) -> list[AuditEntry]:
+    """Merge the `records` that `site` served by time. Each source keeps its order despite clock skew."""
+    actions = map(describe_record, records.actions + records.later_actions)
+    reassignments = (_describe_reassignment(records.spec.graph, event) for event in records.history)
+    pauses = (_describe_site_pause(site, pause) for pause in records.site_pauses)
+    return list(heapq.merge(actions, reassignments, pauses, key=lambda entry: entry.time))
 
 
-def _describe_record(record: AuditRecord) -> AuditEntry:
+def describe_record(record: AuditRecord) -> AuditEntry:
     details: dict[str, Any]
     match action := record.action:
         case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
@@ -52,3 +52,8 @@ def _describe_reassignment(graph: BlockGraph, event: OwnershipEvent) -> AuditEnt
         job_counts[record.owner] += graph.job_counts[record.block]
     details = {"block_count": len(event.blocks), "job_counts": dict(job_counts)}
     return AuditEntry(event.time, event.previous_owner, "", "reassign", event.reason.value, details)
+
+
+def _describe_site_pause(site: str, pause: control.SitePause) -> AuditEntry:
+    action = "pause_local" if pause.is_paused else "resume_local"
+    return AuditEntry(pause.time, site, pause.operator, action, pause.reason, {})

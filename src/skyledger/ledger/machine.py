@@ -197,6 +197,6 @@ class LedgerMachine:
             raise _RefusalError("; ".join(reasons))
         if (release := campaign.header.release) is None:
             campaign.header = replace(campaign.header, release=command.release, published_at=proposal.time)
-            self._record_event(proposal, control.Published(command.release.root_digest))
+            self._record_event(proposal, control.Published(command.release.root_digest), command.operator)
         elif release != command.release:
             raise _RefusalError(f"campaign {campaign.name!r} is published as {release.root_digest.hex()}")

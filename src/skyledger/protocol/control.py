@@ -1,4 +1,4 @@
-"""Operators' actions. Each is a ledger fact, so it reaches every site and survives every failover."""
+"""Operators' actions. All but `SitePause` are ledger facts, so they reach every site."""
 
 from skyledger.config.cluster import Role
 from skyledger.config.pipeline import PipelineSpec
@@ -84,6 +84,15 @@ class AuditRecord(Message, frozen=True):
 class CommitAction(Message, frozen=True, tag="action"):
     campaign: str | None  # None: the latest.
     record: AuditRecord
+
+
+class SitePause(Message, frozen=True, tag="pause"):
+    """Stops or restarts leasing at one site. It is an entry of that site's log, so it needs no other site."""
+
+    is_paused: bool
+    time: float = 0.0
+    operator: str = ""
+    reason: str = ""
 
 
 COMMIT_ACTION = Method("campaign.commit_action", CommitAction, type(None), (Role.OPERATOR,))

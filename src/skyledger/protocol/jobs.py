@@ -8,7 +8,7 @@ from pyroaring import BitMap
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.codec import serialize_jobs
-from skyledger.protocol.control import JobSet
+from skyledger.protocol.control import JobSet, SitePause
 from skyledger.protocol.files import Message
 from skyledger.protocol.operator import CampaignQuery
 from skyledger.protocol.work import Failure
@@ -29,12 +29,6 @@ JobState = Literal[
     "unknown",  # Its owner did not answer.
 ]
 DONE_STATES = ("accepted", "sealed", "done")
-
-
-class SitePause(Message, frozen=True, tag="pause"):
-    """Stops or restarts leasing at one site. It is an entry of that site's log, so it needs no other site."""
-
-    is_paused: bool
 
 
 class JobQuery(Message, frozen=True):

@@ -57,6 +57,7 @@ class Rejoin(Message, frozen=True, tag="rejoin"):
 class Publish(Message, frozen=True, tag="publish"):
     campaign: str
     release: Release
+    operator: str = ""
 
 
 Command = CreateCampaign | Checkpoint | AddHolder | Reassign | Rejoin | Publish | CommitAction

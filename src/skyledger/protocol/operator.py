@@ -7,7 +7,7 @@ import msgspec
 from skyledger.config.cluster import Role
 from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
-from skyledger.protocol.control import AuditRecord, FenceSite
+from skyledger.protocol.control import AuditRecord, FenceSite, SitePause
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
 
@@ -139,11 +139,13 @@ class CampaignRecords(Message, frozen=True):
     published_at: float | None
     actions: list[AuditRecord] = []  # Those before the publication, so a release's audit log never changes.
     later_actions: list[AuditRecord] = []  # The publication, and what followed it.
+    site_pauses: list[SitePause] = []  # The latest of the answering site. They are not ledger facts.
 
 
 class PublishRequest(Message, frozen=True):
     campaign: str
     release: Release | None  # None: only check. Its documents are already in this site's stores.
+    operator: str = ""
 
 
 class PublishReply(Message, frozen=True):

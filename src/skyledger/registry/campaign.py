@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from skyledger.ledger.state import Campaign
 from skyledger.protocol.codec import serialize_jobs
-from skyledger.protocol.control import Action, LedgerEvent, RetryJobs, UpdatePipeline
+from skyledger.protocol.control import Action, LedgerEvent, RetryJobs, SitePause, UpdatePipeline
 from skyledger.protocol.files import FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.operator import SlotUsage
@@ -16,6 +16,8 @@ from skyledger.protocol.work import Completion, Failure, Verdict
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
+
+MAX_SITE_PAUSES = 1000
 
 
 class SiteFacts(msgspec.Struct, array_like=True):
@@ -30,6 +32,7 @@ class SiteFacts(msgspec.Struct, array_like=True):
     failures: FailureTable = msgspec.field(default_factory=FailureTable)  # Of the blocks in `progress`.
     # Slot-seconds per job in the latest completion of the image stage, and of the patch stage.
     job_seconds: list[float | None] = msgspec.field(default_factory=lambda: [None, None])
+    site_pauses: list[SitePause] = []  # The latest, for the audit log.
 
 
 class SiteCampaign:
@@ -199,6 +202,10 @@ class SiteCampaign:
             case UpdatePipeline():
                 for progress in self.progress.values():
                     progress.reset_attempts(progress.find_failed_jobs())
+
+    def record_site_pause(self, pause: SitePause) -> None:
+        if pause not in (pauses := self.facts.site_pauses):
+            self.facts.site_pauses = [*pauses, pause][-MAX_SITE_PAUSES:]
 
     def record_seal(self, seal: Seal) -> None:
         block = seal.manifest.block

@@ -1,8 +1,8 @@
 """The entries of a site's log."""
 
 from skyledger.protocol.codec import Codec
+from skyledger.protocol.control import SitePause
 from skyledger.protocol.files import Message, Seal
-from skyledger.protocol.jobs import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Move, Receipt
 from skyledger.protocol.work import Completion, Failure
 

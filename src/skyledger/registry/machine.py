@@ -6,7 +6,7 @@ import msgspec
 
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.codec import Codec
-from skyledger.protocol.jobs import SitePause
+from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.work import Completion, Failure, Verdict
 from skyledger.registry import entries
@@ -81,6 +81,8 @@ class RegistryMachine:
                 self.campaigns[completion.campaign].relocate_rows(completion.block, previous_index, index)
             case SitePause(is_paused):
                 self.is_paused = is_paused
+                if self.latest_campaign:
+                    self.latest_campaign.record_site_pause(entry)
         for observer in self.observers:
             observer(entry)
         return verdict

@@ -48,7 +48,7 @@ class RegistryServer:
         self._route_to_leader(storage.SEND_HEARTBEAT, lambda duties: duties.monitor.receive_heartbeat)
         self._route_to_leader(work.POLL_WORK, lambda duties: duties.dispatcher.poll_work)
         self._route_to_leader(work.REPORT_WORK, lambda duties: duties.recorder.report_work)
-        self._route_to_leader(jobs.PAUSE_SITE, lambda duties: duties.triage.pause_site)
+        self._route_to_leader(jobs.PAUSE_SITE, lambda duties: duties.controller.pause_site)
         self._route_to_leader(jobs.LIST_FAILURES, lambda duties: duties.triage.list_failures)
         self._route_to_leader(jobs.LIST_FAILURE_REPORTS, lambda duties: duties.triage.list_reports)
         self._route_to_leader(jobs.EXPLAIN_JOBS, lambda duties: duties.triage.explain_jobs)

@@ -4,8 +4,9 @@ import msgspec
 from pyroaring import BitMap
 
 from skyledger.config.pipeline import PipelineSpec
+from skyledger.ledger.audit_log import describe_record
 from skyledger.plan.plan import Plan
-from skyledger.protocol.control import AuditRecord, ExcludeJobs, RetryJobs, SiteAction, UpdatePipeline
+from skyledger.protocol.control import AuditRecord, ExcludeJobs, RetryJobs, UpdatePipeline
 from skyledger.protocol.operator import CampaignRecords
 
 
@@ -56,15 +57,16 @@ def check_operations(operations: Operations, plan: Plan) -> list[str]:
 
 
 def _build_entry(record: AuditRecord) -> LogEntry:
-    action = record.action
-    entry = LogEntry(
-        record.time, record.site, record.operator, str(action.__struct_config__.tag), record.reason
+    entry, action = describe_record(record), record.action
+    job_sets = action.jobs if isinstance(action, ExcludeJobs | RetryJobs) else []
+    return LogEntry(
+        time=entry.time,
+        site=entry.site,
+        operator=entry.operator,
+        action=entry.action,
+        reason=entry.reason,
+        target_site=entry.details.get("site"),
+        pipeline_version=entry.details.get("version"),
+        job_count=entry.details.get("job_count", 0),
+        jobs=[(job_set.block, job_set.jobs) for job_set in job_sets],
     )
-    if isinstance(action, SiteAction):
-        entry.target_site = action.site
-    elif isinstance(action, UpdatePipeline):
-        entry.pipeline_version = action.pipeline.version
-    elif isinstance(action, ExcludeJobs | RetryJobs):
-        entry.jobs = [(job_set.block, job_set.jobs) for job_set in action.jobs]
-        entry.job_count = sum(len(BitMap.deserialize(job_set.jobs)) for job_set in action.jobs)
-    return entry

@@ -1,7 +1,8 @@
-"""Carries operators' actions to the ledger, and refuses the offers that those actions rule out."""
+"""Commits operators' actions, and refuses the offers that those actions rule out."""
 
+from skyledger.ledger.actions import find_overlong_text
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.control import CommitAction
+from skyledger.protocol.control import CommitAction, SitePause
 from skyledger.protocol.sites import Offer, OfferReply
 from skyledger.protocol.storage import Availability
 from skyledger.registry.leader.context import LeaderContext
@@ -23,6 +24,11 @@ class Controller:
         decision = await self._link.propose_command(request)
         if decision.refusal:
             raise RpcError(ErrorCode.INVALID, decision.refusal)
+
+    async def pause_site(self, _caller: Identity, pause: SitePause) -> None:
+        if refusal := find_overlong_text(pause):
+            raise RpcError(ErrorCode.INVALID, refusal)
+        await self._context.commit_entry(pause)
 
     async def receive_offer(self, caller: Identity, offer: Offer) -> OfferReply:
         """A drained or fenced site takes a new copy only if it reads it, or if no other site can."""

@@ -77,7 +77,7 @@ class Publisher:
         reply = judge_findings(campaign, await self._find_files(campaign, list(dict.fromkeys(documents))))
         if release is None or reply.refusal_reasons:
             return reply
-        decision = await self._link.propose_command(Publish(campaign.name, release))
+        decision = await self._link.propose_command(Publish(campaign.name, release, request.operator))
         return PublishReply([decision.refusal], is_permanent=True) if decision.refusal else reply
 
     async def confirm_files(self, _caller: Identity, request: ConfirmRequest) -> list[Availability]:

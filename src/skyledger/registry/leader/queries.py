@@ -42,18 +42,20 @@ class QueryHandler:
         )
 
     async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:
-        campaign = (await self._context.read_campaign(query.campaign)).ledger
+        site_campaign = await self._context.read_campaign(query.campaign)
+        campaign = site_campaign.ledger
         records = [campaign.records[block] for block in range(campaign.graph.block_count)]
         header, actions = campaign.header, campaign.actions
         earlier = list(itertools.takewhile(lambda record: not isinstance(record.action, Published), actions))
         return CampaignRecords(
-            campaign.spec,
-            records,
-            campaign.history,
-            header.release,
-            header.published_at,
-            earlier,
-            actions[len(earlier) :],
+            spec=campaign.spec,
+            blocks=records,
+            history=campaign.history,
+            release=header.release,
+            published_at=header.published_at,
+            actions=earlier,
+            later_actions=actions[len(earlier) :],
+            site_pauses=site_campaign.facts.site_pauses,
         )
 
     async def get_ledger_delta(self, _caller: Identity, base_sequence: int) -> LedgerDelta:

@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Identity
 from skyledger.protocol import jobs as protocol
-from skyledger.protocol.jobs import FailureGroup, FailureReport, JobGroup, JobQuery, SitePause
+from skyledger.protocol.jobs import FailureGroup, FailureReport, JobGroup, JobQuery
 from skyledger.protocol.operator import CampaignQuery
 from skyledger.registry import failure_queries
 from skyledger.registry.campaign import SiteCampaign
@@ -27,9 +27,6 @@ class TriageHandler:
         self._context = context
         self._peers = peers
         self._explainer = explainer
-
-    async def pause_site(self, _caller: Identity, request: SitePause) -> None:
-        await self._context.commit_entry(request)
 
     async def list_failures(self, _caller: Identity, query: CampaignQuery) -> list[FailureGroup]:
         return failure_queries.list_failure_groups(await self._context.read_campaign(query.campaign))
