@@ -54,9 +54,12 @@ def test_border_goes_to_its_reader():
 def test_failed_handoff_moves_to_the_other_site():
     _, planner = build_planner([I0, BORDER, P0])
     failed = planner.start_handoffs(PEERS, 0.0)[0]
-    planner.finish_handoff(failed, None, 0.1)
+    planner.fail_handoff(failed, "timeout", 0.1)
     (retry,) = planner.start_handoffs(PEERS, 0.2)
     assert retry.offer == failed.offer and retry.site != failed.site
+    planner.fail_handoff(retry, "disk full", 5.0)
+    expected = f"has waited 9 s for a receipt; the offer to {retry.site} failed: disk full"
+    assert planner.describe_handoff(failed.offer.seal, 9.0) == expected
 
 
 def test_sealed_images_are_checkpointed_alone_above_the_unaccepted_limit():

@@ -1,10 +1,12 @@
 """Operators' queries and actions about jobs, and a site's own pause."""
 
 import asyncio
+import re
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.cli.jobs_output import format_explanations, format_failures
+from skyledger.cli.jobs_output import format_explanations, format_failures, format_logs
 from skyledger.client import triage
 from skyledger.client.explanations import explain_exposure, explain_patch_job
 from skyledger.client.jobs import ExclusionCounts, JobsClient
@@ -12,7 +14,9 @@ from skyledger.client.lookup import find_image_jobs
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.ledger.audit_log import build_audit_log
+from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.records import MoveReason
+from skyledger.protocol.sites import OFFER_BLOCK
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign, wait_until_blocked
 from tests.simulation.settings import LYRA, NORTHMOOR, build_shared_expander
@@ -32,6 +36,8 @@ async def test_failed_jobs_are_explained_then_retried_and_excluded(cluster: Simu
     assert (cause.cause, cause.exhausted_job_count) == ("RuntimeError: cannot read <path>", 2)
     (attempt,) = await triage.read_logs(client, {first.block: BitMap([first.job])}, limit=1)
     assert attempt.attempt == cluster.settings.policy.max_attempts and "Traceback" in attempt.message
+    for log in (None, attempt.message):
+        assert "\n".join(format_logs({"attempts": [replace(attempt, log=log)]})).count("Traceback") == 1
     explanations = await explain_exposure(client, build_shared_expander(cluster.plan), exposure_id, 1)
     assert [(item.state, item.detectors, item.job_count) for item in explanations] == [("exhausted", [1], 1)]
     assert "cannot read /raw/1.fits" in explanations[0].detail
@@ -99,3 +105,15 @@ async def test_paused_site_without_workers_keeps_its_done_jobs(cluster: Simulate
         worker.start()
     await cluster.finish_campaign()
     assert (await operator.get_status()).sites[LYRA].refused_job_count == 0
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_sealed_block_without_a_receipt_shows_its_age_and_cause(cluster: SimulatedCluster) -> None:
+    cluster.fabric.refusals.append((lambda event: event.method is OFFER_BLOCK, ErrorCode.UNAVAILABLE))
+    await cluster.submit_campaign()
+    offer = (await cluster.wait_for_event(lambda event: event.method is OFFER_BLOCK)).request
+    await asyncio.sleep(3)
+    client = await JobsClient.connect(cluster.operators[LYRA], None)
+    (group,) = await client.explain_jobs({offer.seal.manifest.block: BitMap([0])})
+    assert group.state == "sealed"
+    assert re.fullmatch(r"has waited [34] s for a receipt; .* failed: .*injected refusal", group.detail)

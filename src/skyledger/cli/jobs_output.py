@@ -40,8 +40,10 @@ def format_logs(answer: Mapping[str, Any]) -> Iterator[str]:
         )
         if item.is_substitute:
             yield "The selected job's report was not kept. This one has the same cause."
-        yield item.message
-        if item.log is not None:
+        if item.log is None:
+            yield item.message
+        else:
+            yield item.message.partition("\n")[0]  # Its other lines repeat the end of the log.
             yield f"--- log\n{item.log.rstrip()}"
         if item.log_error:
             yield f"--- the log is unreadable: {item.log_error}"

@@ -44,6 +44,7 @@ class SiteCampaign:
         self.graph = ledger.graph
         self.policy = ledger.spec.policy
         self.progress = facts.progress
+        self._undeclared_blocks = BitMap(facts.receipts)  # A superset, which each listing prunes.
 
     def is_assigned(self, block: int, epoch: int | None = None) -> bool:
         """Return whether this site is to produce `block`, under `epoch` if that is given."""
@@ -148,14 +149,14 @@ class SiteCampaign:
 
     def list_undeclared_holdings(self) -> list[int]:
         """Return the accepted blocks that this site holds, and for which the ledger does not list it."""
-        return [
-            block
-            for block in self.facts.receipts
-            if self.site not in (record := self.ledger.records[block]).holders
-            and self.holds_accepted_block(
-                record, with_inputs=bool(self.ledger.list_unaccepted_readers(block))
-            )
-        ]
+        ledger, blocks = self.ledger, []
+        for block in list(self._undeclared_blocks):
+            record = ledger.records[block]
+            if self.site in record.holders or ledger.is_revoked(self.facts.receipts[block].seal.manifest):
+                self._undeclared_blocks.remove(block)
+            elif self.holds_accepted_block(record, with_inputs=bool(ledger.list_unaccepted_readers(block))):
+                blocks.append(block)
+        return blocks
 
     def exceeds_unaccepted_limit(self) -> bool:
         """Count only sealed blocks, because a checkpoint can always bring their number down."""
@@ -220,6 +221,7 @@ class SiteCampaign:
             receipt.has_inputs,
         ):
             self.facts.receipts[manifest.block] = receipt
+            self._undeclared_blocks.add(manifest.block)
 
     def record_donation(self, moves: Sequence[Move]) -> None:
         has_done_job = any(move.block in self.progress and self.progress[move.block].done for move in moves)

@@ -32,12 +32,20 @@ class Handoff:
     started_at: float
 
 
+@dataclass(frozen=True, slots=True)
+class _HandoffFailure:
+    started_at: float  # Of the first attempt in this term.
+    site: str  # Of the latest attempt, like `cause`.
+    cause: str
+
+
 class CheckpointPlanner:
     def __init__(self, campaign: SiteCampaign, store_counts: Mapping[str, int]) -> None:
         self.campaign = campaign
         self._store_counts = store_counts
         self._handoffs: dict[Offer, Handoff] = {}
         self._receipts: dict[Seal, Receipt] = {}
+        self._failures: dict[Seal, _HandoffFailure] = {}
         self._target: dict[int, Seal] = {}
         self._frozen_at = float("-inf")
         self._failed_at: dict[str, float] = {}
@@ -65,13 +73,9 @@ class CheckpointPlanner:
                 started += self._start_handoff(Offer(seal, True), sites, now, is_frontier=True)
         return started
 
-    def finish_handoff(self, handoff: Handoff, receipt: Receipt | None, now: float) -> None:
-        """Record the end of a handoff; `receipt` is None if it failed."""
-        del self._handoffs[handoff.offer]
-        self._add_load(handoff, -1)
-        if receipt is None:
-            self._failed_at[handoff.site] = now
-            return
+    def finish_handoff(self, handoff: Handoff, receipt: Receipt, now: float) -> None:
+        self._remove_handoff(handoff)
+        self._failures.pop(handoff.offer.seal, None)
         if receipt.has_inputs or handoff.offer.seal not in self._receipts:
             self._receipts[handoff.offer.seal] = receipt
         if handoff.is_frontier:
@@ -83,9 +87,27 @@ class CheckpointPlanner:
             window = self._frontier_windows[handoff.site] + change
             self._frontier_windows[handoff.site] = max(window, self._get_min_window(handoff.site))
 
+    def fail_handoff(self, handoff: Handoff, cause: str, now: float) -> None:
+        self._remove_handoff(handoff)
+        self._failed_at[handoff.site] = now
+        started_at = self._failures.get(handoff.offer.seal, handoff).started_at
+        self._failures[handoff.offer.seal] = _HandoffFailure(started_at, handoff.site, cause)
+
+    def describe_handoff(self, seal: Seal, now: float) -> str | None:
+        """Return for how long and why `seal` lacks a receipt, or None if no request for one is open."""
+        if failure := self._failures.get(seal):
+            age_s, cause = now - failure.started_at, failure.cause
+            return f"has waited {age_s:.0f} s for a receipt; the offer to {failure.site} failed: {cause}"
+        if handoff := self._handoffs.get(Offer(seal, False)) or self._handoffs.get(Offer(seal, True)):
+            age_s, size = now - handoff.started_at, handoff.offer.size
+            return f"has waited {age_s:.0f} s for a receipt; {handoff.site} is fetching {size:,} bytes"
+        return None
+
     def select_checkpoint(self) -> list[CheckpointBlock]:
         seals = self._list_seals().values()
         self._receipts = {seal: self._receipts[seal] for seal in seals if seal in self._receipts}
+        if self._failures:
+            self._failures = {seal: self._failures[seal] for seal in seals if seal in self._failures}
         candidates = {
             seal.manifest.block: CheckpointBlock(seal, item) for seal, item in self._receipts.items()
         }
@@ -141,6 +163,10 @@ class CheckpointPlanner:
         handoff = self._handoffs[offer] = Handoff(offer, site, is_frontier, now)
         self._add_load(handoff, 1)
         return [handoff]
+
+    def _remove_handoff(self, handoff: Handoff) -> None:
+        del self._handoffs[handoff.offer]
+        self._add_load(handoff, -1)
 
     def _add_load(self, handoff: Handoff, sign: int) -> None:
         self._offer_counts[handoff.site] += sign

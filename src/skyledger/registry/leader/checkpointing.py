@@ -3,12 +3,15 @@
 import asyncio
 import logging
 
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import AddHolder, Checkpoint, LedgerDelta, Receipt
 from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S
 from skyledger.protocol.storage import Availability
 from skyledger.registry.checkpoints import CheckpointPlanner, Handoff
 from skyledger.registry.entries import BlockSealed
-from skyledger.registry.leader.context import LeaderContext, attempt_step, repeat_step
+from skyledger.registry.leader.context import LeaderContext, log_failed_step, repeat_step
+from skyledger.registry.leader.holding import FAILURE_CAUSES
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import POLL_INTERVAL_S, Peers
 from skyledger.system.clock import get_time
@@ -39,6 +42,9 @@ class Checkpointer:
         context.start_task(repeat_step, self._propose_checkpoint, self._can_propose)
         context.start_task(repeat_step, self._declare_holdings, None, HOLDINGS_INTERVAL_S)
 
+    def describe_handoff(self, seal: Seal) -> str | None:
+        return self._planner.describe_handoff(seal, get_time()) if self._planner else None
+
     def _get_planner(self) -> CheckpointPlanner | None:
         campaign = self._context.machine.latest_campaign
         if campaign is None or not self._link.is_fresh:
@@ -55,21 +61,28 @@ class Checkpointer:
             await asyncio.sleep(_compute_planning_interval(planner))
 
     async def _run_handoff(self, planner: CheckpointPlanner, handoff: Handoff) -> None:
-        receipt = await attempt_step(self._request_receipt, handoff)
-        planner.finish_handoff(handoff, receipt, get_time())
+        try:
+            receipt = await self._request_receipt(handoff)
+        except RpcError as error:
+            log_failed_step(error)
+            planner.fail_handoff(handoff, str(error), get_time())
+        else:
+            planner.finish_handoff(handoff, receipt, get_time())
         self._can_offer.set()
         self._can_propose.set()
 
-    async def _request_receipt(self, handoff: Handoff) -> Receipt | None:
+    async def _request_receipt(self, handoff: Handoff) -> Receipt:
         while self._peers.is_live(handoff.site):
             reply = await self._peers.call_leader(
                 handoff.site, OFFER_BLOCK, handoff.offer, timeout_s=2 * OFFER_HOLD_S
             )
+            if reply.receipt:
+                return reply.receipt
             if reply.failure == Availability.LOST:
                 self._suspect_blocks.add(handoff.offer.seal.manifest.block)
-            if reply.receipt or reply.failure:
-                return reply.receipt
-        return None
+            if reply.failure:
+                raise RpcError(ErrorCode.UNAVAILABLE, FAILURE_CAUSES[reply.failure])
+        raise RpcError(ErrorCode.UNREACHABLE, f"{handoff.site} is silent")
 
     async def _propose_checkpoint(self) -> None:
         planner = self._get_planner()

@@ -92,9 +92,13 @@ async def attempt_step(
     try:
         return await function(*arguments)
     except RpcError as error:
-        level = logging.DEBUG if error.code in (*RETRYABLE_CODES, ErrorCode.REVOKED) else logging.WARNING
-        logger.log(level, "a step will be retried after error %s: %s", error.code, error)
+        log_failed_step(error)
         return None
+
+
+def log_failed_step(error: RpcError) -> None:
+    level = logging.DEBUG if error.code in (*RETRYABLE_CODES, ErrorCode.REVOKED) else logging.WARNING
+    logger.log(level, "a step will be retried after error %s: %s", error.code, error)
 
 
 async def repeat_step(

@@ -41,12 +41,12 @@ class Duties:
         self.queries = QueryHandler(context, link, self.reporter)
         self.publisher = Publisher(context, link, peers, holder, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)
-        explainer = JobExplainer(link, self.dispatcher, self.reporter, self.receiver)
-        self.triage = TriageHandler(context, peers, explainer)
         Sealer(context)
         self.row_router = RowRouter(context, peers)
         BorderPusher(context, peers)
-        Checkpointer(context, link, peers, repairer.suspect_blocks)
+        checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)
+        explainer = JobExplainer(link, self.dispatcher, self.reporter, self.receiver, checkpointer)
+        self.triage = TriageHandler(context, peers, explainer)
         Reassigner(context, link, peers, self.dispatcher, self.reporter)
         context.start_task(
             repeat_step, partial(relocation.relocate_old_rows, context), None, relocation.INTERVAL_S

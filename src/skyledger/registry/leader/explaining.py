@@ -8,9 +8,11 @@ from pyroaring import BitMap
 
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.files import Seal
 from skyledger.protocol.jobs import JobGroup, JobState, MissingInput
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import find_failure_message
+from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.receiving import Receiver
@@ -32,6 +34,7 @@ class JobExplainer:
     dispatcher: Dispatcher
     reporter: Reporter
     receiver: Receiver
+    checkpointer: Checkpointer
 
     def explain_jobs(self, campaign: SiteCampaign, block: int, jobs: BitMap) -> Iterator[JobGroup]:
         record = campaign.ledger.records[block]
@@ -70,7 +73,7 @@ class JobExplainer:
         elif progress and progress.donated_to:
             yield _Part(jobs, "moving", f"waits for the ledger to move it to {progress.donated_to}")
         elif progress and progress.seal:
-            yield _Part(jobs, "sealed", self._describe_acceptance(campaign, block))
+            yield _Part(jobs, "sealed", self._describe_acceptance(campaign, progress.seal))
         elif (scheduler := self.dispatcher.scheduler) is None:
             yield _Part(jobs, "waiting", f"{campaign.site} is fetching the plan")
         else:
@@ -124,9 +127,12 @@ class JobExplainer:
             return "queued", f"{detail}, and {site} has reached policy.max_unaccepted_jobs"
         return "queued", f"{detail}, on {self.dispatcher.leases.slot_count:,} slot(s)"
 
-    def _describe_acceptance(self, campaign: SiteCampaign, block: int) -> str:
+    def _describe_acceptance(self, campaign: SiteCampaign, seal: Seal) -> str:
+        block = seal.manifest.block
         if not self.link.is_fresh:
             return f"cannot be accepted while {campaign.site} has no ledger quorum"
+        if handoff := self.checkpointer.describe_handoff(seal):
+            return handoff
         if campaign.awaits_checkpoint(block):
             return "waits for a second site's receipt and a checkpoint"
         readers = ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block)))

@@ -8,6 +8,12 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.peers import Peers
 
+FAILURE_CAUSES = {
+    Availability.DEGRADED: "too few stores of the receiving site can take a copy",
+    Availability.UNREACHABLE: "its files are unreachable",
+    Availability.LOST: "its files are lost",
+}
+
 
 def describe_block_files(seal: Seal, sourcing: Sourcing, *, with_inputs: bool) -> BlockFiles:
     sizes = {FileKind.PUBLISHED: seal.published_bytes, FileKind.INPUT: seal.input_bytes if with_inputs else 0}

@@ -16,7 +16,7 @@ from skyledger.protocol.storage import Availability, Purpose, Sourcing
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import PlanHeld
 from skyledger.registry.leader.context import LeaderContext, repeat_step
-from skyledger.registry.leader.holding import Holder
+from skyledger.registry.leader.holding import FAILURE_CAUSES, Holder
 from skyledger.store.placement import SMALL_FILE_BYTES
 from skyledger.system.clock import get_time
 
@@ -134,7 +134,7 @@ class Receiver:
             if result == Availability.HELD:
                 await self._context.commit_entry(Receipt(seal, campaign.site, offer.with_inputs))
             else:
-                self._record_failure(purpose, offer, f"its files are {result.name.lower()}")
+                self._record_failure(purpose, offer, FAILURE_CAUSES[result])
             return result
         except RpcError as error:
             self._record_failure(purpose, offer, str(error))
