@@ -130,3 +130,26 @@ def test_queue_position_counts_open_and_unopened_blocks():
     site.poll_work("a", 30)
     assert site.scheduler.queue.count_jobs_before(I0, 7) == 70 + 20 + 7
     assert site.scheduler.queue.count_jobs_before(I1, 35) == 5
+
+
+def test_no_block_is_opened_while_workers_hold_too_many_jobs(monkeypatch):
+    monkeypatch.setattr("skyledger.registry.scheduling.queue.MAX_SURPLUS_JOBS", 50)
+    site = SiteHarness()
+    site.observe_duration(I0, 20e-6)
+    (lease,) = site.poll_work("a", 1)
+    assert site.poll_work("b", 1) == []
+    site.complete_jobs(lease.block, decode_jobs(lease))
+    assert site.poll_work("a", 1)
+
+
+def test_copies_take_a_bounded_share_of_a_busy_site():
+    graph = build_strip_graph(2)
+    site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
+    site.observe_duration(I0, 4.0)
+    held = {f"slow-{index}": site.poll_work(f"slow-{index}", 1) for index in range(90)}
+    for name, leases in held.items():
+        site.poll_work(name, 1, leases, now=60.0)
+    assert site.scheduler.detect_stragglers()
+    leases = site.poll_work("fast", 8, now=60.0)
+    assert count_jobs(lease for lease in leases if lease.attempt > 1) == 5
+    assert not site.scheduler.detect_stragglers()

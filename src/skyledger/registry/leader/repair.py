@@ -56,7 +56,10 @@ class Repairer:
 
     async def _repair_suspect_blocks(self) -> None:
         for block in sorted(self.suspect_blocks):
-            if await self._repair_block(self._context.get_campaign(None), block) <= Availability.DEGRADED:
+            campaign = self._context.get_campaign(None)
+            # A cancelled campaign's handoff or repair may end after the next submission.
+            is_obsolete = block not in campaign.ledger.records
+            if is_obsolete or await self._repair_block(campaign, block) <= Availability.DEGRADED:
                 self.suspect_blocks.discard(block)
 
     async def _audit_stores(self) -> None:

@@ -1,0 +1,44 @@
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.handoff.queue import Download, DownloadQueue
+from skyledger.protocol.ledger import AddHolder, Receipt
+from skyledger.protocol.sites import Offer
+from skyledger.protocol.storage import Purpose
+from skyledger.protocol.store import CHUNK_BYTES
+from skyledger.registry.leader.receiving import _rank_offer
+from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, NORTHMOOR, P0, P1, WESTHAVEN, build_seal
+from tests.registry.fixtures import SiteHarness
+
+
+def test_steady_flow_of_large_outputs_does_not_starve_the_frontier():
+    queue = DownloadQueue()
+
+    def enqueue_offer(offer):
+        priorities = {Purpose.CHECKPOINT: _rank_offer(offer)}
+        queue.add_download(Download(offer.seal.manifest, [], priorities, BitMap([0])))
+
+    enqueue_offer(Offer(build_seal(BORDER), with_inputs=True))
+    enqueue_offer(Offer(build_seal(I0), with_inputs=False))
+    fetched_blocks = []
+    for _ in range(3):
+        enqueue_offer(Offer(replace(build_seal(P1), published_bytes=1 << 30), with_inputs=False))
+        fetched_blocks.append(queue.take_extent(CHUNK_BYTES, lambda _: 0).download.file.block)
+    assert fetched_blocks == [I0, BORDER, P1]
+
+
+def test_receipt_without_inputs_is_declared_once_its_readers_are_accepted():
+    site = SiteHarness(site=WESTHAVEN)
+    images = [build_seal(I0), build_seal(BORDER)]
+    site.apply_entry(Receipt(images[0], WESTHAVEN, has_inputs=False))
+    site.ledger.accept_blocks(NORTHMOOR, *images)
+    site.copy_ledger()
+    assert site.campaign.list_undeclared_holdings() == []
+    site.ledger.accept_blocks(NORTHMOOR, build_seal(P0, images))
+    site.copy_ledger()
+    assert site.campaign.list_undeclared_holdings() == [I0]
+    site.machine.restore(site.machine.take_snapshot())
+    assert site.campaign.list_undeclared_holdings() == [I0]
+    site.ledger.apply_command(WESTHAVEN, AddHolder(CAMPAIGN, [I0]))
+    site.copy_ledger()
+    assert site.campaign.list_undeclared_holdings() == []
