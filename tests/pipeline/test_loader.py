@@ -99,6 +99,30 @@ def test_digest_covers_the_package_the_scripts_and_the_listed_files(tmp_path, na
     assert (pin_pipeline(spec, tmp_path) != spec) == is_covered
 
 
+def test_module_beside_the_campaign_must_equal_an_installed_one(tmp_path):
+    config, directory = StageConfig(("image",), function="survey_other:run_sync"), tmp_path / "campaign"
+    spec = PipelineSpec("1", config, config)
+    directory.mkdir()
+    (directory / "survey_other.py").write_text(SOURCE)
+    assert pin_pipeline(spec, directory) == pin_pipeline(spec, tmp_path)
+    (directory / "survey_other.py").write_text("changed")
+    with pytest.raises(InputError, match=f"differs from the installed one at {tmp_path}/survey_other.py"):
+        pin_pipeline(spec, directory)
+
+
+def test_main_module_does_not_import_from_the_working_directory(tmp_path):
+    (tmp_path / "campaign").mkdir()
+    (tmp_path / "campaign/campaign.toml").write_text("""
+        name = "test"
+        exposures.synthetic.count = 1
+        pipeline.image = { function = "survey_other:run_sync", outputs = ["image"] }
+        pipeline.patch = { function = "survey_other:run_sync", inputs = ["image"], outputs = ["coadd"] }
+    """)
+    command = [sys.executable, "-m", "skyledger", "run", "campaign/campaign.toml", "--output", "output"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60, check=False)
+    assert result.returncode == 2 and "is neither installed nor in" in result.stderr
+
+
 def test_new_version_reloads_every_module_of_the_package(tmp_path):
     (tmp_path / "survey/stages.py").write_text("from . import constants\ndef run(job): return constants.GAIN")
     config, functions = StageConfig(("image",), function="survey.stages:run"), []

@@ -3,7 +3,7 @@
 import hashlib
 import importlib.util
 from collections.abc import Mapping
-from importlib.machinery import PathFinder
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -68,21 +68,34 @@ def _list_command_files(stage: StageConfig) -> list[str]:
 
 
 def _find_module_files(key: str, module_name: str, directory: Path | None) -> dict[str, Path]:
+    """`directory` is last in a worker's `sys.path`, so that its files cannot shadow a library."""
+    top_name = module_name.partition(".")[0]
+    installed = _list_sources(importlib.util.find_spec(top_name), module_name)
+    local = _list_sources(PathFinder.find_spec(top_name, [str(directory)]), module_name) if directory else {}
+    if not installed and not local:
+        location = directory or "--pipeline-path"
+        raise InputError(f"pipeline.{key}: module {module_name!r} is neither installed nor in {location}")
+    if installed and local and installed != local and _hash_files(installed) != _hash_files(local):
+        raise InputError(
+            f"pipeline.{key}: module {module_name!r} in {directory} differs from the installed one at "
+            f"{min(installed.values())}, which would be imported instead; update, rename or remove one"
+        )
+    return installed or local
+
+
+def _list_sources(top_module: ModuleSpec | None, module_name: str) -> dict[str, Path]:
     """Return the sources of the innermost package that is or contains the module, or else its one file."""
+    if top_module is None:
+        return {}
     top_name, *child_names = module_name.split(".")
-    module = importlib.util.find_spec(top_name)
-    if module is None and directory is not None:
-        module = PathFinder.find_spec(top_name, [str(directory)])
-    if module and module.origin and not module.submodule_search_locations:
-        return {top_name: Path(module.origin)}
-    for root in map(Path, (module and module.submodule_search_locations) or ()):
+    if top_module.origin and not top_module.submodule_search_locations:
+        return {top_name: Path(top_module.origin)}
+    for root in map(Path, top_module.submodule_search_locations or ()):
         path = root.joinpath(*child_names)
         if path.is_dir() or any(path.parent.glob(f"{path.name}.*")):
             sources = _list_files(path if path.is_dir() else path.parent, "*.py")
             return {f"{top_name}/{source.relative_to(root)}": source for source in sources}
-    raise InputError(
-        f"pipeline.{key}: module {module_name!r} is neither installed nor in {directory or '--pipeline-path'}"
-    )
+    return {}
 
 
 def _list_files(directory: Path, pattern: str) -> list[Path]:
