@@ -67,15 +67,15 @@ def get_output_kinds(pipeline: PipelineSpec, is_patch_block: bool) -> dict[str, 
     return {name: kind if name in selected_names else FileKind.INTERMEDIATE for name in stage.outputs}
 
 
-def encode_rows(rows: Rows) -> bytes:
-    return ROWS_MAGIC + msgspec.msgpack.encode(rows)
+def encode_rows(rows: Rows) -> memoryview:
+    return memoryview(ROWS_MAGIC + msgspec.msgpack.encode(rows))
 
 
-def decode_rows(data: bytes) -> Rows:
-    if not data.startswith(ROWS_MAGIC):
-        raise ValueError(f"rows start with {data[: len(ROWS_MAGIC)]!r}; expected {ROWS_MAGIC!r}")
+def decode_rows(data: memoryview) -> Rows:
+    if (magic := bytes(data[: len(ROWS_MAGIC)])) != ROWS_MAGIC:
+        raise ValueError(f"rows start with {magic!r}; expected {ROWS_MAGIC!r}")
     try:
-        return _ROWS_DECODER.decode(memoryview(data)[len(ROWS_MAGIC) :])
+        return _ROWS_DECODER.decode(data[len(ROWS_MAGIC) :])
     except msgspec.DecodeError as error:
         raise ValueError(f"rows are malformed: {error}") from error
 
@@ -102,7 +102,8 @@ def validate_completion(
         raise ValueError(f"records do not index the {len(rows.string_ids)} string_ids")
 
     pack_sizes: dict[FileKind, int] = {}
-    for kind, size in zip(kinds.values(), records["size"].sum(axis=0).tolist(), strict=True):
+    sizes_by_output = records["size"].T.astype(np.uint64, order="C")  # Contiguous rows sum four times faster.
+    for kind, size in zip(kinds.values(), sizes_by_output.sum(axis=1).tolist(), strict=True):
         if size:
             pack_sizes[kind] = pack_sizes.get(kind, 0) + size
     _validate_packs(completion, pack_sizes)

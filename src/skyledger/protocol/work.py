@@ -71,7 +71,7 @@ class Completion(Message, frozen=True, tag="completion"):
     inputs_digest: bytes  # `hash_manifests(lease.inputs)`
     slot_seconds: float
     packs: list[FileRef]  # Already stored (R2).
-    rows: bytes  # See `skyledger.formats.rows`.
+    rows: memoryview  # See `skyledger.formats.rows`. Decoding does not copy a view.
 
 
 class Failure(Message, frozen=True, tag="failure"):
