@@ -1,7 +1,10 @@
+import pytest
+from msgspec.structs import replace
+
 from skyledger.protocol.ledger import Checkpoint, Receipt
 from skyledger.registry.checkpoints import CheckpointPlanner
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1, WESTHAVEN, LedgerHarness
-from tests.registry.fixtures import SiteHarness
+from tests.registry.fixtures import SiteHarness, build_strip_graph
 
 PEERS = [LYRA, WESTHAVEN]
 
@@ -65,3 +68,18 @@ def test_failed_handoff_moves_to_the_other_site():
 def test_sealed_images_are_checkpointed_alone_above_the_unaccepted_limit():
     _, planner = build_planner([I0], LedgerHarness(max_unaccepted_jobs=50))
     assert describe_handoffs(planner.start_handoffs(PEERS, 0.0)) == {I0: True}
+
+
+@pytest.mark.parametrize(("now", "expected_count"), [(1.0, 1), (60.0, 0)])
+def test_recent_deliveries_widen_the_frontier_window(now, expected_count):
+    graph = build_strip_graph(3)
+    site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
+    for block in (*graph.inputs[1], 1):
+        site.seal_block(block, input_bytes=5 << 20)
+    progress = site.campaign.progress[1]
+    progress.seal = replace(progress.seal, published_bytes=20 << 20)
+    planner = CheckpointPlanner(site.campaign, {LYRA: 3})
+    handoffs = planner.start_handoffs([LYRA], 0.0)
+    assert sum(handoff.is_frontier for handoff in handoffs) == 1
+    finish_handoffs(planner, [handoff for handoff in handoffs if not handoff.is_frontier])
+    assert len(planner.start_handoffs([LYRA], now)) == expected_count

@@ -5,6 +5,7 @@ this site reads go only if they lie on the frontier of a frozen *target* set of 
 target is frozen when the last is accepted, so a slow link gets rare checkpoints with short frontiers.
 """
 
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -53,6 +54,7 @@ class CheckpointPlanner:
         self._offered_bytes: Counter[str] = Counter()
         self._frontier_bytes: Counter[str] = Counter()
         self._frontier_windows: dict[str, int] = {site: self._get_min_window(site) for site in store_counts}
+        self._deliveries = dict.fromkeys(store_counts, (-math.inf, 0.0))  # Time, and a decaying sum of bytes.
 
     def start_handoffs(self, live_sites: Sequence[str], now: float) -> list[Handoff]:
         sites = [
@@ -78,6 +80,11 @@ class CheckpointPlanner:
         self._failures.pop(handoff.offer.seal, None)
         if receipt.has_inputs or handoff.offer.seal not in self._receipts:
             self._receipts[handoff.offer.seal] = receipt
+        if not handoff.offer.with_inputs:  # INPUT packs may have been pushed long before their offer.
+            self._deliveries[handoff.site] = (
+                now,
+                self._sum_recent_bytes(handoff.site, now) + handoff.offer.size,
+            )
         if handoff.is_frontier:
             change = (
                 handoff.offer.size
@@ -115,6 +122,11 @@ class CheckpointPlanner:
 
     def _get_min_window(self, site: str) -> int:
         return MIN_FRONTIER_BYTES_PER_STORE * self._store_counts[site]
+
+    def _sum_recent_bytes(self, site: str, now: float) -> float:
+        """Return the bytes of manifests and published outputs that `site` takes in `FRONTIER_WINDOW_S`."""
+        delivered_at, byte_count = self._deliveries[site]
+        return byte_count * math.exp((delivered_at - now) / FRONTIER_WINDOW_S)
 
     def _list_seals(self) -> dict[int, Seal]:
         return {block: progress.seal for block, progress in self.campaign.progress.items() if progress.seal}
@@ -158,7 +170,9 @@ class CheckpointPlanner:
             MIN_OFFERS_PER_SITE + self._store_counts[site], MAX_OFFERS_PER_SITE
         ):
             return []
-        if is_frontier and self._frontier_bytes[site] >= self._frontier_windows[site]:
+        # Busy stores make handoffs slow even on a fast link, so its proven rate overrides their duration.
+        window = max(self._frontier_windows[site], self._sum_recent_bytes(site, now))
+        if is_frontier and self._frontier_bytes[site] >= window:
             return []
         handoff = self._handoffs[offer] = Handoff(offer, site, is_frontier, now)
         self._add_load(handoff, 1)
