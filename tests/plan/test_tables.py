@@ -88,6 +88,13 @@ def test_astropy_formats_apply_declared_units(tmp_path, file_format):
     assert_expected_exposures(load_file(tmp_path / "visits"))
 
 
+def test_votable_columns_are_matched_by_name_instead_of_id(tmp_path):
+    path = tmp_path / "visits.xml"
+    astropy.table.Table(COLUMNS).write(path, format="votable")
+    path.write_text(path.read_text().replace('ID="', 'ID="column_'))
+    assert_expected_exposures(load_file(path))
+
+
 def test_ecsv_time_column_is_read(tmp_path):
     table = astropy.table.Table(COLUMNS | {"mjd": Time(COLUMNS["mjd"], format="mjd")})
     table.write(tmp_path / "visits.ecsv")

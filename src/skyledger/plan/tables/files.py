@@ -80,10 +80,11 @@ def _read_with_astropy(path: Path, request: _Request, file_format: str) -> Table
     import astropy.coordinates
     import astropy.table
 
+    options = {"use_names_over_ids": True} if file_format == "votable" else {}  # An ID is often "col1".
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # Archives' files often break their standard in harmless ways.
         try:
-            data = astropy.table.Table.read(path, format=file_format)
+            data = astropy.table.Table.read(path, format=file_format, **options)
         except Exception as error:  # astropy's parsers have no common exception type.
             raise InputError(f"{path}: cannot read the table as {file_format}: {error}") from error
     for name in data.colnames:
