@@ -19,9 +19,9 @@ def build_image_batch(plan: Plan, exposure_index: np.ndarray, detector: np.ndarr
     return ImageBatch(**vars(images), site=SITE, attempt=1, parameters=plan.pipeline.parameters)
 
 
-def encode_outputs(batch: ImageBatch | PatchBatch, result: BatchResult) -> dict[str, ByteColumn]:
+def encode_outputs(plan: Plan, batch: ImageBatch | PatchBatch, result: BatchResult) -> dict[str, ByteColumn]:
     """Return the bytes to store. A catalog becomes a Parquet leaf."""
-    converter = ResultConverter(batch, tuple(result.outputs))
+    converter = ResultConverter(batch, plan.pipeline.stages[batch.stage_name])
     results = converter.convert_batch_result(np.arange(len(batch)), result)
     if results.failures:
         raise RuntimeError(f"a job failed, and is not retried: {next(iter(results.failures.values()))}")

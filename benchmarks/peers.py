@@ -45,7 +45,7 @@ class ImageWriter:
         detector_count = self._plan.graph.image_job_count // self._plan.exposure_count
         jobs = np.arange(exposures.start * detector_count, exposures.stop * detector_count)
         batch = build_image_batch(self._plan, *np.divmod(jobs, detector_count))
-        columns = encode_outputs(batch, calibrate_images(batch)).values()
+        columns = encode_outputs(self._plan, batch, calibrate_images(batch)).values()
         contents = b"".join(column.data for column in columns)
         for pack in self._packs:
             pack.write(contents)

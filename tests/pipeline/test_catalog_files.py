@@ -54,3 +54,8 @@ def test_truncated_file_is_a_value_error(tmp_path, contents):
     (tmp_path / "catalog").write_text(contents)
     with pytest.raises(ValueError, match="cannot read the table"):
         read_catalog(tmp_path / "catalog")
+
+
+def test_csv_text_column_with_a_declared_type_is_not_parsed_as_numbers(tmp_path):
+    (tmp_path / "catalog").write_text("ra,dec,name\n1,2,007\n")
+    assert read_catalog(tmp_path / "catalog", {"name": pa.string()})["name"].to_pylist() == ["007"]

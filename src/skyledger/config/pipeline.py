@@ -15,6 +15,8 @@ AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole com
 LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
 _FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
+_CATALOG_TYPES = "bool|string|float32|float64|int8|int16|int32|int64|uint8|uint16|uint32|uint64"
+_CATALOG_COLUMN = re.compile(rf"(.*\S) *: *((?:{_CATALOG_TYPES})(?:\[\])?)")
 _FUNCTION_REFERENCE = re.compile(r"\w+(\.\w+)*:\w+")
 _SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 
@@ -46,6 +48,7 @@ class StageConfig(Section, frozen=True):
     )  # Of any file that a child process writes.
     file_names: dict[str, str] = {}  # Of a command's outputs and inputs. The default is their names.
     exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
+    catalog_columns: tuple[str, ...] = ()  # Patch stage only. Each is "name: type".
 
     @property
     def is_batch(self) -> bool:
@@ -77,6 +80,21 @@ class StageConfig(Section, frozen=True):
             if name not in self.outputs:
                 raise ValueError(f"publish: {name!r} is not in outputs")
         self._validate_command_keys()
+        self.parse_catalog_columns()
+
+    def parse_catalog_columns(self) -> dict[str, str]:
+        """Return each column's type by its name, in the declared order."""
+        types: dict[str, str] = {}
+        for column in self.catalog_columns:
+            if not (match := _CATALOG_COLUMN.fullmatch(column)) or match[1] in types:
+                raise ValueError(
+                    f'catalog_columns: {column!r} must be "name: type" or "name: type[]", with a distinct '
+                    f"name and one of the types {_CATALOG_TYPES}"
+                )
+            types[match[1]] = match[2]
+        if types and not ("catalog" in self.outputs and types.keys() >= {"ra", "dec"}):
+            raise ValueError("catalog_columns requires the output 'catalog', and the columns 'ra' and 'dec'")
+        return types
 
     def get_file_name(self, name: str) -> str:
         return self.file_names.get(name, name)
@@ -133,6 +151,8 @@ class PipelineConfig(Section, frozen=True):
             raise ValueError("set [pipeline.synthetic], or both [pipeline.image] and [pipeline.patch]")
         if self.image.inputs or self.image.publish:
             raise ValueError("image.inputs and image.publish are not allowed; they belong to the patch stage")
+        if self.image.catalog_columns:
+            raise ValueError("image.catalog_columns is not allowed; it belongs to the patch stage")
         if not self.patch.inputs:
             raise ValueError("patch.inputs must name at least one of image.outputs")
         for name in self.patch.inputs:

@@ -46,6 +46,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     rows = np.flatnonzero(cells >> 2 * (INDEX_ORDER - order) == patch)
     if not len(rows):
         return Leaf(b"", 0, 0)
+    _validate_types(table.schema)
     rows = rows[_argsort_stably(cells[rows])]
     first_id = int(patch) << _ROW_INDEX_BITS
     added = (cells[rows], np.arange(first_id, first_id + len(rows)), np.full(len(rows), patch, np.int64))
@@ -88,6 +89,16 @@ def _validate_names(names: list[str]) -> None:
             raise ValueError(f"catalog column name {name!r} is reserved")
     if len(set(names)) != len(names):
         raise ValueError(f"catalog column names {names} contain a duplicate")
+
+
+def _validate_types(schema: pa.Schema) -> None:
+    """Arrow infers the null type from missing values. It would conflict with other leaves at publication."""
+    for field in schema:
+        if pa.types.is_null(getattr(field.type, "value_type", field.type)):
+            raise ValueError(
+                f"catalog column {field.name!r} has no value from which to infer its type; "
+                "state the type in the table or in pipeline.patch.catalog_columns"
+            )
 
 
 def read_degrees(table: pa.Table, name: str) -> NDArray[np.float64]:

@@ -1,6 +1,7 @@
 """Reads the catalog file that a program wrote."""
 
 import warnings
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +21,7 @@ _ASTROPY_FORMATS = {
 _POSITION_NAMES = {"ra": ("RA", "Ra", "ALPHA_J2000"), "dec": ("DEC", "Dec", "DELTA_J2000")}
 
 
-def read_catalog(path: str | Path) -> pa.Table:
+def read_catalog(path: str | Path, csv_types: Mapping[str, pa.DataType] | None = None) -> pa.Table:
     """Read a FITS, CSV, ECSV, VOTable or Parquet table. Raises `ValueError` or `OSError`.
 
     The contents determine the format. Fields keep their "unit", "ucd" and "description" as metadata.
@@ -36,7 +37,9 @@ def read_catalog(path: str | Path) -> pa.Table:
             table = (
                 pyarrow.parquet.ParquetFile(path).read()
                 if signature.startswith(b"PAR1")
-                else pyarrow.csv.read_csv(path)
+                else pyarrow.csv.read_csv(
+                    path, convert_options=pyarrow.csv.ConvertOptions(column_types=csv_types)
+                )
             )
         except pa.ArrowException as error:
             raise ValueError(f"cannot read the table: {error}") from error

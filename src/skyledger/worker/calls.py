@@ -63,7 +63,7 @@ class Call(ABC):
         self.is_generator = group.is_generator
         self.slot_count = len(group.indexes) if self.is_generator else 1  # Those that it still holds.
         self._on_results = on_results
-        self._converter = ResultConverter(group.batch, group.stage.config.outputs)
+        self._converter = ResultConverter(group.batch, group.stage.config)
         self._is_pending = np.ones(len(group.indexes), np.bool_)
         self._started_at = get_time()
 

@@ -10,10 +10,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from skyledger.config.pipeline import StageConfig
 from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
 from skyledger.formats.digests import get_value_buffers
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
+from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 
@@ -79,12 +81,12 @@ class ResultConverter:
     """Converts results for jobs of `batch`, which is a whole lease."""
 
     batch: ImageBatch | PatchBatch
-    output_names: tuple[str, ...]
+    config: StageConfig
 
     def convert_job_results(self, indexes: IntArray, returned: Sequence[Any]) -> Results:
         """Convert what each call of a `function` returned or raised."""
         results = Results(indexes)
-        no_outputs = dict.fromkeys(self.output_names, b"")
+        no_outputs = dict.fromkeys(self.config.outputs, b"")
         rows = list(returned)
         for row, value in enumerate(rows):
             if type(value) is dict and value.keys() == no_outputs.keys():
@@ -93,7 +95,7 @@ class ResultConverter:
             if error is not None:
                 results.add_error(row, error)
                 rows[row] = no_outputs
-        for name in self.output_names:
+        for name in self.config.outputs:
             results.outputs[name] = self._convert_values(results, name, [value[name] for value in rows])
         return results
 
@@ -114,23 +116,23 @@ class ResultConverter:
                     results.add_error(row, error)
         if len(results.failures) + len(results.exclusions) == len(indexes):
             results.outputs = dict.fromkeys(
-                self.output_names, ByteColumn(b"", _encode_sizes([0]) * len(indexes))
+                self.config.outputs, ByteColumn(b"", _encode_sizes([0]) * len(indexes))
             )
             return results
         if (name_error := self._find_name_error(returned.outputs)) is not None:
             raise name_error
-        for name in self.output_names:
+        for name in self.config.outputs:
             results.outputs[name] = self._convert_column(results, name, returned.outputs[name])
         return results
 
     def _find_name_error(self, outputs: object) -> OutputError | None:
         if not isinstance(outputs, Mapping):
             actual = type(outputs).__name__
-        elif outputs.keys() != set(self.output_names):
+        elif outputs.keys() != set(self.config.outputs):
             actual = f"the outputs {list(outputs)}"
         else:
             return None
-        return OutputError(f"the function returned {actual}; expected a dict of {list(self.output_names)}")
+        return OutputError(f"the function returned {actual}; expected a dict of {list(self.config.outputs)}")
 
     def _convert_column(self, results: Results, name: str, column: Any) -> ByteColumn:
         row_count = len(results.indexes)
@@ -166,6 +168,7 @@ class ResultConverter:
         assert isinstance(self.batch, PatchBatch)
         if not isinstance(table, pa.Table):
             raise ValueError(f"got {type(table).__name__}; expected a pyarrow.Table")
+        table = cast_catalog(table, resolve_column_types(self.config))
         leaf = encode_leaf(table, self.batch.patch.item(results.indexes[row]), self.batch.order)
         results.leaves[row] = (leaf.row_count, leaf.schema_id)
         return leaf.contents

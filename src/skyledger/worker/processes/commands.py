@@ -14,6 +14,7 @@ from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_files import read_catalog
+from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.pipeline.loader import CommandStage
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.child import ChildProcess, describe_exit, open_child
@@ -73,7 +74,7 @@ def _read_results(
             if (size := path.stat().st_size) > MAX_OUTPUT_BYTES:
                 raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
             is_catalog = name == CATALOG_OUTPUT and isinstance(batch, PatchBatch)
-            return read_catalog(path) if is_catalog else path.read_bytes()
+            return read_catalog(path, resolve_column_types(config)) if is_catalog else path.read_bytes()
         except (OSError, ValueError) as error:
             raise OutputError(f"output {name!r}: {error}") from error
 
@@ -82,6 +83,6 @@ def _read_results(
         returned = {name: read_output(name) for name in config.outputs}
     except OutputError as error:
         returned = error
-    results = ResultConverter(batch, config.outputs).convert_job_results(np.arange(1), [returned])
+    results = ResultConverter(batch, config).convert_job_results(np.arange(1), [returned])
     results.log = log if results.failures else ""
     return results

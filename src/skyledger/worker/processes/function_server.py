@@ -48,7 +48,7 @@ def _call_function(
     stage: FunctionStage, batch: ImageBatch | PatchBatch, runner: asyncio.Runner
 ) -> Results | Exception:
     """Return only skyledger's own types, since a pipeline's exceptions may not be picklable."""
-    converter, indexes = ResultConverter(batch, stage.config.outputs), np.arange(len(batch))
+    converter, indexes = ResultConverter(batch, stage.config), np.arange(len(batch))
     try:
         returned = stage.function(batch.select_jobs(indexes) if stage.config.is_batch else batch[0])
         if stage.style is CallStyle.ASYNC:

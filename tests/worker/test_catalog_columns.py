@@ -1,0 +1,73 @@
+"""Catalog schemas that differ between patches are unified or reported while the jobs run."""
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from skyledger.config.pipeline import StageConfig
+from tests.simulation.loop import run_simulation
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK
+
+POSITION_COLUMNS = ("ra: float64", "dec: float64")
+COLUMNS = (*POSITION_COLUMNS, "flux: float32", "flags: int16[]")
+
+
+@pytest.fixture
+def run_patches(create_site):
+    """Return a function that runs one patch job for each item of `catalogs`."""
+
+    def run(catalogs, catalog_columns=()):
+        def create_catalog(job):
+            return {"coadd": b"", "catalog": pa.table({"ra": [job.ra], "dec": [job.dec], **next(remaining)})}
+
+        async def run_campaign():
+            async with site.start_worker(1):
+                await site.run_block(IMAGE_BLOCK)
+                site.grant_lease(PATCH_BLOCK, range(len(catalogs)))
+                await site.wait_until_idle()
+
+        remaining, site = iter(catalogs), create_site(patch=create_catalog)
+        patch = replace(site.pipeline.patch, catalog_columns=catalog_columns)
+        site.pipeline = replace(site.pipeline, patch=patch)
+        run_simulation(run_campaign())
+        assert next(remaining, None) is None
+        return list(site.get_failure_messages().values())
+
+    return run
+
+
+def test_declared_columns_unify_order_and_types(run_patches, caplog):
+    catalogs = [
+        {"flux": [1.5], "flags": [[1, 2]]},
+        {"flags": [[]], "flux": [2]},
+        {"flux": [None], "flags": [None]},
+    ]
+    assert not run_patches(catalogs, COLUMNS)
+    assert "different catalog schemas" not in caplog.text
+
+
+def test_undeclared_conflict_is_logged_once(run_patches, caplog):
+    assert not run_patches([{"flux": [1.5]}, {"flux": [2]}, {"flux": ["high"]}])
+    assert caplog.text.count("different catalog schemas") == 1
+
+
+@pytest.mark.parametrize(
+    ("catalog", "catalog_columns", "expected"),
+    [
+        ({"flux": [1.0]}, COLUMNS, "catalog_columns has ['ra', 'dec', 'flux', 'flags']"),
+        ({"flux": [1.0], "flags": [[1 << 20]]}, COLUMNS, "column 'flags' cannot be cast"),
+        ({"flux": [None]}, (), "column 'flux' has no value from which to infer its type"),
+        ({"flags": [[]]}, (), "column 'flags' has no value from which to infer its type"),
+    ],
+)
+def test_catalog_that_would_conflict_fails_its_attempt(run_patches, catalog, catalog_columns, expected):
+    (message,) = run_patches([catalog], catalog_columns)
+    assert expected in message
+
+
+@pytest.mark.parametrize(
+    "columns", [("flux: float32",), (*POSITION_COLUMNS, "flux: real"), (*POSITION_COLUMNS, "ra: float32")]
+)
+def test_invalid_declaration_is_refused(columns):
+    with pytest.raises(ValueError, match="catalog_columns"):
+        StageConfig(("catalog",), function="survey:stack", catalog_columns=columns)
