@@ -100,7 +100,7 @@ class ShardTask:
         with self._time_step("image pipeline" if is_image else "patch pipeline"):
             result = function(batch)
         with self._time_step("write" if is_image else "leaf encoding"):
-            columns = encode_outputs(self._plan, batch, result)
+            columns = encode_outputs(load_expander(self._directory).plan, batch, result)
         for name, column in columns.items():
             with self._time_step("hash"):
                 hash_column(column)
