@@ -1,13 +1,26 @@
+from unittest.mock import Mock
+
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.handoff.queue import Download, DownloadQueue
+from skyledger.protocol.control import Cancel
 from skyledger.protocol.ledger import AddHolder, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.protocol.storage import Purpose
 from skyledger.protocol.store import CHUNK_BYTES
-from skyledger.registry.leader.receiving import _rank_offer
-from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, NORTHMOOR, P0, P1, WESTHAVEN, build_seal
+from skyledger.registry.leader.receiving import Receiver, _rank_offer
+from tests.ledger.fixtures import (
+    BORDER,
+    CAMPAIGN,
+    I0,
+    NORTHMOOR,
+    P0,
+    P1,
+    WESTHAVEN,
+    LedgerHarness,
+    build_seal,
+)
 from tests.registry.fixtures import SiteHarness
 
 
@@ -42,3 +55,14 @@ def test_receipt_without_inputs_is_declared_once_its_readers_are_accepted():
     site.ledger.apply_command(WESTHAVEN, AddHolder(CAMPAIGN, [I0]))
     site.copy_ledger()
     assert site.campaign.list_undeclared_holdings() == []
+
+
+def test_cancellation_empties_the_queue_of_missing_inputs():
+    site = SiteHarness(LedgerHarness([NORTHMOOR, WESTHAVEN, NORTHMOOR, WESTHAVEN, NORTHMOOR]), WESTHAVEN)
+    receiver = Receiver(Mock(machine=site.machine), holder=Mock(), get_priority=Mock())
+    site.ledger.accept_blocks(NORTHMOOR, build_seal(BORDER))
+    site.copy_ledger()
+    assert receiver.list_missing_inputs() == [build_seal(BORDER).manifest]
+    site.ledger.commit_action(Cancel())
+    site.copy_ledger()
+    assert receiver.list_missing_inputs() == []

@@ -124,13 +124,24 @@ class OperatorClient:
     async def get_node_status(self, node: str, *, timeout_s: float = 2.0) -> NodeStatus:
         return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=timeout_s)
 
+    async def poll_registry_nodes(self, site: str) -> dict[str, NodeStatus | None]:
+        """Return the status of each registry node of `site`, or None for one that does not answer."""
+
+        async def poll_node(node: str) -> NodeStatus | None:
+            try:
+                return await self.get_node_status(node)
+            except RpcError:
+                return None
+
+        nodes = self.cluster.list_nodes(site, Role.REGISTRY)
+        return dict(zip(nodes, await asyncio.gather(*map(poll_node, nodes)), strict=True))
+
     async def describe_missing_quorums(self) -> list[str]:
         """Ask this site's registry nodes which nodes they wait for (R12)."""
-        nodes = self.cluster.list_nodes(self.site, Role.REGISTRY)
-        replies = await asyncio.gather(*map(self.get_node_status, nodes), return_exceptions=True)
-        statuses = [reply for reply in replies if isinstance(reply, NodeStatus)]
+        replies = await self.poll_registry_nodes(self.site)
+        statuses = [status for status in replies.values() if status]
         if not statuses:
-            return [f"none of {', '.join(nodes)} answers"]
+            return [f"none of {', '.join(replies)} answers"]
         awaited_nodes = {
             f"{self.site}'s registry": {
                 node for status in statuses for node in status.registry.awaited_nodes

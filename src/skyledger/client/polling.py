@@ -1,13 +1,8 @@
-"""The calls that the dashboard and the catalog server repeat every second."""
-
-import asyncio
+"""Keeps a local copy of the ledger current, for the dashboard and the catalog server."""
 
 from skyledger.client.operator import OperatorClient
-from skyledger.config.cluster import Role
 from skyledger.ledger.state import Ledger
-from skyledger.net.rpc import RpcError
 from skyledger.protocol.monitoring import GET_LEDGER_DELTA
-from skyledger.protocol.operator import NodeStatus
 
 LEADER_TIMEOUT_S = 2.0
 TRANSFER_TIMEOUT_S = 120.0  # The first delta has every record, and may cross a slow link.
@@ -24,16 +19,3 @@ async def update_ledger(ledger: Ledger, client: OperatorClient, site: str) -> No
     )
     if ledger.can_apply(delta):
         ledger.apply_delta(delta)
-
-
-async def poll_registry_nodes(client: OperatorClient, site: str) -> dict[str, NodeStatus | None]:
-    """Return the status of each registry node of `site`, or None for one that does not answer."""
-
-    async def poll_node(node: str) -> NodeStatus | None:
-        try:
-            return await client.get_node_status(node)
-        except RpcError:
-            return None
-
-    nodes = client.cluster.list_nodes(site, Role.REGISTRY)
-    return dict(zip(nodes, await asyncio.gather(*map(poll_node, nodes)), strict=True))

@@ -6,7 +6,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from skyledger.client.operator import OperatorClient
-from skyledger.client.polling import LEADER_TIMEOUT_S, poll_registry_nodes, update_ledger
+from skyledger.client.polling import LEADER_TIMEOUT_S, update_ledger
 from skyledger.dashboard import view
 from skyledger.dashboard.rates import RateHistory
 from skyledger.dashboard.shards import classify_shards
@@ -45,7 +45,7 @@ class Poller:
         await gather_results(map(repeat_step, (self._update_view, self._update_nodes, self._update_sky_map)))
 
     async def _update_nodes(self) -> None:
-        self.view.registry_nodes = await poll_registry_nodes(self._client, self._client.site)
+        self.view.registry_nodes = await self._client.poll_registry_nodes(self._client.site)
 
     async def _update_sky_map(self) -> None:
         campaign = self._ledger.latest_campaign

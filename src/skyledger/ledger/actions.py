@@ -2,11 +2,10 @@
 
 from collections.abc import Sequence
 
-from pyroaring import BitMap
-
 from skyledger.config.pipeline import PipelineSpec
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.protocol import control
+from skyledger.protocol.codec import decode_jobs
 from skyledger.protocol.control import AuditRecord, JobSet, SiteAction
 
 MAX_TEXT_LENGTH = 1000
@@ -57,15 +56,11 @@ def _find_site_refusal(ledger: Ledger, caller_site: str, action: SiteAction) -> 
 
 
 def _find_invalid_jobs(campaign: Campaign, job_sets: Sequence[JobSet]) -> str | None:
-    for job_set in job_sets:
-        if job_set.block not in campaign.records:
-            return f"campaign {campaign.name!r} has no block {job_set.block}"
-        try:
-            jobs = BitMap.deserialize(job_set.jobs)
-        except (ValueError, IndexError):
-            return f"the jobs of block {job_set.block} are not a serialized bitmap"
-        if jobs and jobs.max() >= campaign.graph.job_counts[job_set.block]:
-            return f"block {job_set.block} has no job {jobs.max()}"
+    try:
+        for job_set in job_sets:
+            decode_jobs(campaign.graph, job_set.block, job_set.jobs)
+    except ValueError as error:
+        return str(error)
     return None
 
 

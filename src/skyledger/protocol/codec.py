@@ -5,6 +5,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 from pyroaring import BitMap
 
+from skyledger.plan.graph import BlockGraph
 from skyledger.system.errors import SkyledgerError
 
 ValueT = TypeVar("ValueT")
@@ -32,3 +33,20 @@ class Codec(Generic[ValueT]):
 def serialize_jobs(jobs: BitMap) -> bytes:
     jobs.run_optimize()
     return jobs.serialize()
+
+
+def check_block(graph: BlockGraph, block: int) -> None:
+    if not 0 <= block < graph.block_count:
+        raise ValueError(f"the plan has no block {block}; its block count is {graph.block_count}")
+
+
+def decode_jobs(graph: BlockGraph, block: int, data: bytes) -> BitMap:
+    """Raise `ValueError` unless `data` is a serialized set of jobs of `block`."""
+    check_block(graph, block)
+    try:
+        jobs = BitMap.deserialize(data)
+    except (ValueError, IndexError) as error:
+        raise ValueError(f"the jobs of block {block} are not a serialized bitmap") from error
+    if jobs and jobs.max() >= graph.job_counts[block]:
+        raise ValueError(f"block {block} has no job {jobs.max()}; its job count is {graph.job_counts[block]}")
+    return jobs

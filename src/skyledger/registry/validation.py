@@ -7,6 +7,7 @@ from pyroaring import BitMap
 from skyledger.formats.rows_header import validate_completion
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.codec import check_block, decode_jobs
 from skyledger.protocol.jobs import MAX_QUERY_BLOCKS, JobQuery
 from skyledger.protocol.operator import SubmitRequest
 from skyledger.protocol.records import CampaignSpec
@@ -32,7 +33,7 @@ def validate_outcome(outcome: Completion | Failure, spec: CampaignSpec) -> None:
         _check_seconds(outcome.slot_seconds)
         if isinstance(outcome, Completion):
             validate_completion(outcome, graph.job_counts[block], spec.pipeline, graph.is_patch_block(block))
-        elif len(_decode_jobs(graph, block, outcome.jobs)) != len(outcome.job_labels):
+        elif len(decode_jobs(graph, block, outcome.jobs)) != len(outcome.job_labels):
             raise ValueError(f"job_labels has {len(outcome.job_labels)} items; expected one for each job")
         elif outcome.attempt < 1 or len(outcome.message) > MAX_FAILURE_MESSAGE_LENGTH:
             raise ValueError(f"attempt is below 1, or message is longer than {MAX_FAILURE_MESSAGE_LENGTH}")
@@ -48,16 +49,16 @@ def validate_poll(request: PollRequest, graph: BlockGraph | None) -> None:
         if graph is None:
             return
         for lease in request.leases:
-            _decode_jobs(graph, lease.block, lease.unfinished_jobs)
-            _decode_jobs(graph, lease.block, lease.unreported_jobs)
+            decode_jobs(graph, lease.block, lease.unfinished_jobs)
+            decode_jobs(graph, lease.block, lease.unreported_jobs)
         for sample in request.samples:
-            _check_block(graph, sample.block)
+            check_block(graph, sample.block)
             _check_seconds(sample.slot_seconds)
             if sample.job_count < 1:
                 raise ValueError(f"a sample's job_count is {sample.job_count}")
         for block in request.unreadable_blocks:
-            _check_block(graph, block)
-    except (ValueError, IndexError) as error:
+            check_block(graph, block)
+    except ValueError as error:
         raise RpcError(ErrorCode.INVALID, f"invalid poll from {request.worker}: {error}") from error
 
 
@@ -65,24 +66,11 @@ def decode_job_query(query: JobQuery, graph: BlockGraph) -> dict[int, BitMap]:
     try:
         if len(query.jobs) > MAX_QUERY_BLOCKS:
             raise ValueError(f"it names {len(query.jobs)} blocks; the limit is {MAX_QUERY_BLOCKS}")
-        return {item.block: _decode_jobs(graph, item.block, item.jobs) for item in query.jobs}
-    except (ValueError, IndexError) as error:
+        return {item.block: decode_jobs(graph, item.block, item.jobs) for item in query.jobs}
+    except ValueError as error:
         raise RpcError(ErrorCode.INVALID, f"invalid job query: {error}") from error
-
-
-def _check_block(graph: BlockGraph, block: int) -> None:
-    if not 0 <= block < graph.block_count:
-        raise ValueError(f"block {block} is outside a plan of {graph.block_count} blocks")
 
 
 def _check_seconds(slot_seconds: float) -> None:
     if not 0 <= slot_seconds < math.inf:
         raise ValueError(f"slot_seconds is {slot_seconds}")
-
-
-def _decode_jobs(graph: BlockGraph, block: int, data: bytes) -> BitMap:
-    _check_block(graph, block)
-    jobs = BitMap.deserialize(data)
-    if jobs and jobs.max() >= graph.job_counts[block]:
-        raise ValueError(f"job {jobs.max()} is outside a block of {graph.job_counts[block]} jobs")
-    return jobs

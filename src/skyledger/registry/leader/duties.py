@@ -8,6 +8,7 @@ from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.control import Controller
 from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.documents import DocumentFetcher
 from skyledger.registry.leader.explaining import JobExplainer
 from skyledger.registry.leader.holding import Holder
 from skyledger.registry.leader.ledger_link import LedgerLink
@@ -36,6 +37,7 @@ class Duties:
         repairer = Repairer(context, link, holder, self.monitor)
         self.dispatcher = Dispatcher(context, link, repairer.suspect_blocks)
         self.recorder = OutcomeRecorder(context)
+        DocumentFetcher(context, holder)
         self.receiver = Receiver(context, holder, self.dispatcher.get_input_priority)
         self.reporter = Reporter(context, peers, self.monitor, holder, self.dispatcher, self.receiver)
         self.queries = QueryHandler(context, link, self.reporter)

@@ -129,9 +129,8 @@ class Reassigner:
             self._recipient, self._recipient_since = recipient, get_time()
         if recipient is None:
             return []
-        if get_time() - self._recipient_since < PERSISTENCE_SHARE * balancer.estimate_remaining_seconds(
-            recipient
-        ):
+        min_duration_s = PERSISTENCE_SHARE * balancer.estimate_remaining_seconds(recipient)
+        if get_time() - self._recipient_since < min_duration_s:
             return []
 
         def is_untouched(block: int) -> bool:

@@ -14,7 +14,6 @@ from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.sites import OFFER_HOLD_S, Offer, OfferReply
 from skyledger.protocol.storage import Availability, Purpose, Sourcing
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.entries import PlanHeld
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.holding import FAILURE_CAUSES, Holder
 from skyledger.store.placement import SMALL_FILE_BYTES
@@ -45,11 +44,8 @@ class Receiver:
         self._scanned_sequence = 0
         self._scanned_outages: tuple[str, ...] = ()
         self._prefetch_count = 0
-        self._held_releases: set[str] = set()
         self.refused_file_count = 0
         self._changed = context.watch_entries(LedgerDelta, Receipt)
-        context.start_task(repeat_step, self._fetch_plan, context.watch_entries(LedgerDelta))
-        context.start_task(repeat_step, self._fetch_release_documents)
         context.start_task(repeat_step, self._fetch_missing_blocks, self._changed)
 
     def list_missing_inputs(self) -> list[FileRef]:
@@ -150,21 +146,6 @@ class Receiver:
             started_at = previous.started_at if previous else self._started_at[purpose, offer]
             self._failed_inputs[offer] = FailedTransfer(started_at, cause)
 
-    async def _fetch_plan(self) -> None:
-        campaign = self._context.machine.latest_campaign
-        if campaign and not campaign.facts.has_plan:
-            (availability,) = await self._holder.hold_documents([campaign.ledger.spec.plan])
-            if availability == Availability.HELD:
-                await self._context.commit_entry(PlanHeld(campaign.name))
-
-    async def _fetch_release_documents(self) -> None:
-        """The ledger lists no holders of documents, so every site holds them all."""
-        for campaign in list(self._context.machine.ledger.campaigns.values()):
-            if campaign.header.release and campaign.name not in self._held_releases:
-                results = await self._holder.hold_documents(campaign.list_documents())
-                if max(results) == Availability.HELD:
-                    self._held_releases.add(campaign.name)
-
     async def _fetch_missing_blocks(self) -> None:
         self._scan_ledger()
         for purpose, limit in MAX_FETCHES.items():
@@ -180,7 +161,7 @@ class Receiver:
             changed = [record.block for record in campaign.ledger.list_changed_records(base_sequence)]
             inputs = itertools.chain.from_iterable(map(campaign.graph.inputs.__getitem__, changed))
             for block in dict.fromkeys([*changed, *inputs]):
-                if (record := campaign.ledger.records[block]).seal:
+                if (record := campaign.ledger.records[block]).seal or campaign.ledger.is_cancelled:
                     self._classify_block(campaign, record)
         self._scanned_sequence, self._scanned_outages = ledger.sequence, ledger.out_of_service_sites
 

@@ -85,9 +85,8 @@ class Balancer:
         for other in sorted(self._reports.keys() - {site}):  # It may wait for inputs that it cannot run.
             unrunnable = list(filter(self._ledger.find_unrunnable_blocks(other).__contains__, blocks))
             taken |= self._select_awaited_blocks(unrunnable, other)
-        quota = max(capacity.slot_count, ON_DEMAND_SHARE * self._measure_work(blocks)) - self._measure_work(
-            taken
-        )
+        quota = max(capacity.slot_count, ON_DEMAND_SHARE * self._measure_work(blocks))
+        quota -= self._measure_work(taken)
         # The silent site sweeps towards its borders, so the nearest shards are the last in its schedule.
         shards = list(filter(self._graph.is_patch_block, unaccepted))
         shards = order_by_affinity(self._graph, shards, self._ledger.list_shards(site))

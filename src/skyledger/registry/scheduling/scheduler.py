@@ -162,9 +162,8 @@ class Scheduler:
     def _estimate_duration(self, block: int) -> Estimate | None:
         """A new leader has no samples, and gets none if only stragglers remain, so it uses the site's log."""
         estimate = self.durations.estimate_duration(block)
-        if estimate is None and (
-            mean_s := self.campaign.facts.job_seconds[self.campaign.graph.is_patch_block(block)]
-        ):
+        mean_s = self.campaign.facts.job_seconds[self.campaign.graph.is_patch_block(block)]
+        if estimate is None and mean_s:
             return Estimate(mean_s, DEFAULT_P90_TO_MEAN_RATIO * mean_s)
         return estimate
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skyledger.client.operator import OperatorClient
-from skyledger.client.polling import poll_registry_nodes, update_ledger
+from skyledger.client.polling import update_ledger
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest, OutputLocations
@@ -107,7 +107,7 @@ class ReleaseWatcher:
 
     async def _update_ledger(self) -> None:
         sites = list(dict.fromkeys([self._client.site, *self._client.cluster.sites]))
-        replies = await asyncio.gather(*(poll_registry_nodes(self._client, site) for site in sites))
+        replies = await asyncio.gather(*(self._client.poll_registry_nodes(site) for site in sites))
         silent_sites = [site for site, nodes in zip(sites, replies, strict=True) if not any(nodes.values())]
         # A file is at two sites, so reads can avoid only one.
         self._client.stores.peers.avoided_site = silent_sites[0] if len(silent_sites) == 1 else None

@@ -1,0 +1,31 @@
+"""Fetches each campaign's plan and release documents to this site."""
+
+from skyledger.protocol.ledger import LedgerDelta
+from skyledger.protocol.storage import Availability
+from skyledger.registry.entries import PlanHeld
+from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.holding import Holder
+
+
+class DocumentFetcher:
+    def __init__(self, context: LeaderContext, holder: Holder) -> None:
+        self._context = context
+        self._holder = holder
+        self._held_releases: set[str] = set()
+        context.start_task(repeat_step, self._fetch_plan, context.watch_entries(LedgerDelta))
+        context.start_task(repeat_step, self._fetch_release_documents)
+
+    async def _fetch_plan(self) -> None:
+        campaign = self._context.machine.latest_campaign
+        if campaign and not campaign.facts.has_plan:
+            (availability,) = await self._holder.hold_documents([campaign.ledger.spec.plan])
+            if availability == Availability.HELD:
+                await self._context.commit_entry(PlanHeld(campaign.name))
+
+    async def _fetch_release_documents(self) -> None:
+        """The ledger lists no holders of documents, so every site holds them all."""
+        for campaign in list(self._context.machine.ledger.campaigns.values()):
+            if campaign.header.release and campaign.name not in self._held_releases:
+                results = await self._holder.hold_documents(campaign.list_documents())
+                if max(results) == Availability.HELD:
+                    self._held_releases.add(campaign.name)
