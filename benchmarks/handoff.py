@@ -19,7 +19,8 @@ from skyledger.config.cluster import Role
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import Availability, Purpose, Sourcing
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import process_items, split_batches
+from skyledger.store.concurrency import split_batches
+from skyledger.system.concurrency import process_items
 from skyledger.testbed.links import Link
 
 BATCH_BYTES = 16 << 20

@@ -10,7 +10,7 @@ from store_cluster import SOURCE, make_pack, open_client, start_stores
 from skyledger.config.cluster import Role
 from skyledger.protocol.storage import Purpose, Sourcing
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import process_items
+from skyledger.system.concurrency import process_items
 
 SMALL_FILE_COUNT, SMALL_FILE_BYTES = 6000, 20_000
 LARGE_FILE_COUNT, LARGE_FILE_BYTES = 50, 20_000_000

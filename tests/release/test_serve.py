@@ -28,7 +28,7 @@ from skyledger.release.serve.catalog import Catalog, CatalogFile
 from skyledger.release.serve.exported import ExportedRelease
 from skyledger.release.serve.server import build_application
 from skyledger.release.serve.stored import StoredRelease
-from skyledger.store.concurrency import gather_results
+from skyledger.system.concurrency import gather_results
 from tests.end_to_end.commands import run_command
 from tests.net.http_thread import serve_in_thread
 from tests.release.campaigns import FakeCampaign

@@ -18,7 +18,7 @@ _FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
 _CATALOG_TYPES = "bool|string|float32|float64|int8|int16|int32|int64|uint8|uint16|uint32|uint64"
 _CATALOG_COLUMN = re.compile(rf"(.*\S) *: *((?:{_CATALOG_TYPES})(?:\[\])?)")
 _FUNCTION_REFERENCE = re.compile(r"\w+(\.\w+)*:\w+")
-_SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
+SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 
 
 class SyntheticPipeline(Section, frozen=True):
@@ -198,4 +198,4 @@ def _validate_files(files: tuple[str, ...]) -> None:
 
 
 def _format_synthetic_reference(function_name: str, sleep_s: float) -> str:
-    return f"{_SYNTHETIC_MODULE}:{function_name}{'_with_sleep' if sleep_s > 0 else ''}"
+    return f"{SYNTHETIC_MODULE}:{function_name}{'_with_sleep' if sleep_s > 0 else ''}"

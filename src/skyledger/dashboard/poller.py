@@ -16,8 +16,8 @@ from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import RpcError
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.monitoring import GET_SITE_REPORTS
-from skyledger.store.concurrency import gather_results
 from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_results
 
 logger = logging.getLogger(__name__)
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.plan.healpix import compute_cells
+from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.system.disk import Buffer
 
 CATALOG_OUTPUT = "catalog"
@@ -21,7 +22,6 @@ ADDED_COLUMNS = (INDEX_COLUMN, "object_id", "patch")
 COLUMN_METADATA_KEYS = ("unit", "ucd", "description")
 COLUMNS_KEY = b"skyledger.columns.v1"  # In the footer: that metadata as JSON, by column name.
 
-_ROW_INDEX_BITS = 32  # object_id is the patch, then the row's index in its leaf.
 _MAX_GROUP_ROWS = 8192  # A cone search reads whole row groups (journal/catalog-server.md).
 _MIN_ZSTD_ROWS = 500  # In a smaller leaf, zstd doubles the time to write for a few percent of the bytes.
 
@@ -48,7 +48,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
         return Leaf(b"", 0, 0)
     _validate_types(table.schema)
     rows = rows[_argsort_stably(cells[rows])]
-    first_id = int(patch) << _ROW_INDEX_BITS
+    first_id = int(patch) * OBJECTS_PER_PATCH
     added = (cells[rows], np.arange(first_id, first_id + len(rows)), np.full(len(rows), patch, np.int64))
     try:
         columns = [*map(convert_to_arrow, added), *table.take(convert_to_arrow(rows)).columns]

@@ -3,12 +3,15 @@
 `pyarrow.array` and `Array.to_numpy` import pandas where it is installed, which every node would pay for.
 """
 
+import mmap
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
+
+from skyledger.plan.arrays import IntArray
 
 
 def convert_to_arrow(values: NDArray[Any], is_null: NDArray[np.bool_] | None = None) -> pa.Array:
@@ -28,6 +31,20 @@ def convert_to_numpy(column: pa.ChunkedArray, dtype: DTypeLike) -> NDArray[Any]:
     return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * values.type.byte_width)
 
 
+def build_binary_array(data: bytes | bytearray | mmap.mmap, offsets: IntArray) -> pa.LargeBinaryArray:
+    """Return the values `data[offsets[i] : offsets[i + 1]]`, without a copy."""
+    buffers = [None, pa.py_buffer(np.ascontiguousarray(offsets, np.int64)), pa.py_buffer(data)]
+    return pa.Array.from_buffers(pa.large_binary(), len(offsets) - 1, buffers)
+
+
+def get_value_buffers(values: pa.LargeBinaryArray) -> tuple[memoryview, NDArray[np.int64]]:
+    """Return the concatenated bytes of `values`, without a copy, and `len(values) + 1` offsets into them."""
+    _, offset_buffer, data_buffer = values.buffers()
+    offsets = np.frombuffer(offset_buffer, np.int64, len(values) + 1, 8 * values.offset)
+    start = offsets[0]
+    return memoryview(data_buffer or b"")[start : offsets[-1]], offsets - start if start else offsets
+
+
 def get_null_mask(column: pa.ChunkedArray) -> NDArray[np.bool_]:
     if not column.null_count:
         return np.zeros(len(column), np.bool_)
@@ -37,7 +54,7 @@ def get_null_mask(column: pa.ChunkedArray) -> NDArray[np.bool_]:
 
 
 def encode_strings(
-    indexes: NDArray[np.integer[Any]], strings: Sequence[str], is_null: NDArray[np.bool_] | None = None
+    indexes: IntArray, strings: Sequence[str], is_null: NDArray[np.bool_] | None = None
 ) -> pa.DictionaryArray:
     """Return the column `strings[indexes]`. `strings` may contain duplicates."""
     codes: dict[str, int] = {}

@@ -4,13 +4,12 @@ import io
 from collections.abc import Iterator, Mapping
 from hashlib import sha256
 from itertools import pairwise
-from typing import Any
 
 import numpy as np
-import pyarrow as pa
 from numpy.typing import NDArray
 
 from skyledger.formats.rows_header import DIGEST_BYTES
+from skyledger.plan.arrays import IntArray
 from skyledger.system.disk import Buffer
 
 DIGEST_DTYPE = np.dtype((np.void, DIGEST_BYTES))
@@ -18,18 +17,9 @@ DIGEST_DTYPE = np.dtype((np.void, DIGEST_BYTES))
 _MAX_COPIED_VALUE_BYTES = 512
 
 Digests = NDArray[np.void]
-Integers = NDArray[np.integer[Any]]
 
 
-def get_value_buffers(values: pa.LargeBinaryArray) -> tuple[memoryview, NDArray[np.int64]]:
-    """Return the concatenated bytes of `values`, without a copy, and `len(values) + 1` offsets into them."""
-    _, offset_buffer, data_buffer = values.buffers()
-    offsets = np.frombuffer(offset_buffer, np.int64, len(values) + 1, 8 * values.offset)
-    start = offsets[0]
-    return memoryview(data_buffer or b"")[start : offsets[-1]], offsets - start if start else offsets
-
-
-def hash_ranges(data: memoryview, offsets: Integers) -> Digests:
+def hash_ranges(data: memoryview, offsets: IntArray) -> Digests:
     """Return the digest of `data[offsets[i] : offsets[i + 1]]` for each `i`. `offsets[0]` is 0."""
     values: Iterator[Buffer]
     if len(data) < _MAX_COPIED_VALUE_BYTES * len(offsets):
@@ -40,7 +30,7 @@ def hash_ranges(data: memoryview, offsets: Integers) -> Digests:
 
 
 def compute_input_digests(
-    digests: Mapping[str, Digests], is_excluded: NDArray[np.bool_], offsets: Integers, images: Integers
+    digests: Mapping[str, Digests], is_excluded: NDArray[np.bool_], offsets: IntArray, images: IntArray
 ) -> tuple[NDArray[np.int64], Digests]:
     """Return `input_count` and `input_digest` of each patch job.
 

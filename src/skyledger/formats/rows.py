@@ -11,8 +11,8 @@ from numpy.typing import ArrayLike, NDArray
 from pyroaring import BitMap
 
 from skyledger.config.pipeline import PipelineSpec
-from skyledger.formats.columns import convert_to_arrow
-from skyledger.formats.digests import Digests, get_value_buffers, hash_ranges
+from skyledger.formats.columns import convert_to_arrow, get_value_buffers
+from skyledger.formats.digests import Digests, hash_ranges
 from skyledger.formats.rows_header import (
     MAX_OUTPUT_BYTES,
     MAX_REASON_LENGTH,
@@ -25,6 +25,7 @@ from skyledger.formats.rows_header import (
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.system.disk import Buffer
+from skyledger.system.text import truncate_text
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,7 +101,9 @@ def build_completion(
         contents = pack_segments[0].cast("B") if len(pack_segments) == 1 else b"".join(pack_segments)
         digest = hashlib.sha256(contents).digest()
         packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents), home), contents))
-    exclusions = {int(job): _truncate_reason(reason) for job, reason in outcomes.exclusions.items()}
+    exclusions = {
+        int(job): truncate_text(reason, MAX_REASON_LENGTH) for job, reason in outcomes.exclusions.items()
+    }
     rows = encode_rows(Rows(worker, pipeline.version, string_ids, exclusions, records.view(np.uint8).data))
     files = [file for file, _ in packs]
     return Completion(campaign, block, epoch, encoded_jobs, inputs_digest, slot_seconds, files, rows), packs
@@ -134,8 +137,3 @@ def _fill_provenance(records: Records, outcomes: Outcomes) -> list[str]:
         return []
     string_ids, records["exposure_id"] = np.unique(provenance.exposure_id, return_inverse=True)
     return list(map(str, string_ids))
-
-
-def _truncate_reason(reason: str) -> str:
-    # A reason that quotes a file name may contain lone surrogates, which UTF-8 cannot encode.
-    return reason[:MAX_REASON_LENGTH].encode(errors="replace").decode()

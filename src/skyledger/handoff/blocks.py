@@ -6,9 +6,9 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import Availability, BlockFiles, Sourcing
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import gather_results
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.server import validate_files
+from skyledger.system.concurrency import gather_results
 
 MAX_READ_ATTEMPTS = 2
 

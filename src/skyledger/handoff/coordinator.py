@@ -10,7 +10,7 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import Availability, Sourcing
 from skyledger.protocol.store import HoldRequest
-from skyledger.store.concurrency import SingleFlight, gather_results, process_items
+from skyledger.store.concurrency import SingleFlight
 from skyledger.store.inventory import Inventory
 from skyledger.store.peers import StorePeers
 from skyledger.store.reader import RangeReader
@@ -18,6 +18,7 @@ from skyledger.store.receiver import FileReceiver
 from skyledger.store.search import WAVE_SIZE
 from skyledger.store.server import validate_files
 from skyledger.store.writer import Upload, write_copies
+from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
 SHARED_FILE_COPIES = 2  # At each site, for a file that another site holds too (R2).

@@ -8,9 +8,10 @@ from itertools import compress
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES, FileState
-from skyledger.store.concurrency import Batcher, gather_results
+from skyledger.store.concurrency import Batcher
 from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
 from skyledger.store.search import SearchResult, search_site
+from skyledger.system.concurrency import gather_results
 
 MAX_LOSS_SEARCHES = 6
 IN_FLIGHT_DELAY_S = 0.5

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, RpcError
+from skyledger.system.text import truncate_text
 
 ValueT = TypeVar("ValueT")
 
@@ -40,7 +41,7 @@ def decode_body(body: memoryview, value_type: type[ValueT]) -> ValueT:
 
 def encode_error(error: RpcError) -> bytes:
     # A message may quote a file name with surrogate escapes, which UTF-8 cannot represent.
-    message = str(error)[:MAX_ERROR_CHARACTERS].encode(errors="replace").decode()
+    message = truncate_text(str(error), MAX_ERROR_CHARACTERS)
     return _encode(_ErrorBody(error.code, message, error.leader))
 
 

@@ -16,18 +16,11 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
-from skyledger.formats.columns import convert_to_arrow
-from skyledger.formats.digests import get_value_buffers
+from skyledger.formats.columns import build_binary_array, convert_to_arrow, get_value_buffers
 from skyledger.plan.arrays import IntArray
 
 MAX_BATCH_INPUTS = 4096
 MAX_BATCH_BYTES = 16 << 20
-
-
-def build_binary_array(data: bytes | bytearray | mmap.mmap, offsets: IntArray) -> pa.LargeBinaryArray:
-    """Return the values `data[offsets[i] : offsets[i + 1]]`, without a copy."""
-    buffers = [None, pa.py_buffer(np.ascontiguousarray(offsets, np.int64)), pa.py_buffer(data)]
-    return pa.Array.from_buffers(pa.large_binary(), len(offsets) - 1, buffers)
 
 
 class Spool:

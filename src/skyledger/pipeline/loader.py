@@ -14,11 +14,9 @@ from pathlib import Path
 from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
-from skyledger.config.pipeline import AllowedPipeline, PipelineSpec, StageConfig
+from skyledger.config.pipeline import SYNTHETIC_MODULE, AllowedPipeline, PipelineSpec, StageConfig
 from skyledger.pipeline.versions import InstalledCode
 from skyledger.system.errors import InputError
-
-SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 
 
 class CallStyle(enum.Enum):

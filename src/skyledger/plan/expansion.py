@@ -17,8 +17,6 @@ from skyledger.plan.plan import Plan
 from skyledger.plan.raster import rasterize_quads
 from skyledger.system.errors import SkyledgerError
 
-__all__ = ["ImageColumns", "ImageJobs", "PlanExpander", "ShardInputs"]
-
 _CHUNK_IMAGES = 24_000  # Bounds the temporary arrays.
 _MAX_CACHED_JOBS = 4_000_000  # 24 MB
 _MAX_CACHED_INPUTS = 8_000_000  # About 60 MB

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from skyledger.plan.arrays import FloatArray, IntArray
 
 FACE_COUNT = 12
+MAX_CELL_RADIUS = 1.05  # From a cell's centre to its farthest corner, in cell sides.
 POLAR_CAP_Z = 2 / 3  # The sine of the latitude at which the polar caps begin.
 
 _BIT_MASKS = (

@@ -8,14 +8,20 @@ from numpy.typing import ArrayLike
 from skyledger.config.campaign import MAX_PATCH_ORDER
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.graph import BlockGraph
-from skyledger.plan.healpix import FACE_COUNT, compute_cell_side, compute_cells, compute_centers, decode_cells
+from skyledger.plan.healpix import (
+    FACE_COUNT,
+    MAX_CELL_RADIUS,
+    compute_cell_side,
+    compute_cells,
+    compute_centers,
+    decode_cells,
+)
 from skyledger.plan.images import convert_to_ra_dec
 from skyledger.plan.shards import Shards
 
-_MAX_CELL_RADIUS = 1.05  # From a cell's centre to its farthest corner, in cell sides.
 _MIN_CELL_WIDTH = 0.5  # A lower bound on the distance between opposite edges, in cell sides.
 _ORDER_STEP = 3
-_REFINEMENT_ORDERS = 6  # A point is within _MAX_CELL_RADIUS of 3.4 cells, whose descendants rule most out.
+_REFINEMENT_ORDERS = 6  # A point is within MAX_CELL_RADIUS of 3.4 cells, whose descendants rule most out.
 _MAX_REFINED_CELLS = 16
 
 
@@ -42,7 +48,7 @@ def find_cone_cells(ra: float, dec: float, radius: float, order: int) -> IntArra
         step = (order - cell_order) % _ORDER_STEP or _ORDER_STEP
         cell_order += step
         cells = (cells[:, None] * 4**step + np.arange(4**step)).ravel()
-        margin = _MAX_CELL_RADIUS * math.degrees(compute_cell_side(cell_order))
+        margin = MAX_CELL_RADIUS * math.degrees(compute_cell_side(cell_order))
         cells = cells[compute_separations(*compute_centers(cells, cell_order), ra, dec) <= radius + margin]
     return sort_unique(cells >> 2 * (cell_order - order))
 

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
-from skyledger.store.concurrency import gather_results
+from skyledger.system.concurrency import gather_results
 
 ResultT = TypeVar("ResultT")
 OtherT = TypeVar("OtherT")

@@ -22,11 +22,12 @@ from skyledger.protocol.store import (
     LocationsReply,
     LocationsRequest,
 )
-from skyledger.store.concurrency import gather_results, process_items, split_batches
+from skyledger.store.concurrency import split_batches
 from skyledger.store.peers import StorePeers
 from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_key, get_file_key
 from skyledger.store.reader import READ_TIMEOUT_S, RangeReader
 from skyledger.store.writer import Upload, write_copies
+from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
 ItemT = TypeVar("ItemT")

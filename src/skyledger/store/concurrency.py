@@ -1,11 +1,10 @@
-"""Ways to batch, share and bound concurrent work."""
+"""Batches requests to stores, and shares concurrent calls that are equal."""
 
 import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import chain, islice
-from typing import Any, Generic, TypeVar
+from typing import Generic, TypeVar
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.store import MAX_REQUEST_FILES
@@ -29,32 +28,6 @@ def split_batches(
         batch_weight += weight
     if batch:
         yield batch
-
-
-async def gather_results(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
-    """Run `coroutines` concurrently. The first exception cancels the rest and is raised unwrapped."""
-    pending = list(coroutines)
-    if len(pending) == 1:
-        return [await pending[0]]
-    tasks = [asyncio.create_task(coroutine) for coroutine in pending]
-    try:
-        return await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
-
-
-async def process_items(
-    process: Callable[[ItemT], Awaitable[None]], items: Iterable[ItemT], limit: int
-) -> None:
-    """Call `process` on every item, with at most `limit` calls at once."""
-    remaining = iter(items)
-
-    async def process_from(first: ItemT) -> None:
-        for item in chain([first], remaining):
-            await process(item)
-
-    await gather_results(map(process_from, islice(remaining, limit)))
 
 
 async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[], Awaitable[ResultT]]) -> None:

@@ -8,9 +8,10 @@ from itertools import cycle
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FIRST_BULK_LANE, MAX_REQUEST_FILES, READ_RANGES, FileRanges, FileState
-from skyledger.store.concurrency import process_items, split_batches
+from skyledger.store.concurrency import split_batches
 from skyledger.store.peers import StorePeers
 from skyledger.store.search import search_site
+from skyledger.system.concurrency import process_items
 from skyledger.system.disk import Buffer
 
 REQUEST_BYTES = 4 << 20

@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES, CheckReply, FileState
-from skyledger.store.concurrency import process_items
 from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
 from skyledger.store.placement import get_file_key
+from skyledger.system.concurrency import process_items
 
 WAVE_SIZE = 12  # The number of stores that one search asks at a time.
 

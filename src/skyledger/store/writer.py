@@ -7,9 +7,10 @@ from typing import cast
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FIRST_BULK_LANE, PUT_PIECES, FileState, Piece
-from skyledger.store.concurrency import gather_results, process_items, split_batches
+from skyledger.store.concurrency import split_batches
 from skyledger.store.peers import StorePeers
 from skyledger.store.placement import get_file_key
+from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
 REQUEST_BYTES = 4 << 20

@@ -9,9 +9,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from skyledger.formats.columns import convert_to_arrow
+from skyledger.formats.columns import build_binary_array, convert_to_arrow
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
-from skyledger.pipeline.inputs import build_binary_array
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.work import Completion, Failure

@@ -4,6 +4,7 @@ import logging
 
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from skyledger.system.clock import get_time
+from skyledger.system.text import truncate_text
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +31,7 @@ class LocalFaults:
         if self.get_problem() is None:
             logger.error("asking for no jobs for %g s: %s", SUSPENSION_S, problem)
         self._suspended_until = get_time() + SUSPENSION_S
-        self._problem = format_problem(problem)
+        self._problem = truncate_text(problem, MAX_FAILURE_MESSAGE_LENGTH)
 
     def end_suspension(self) -> None:
         self._suspended_until = float("-inf")
@@ -41,7 +42,7 @@ class LocalFaults:
             if not self.is_stalled:
                 logger.error("leaving unreported jobs to other workers after %.0f s: %s", age_s, problem)
             self._stalled_deliveries.add(delivery)
-            self._problem = format_problem(problem)
+            self._problem = truncate_text(problem, MAX_FAILURE_MESSAGE_LENGTH)
 
     def end_delivery(self, delivery: object) -> None:
         self._first_failure_times.pop(delivery, None)
@@ -51,8 +52,3 @@ class LocalFaults:
         """Restart the stall timeouts, so that the outage repeats no finished job."""
         self._first_failure_times.clear()
         self._stalled_deliveries.clear()
-
-
-def format_problem(problem: str) -> str:
-    """Bound the length, and replace the lone surrogates that a file name may contain."""
-    return problem[:MAX_FAILURE_MESSAGE_LENGTH].encode(errors="replace").decode()

@@ -12,15 +12,15 @@ from typing import TypeVar
 
 import numpy as np
 
-from skyledger.formats.columns import convert_to_arrow
-from skyledger.formats.digests import get_value_buffers, hash_ranges
+from skyledger.formats.columns import build_binary_array, convert_to_arrow, get_value_buffers
+from skyledger.formats.digests import hash_ranges
 from skyledger.formats.manifest import OutputColumns
 from skyledger.net.rpc import RpcError
-from skyledger.pipeline.inputs import InputColumn, Spool, build_binary_array
+from skyledger.pipeline.inputs import InputColumn, Spool
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import gather_results
+from skyledger.system.concurrency import gather_results
 from skyledger.system.disk import Buffer
 
 MAX_RESIDENT_BYTES = 1 << 30  # Of all leases' inputs. Further inputs are spooled.

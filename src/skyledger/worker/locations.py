@@ -11,7 +11,7 @@ from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, LocationsRequest
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import process_items
+from skyledger.system.concurrency import process_items
 from skyledger.worker.fetching import retry_read
 
 MAX_CONCURRENT_MANIFESTS = 32

@@ -12,12 +12,13 @@ import pyarrow.parquet as pq
 
 from skyledger.config.pipeline import StageConfig
 from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
-from skyledger.formats.digests import get_value_buffers
+from skyledger.formats.columns import get_value_buffers
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
+from skyledger.system.text import truncate_text
 
 MAX_CAUSE_LENGTH = 400
 
@@ -72,8 +73,7 @@ def format_failure(error: object) -> str:
         cause, _, details = str(error).partition("\n")
     cause = " ".join(cause[:MAX_CAUSE_LENGTH].split())
     message = f"{cause}\n{details[len(cause) + 1 - MAX_FAILURE_MESSAGE_LENGTH :]}".rstrip()
-    # A message that quotes a file name may contain lone surrogates, which UTF-8 cannot encode.
-    return message.encode(errors="replace").decode()
+    return truncate_text(message, MAX_FAILURE_MESSAGE_LENGTH)
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,10 +5,11 @@ import logging
 
 from skyledger.config.pipeline import PipelineSpec
 from skyledger.pipeline.loader import Pipeline, load_pipeline
+from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from skyledger.system.clock import wait_for_event
 from skyledger.system.errors import InputError
+from skyledger.system.text import truncate_text
 from skyledger.worker.context import WorkerContext
-from skyledger.worker.faults import format_problem
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +45,7 @@ class VersionTracker:
                 load_pipeline, spec, context.allowed_pipelines, context.pipeline_path
             )
         except (InputError, OSError) as error:
-            problem = format_problem(str(error))
+            problem = truncate_text(str(error), MAX_FAILURE_MESSAGE_LENGTH)
             if spec is self.spec and problem != self.problem:
                 logger.error("cannot load pipeline version %r, and will retry: %s", spec.version, problem)
                 self.problem = problem

@@ -11,7 +11,7 @@ from skyledger.pipeline.synthetic import sky
 from skyledger.pipeline.synthetic.draws import Seeds, Stream, draw_normal, draw_uniform
 from skyledger.pipeline.synthetic.imaging import NOISE_SIGMA, Records, get_output_dtypes
 from skyledger.plan.arrays import BoolArray, FloatArray
-from skyledger.plan.healpix import compute_cell_side, compute_cells, compute_positions
+from skyledger.plan.healpix import MAX_CELL_RADIUS, compute_cell_side, compute_cells, compute_positions
 
 MAX_INJECTED_ROWS = 4
 
@@ -19,7 +19,6 @@ MAX_INJECTED_ROWS = 4
 _MIN_BIN_SIDE = sky.DETECTOR_SIDE / 8 / 4.21
 _OVERSAMPLING = 4  # Bins of the stack per pixel of the coadd, on each axis.
 _MAX_COADD_PIXELS = 128
-_MAX_PATCH_RADIUS = 1.05  # From a HEALPix cell's centre to its farthest corner, in cell sides.
 _MIN_INJECTED_DEPTH = 0.5  # A star outside the images is not flagged.
 _MAX_FLUX_ERROR = 1e6  # That of a position which no image covers. Its flux is about 0.
 _CHUNK_VALUES = 1 << 16  # Keeps the temporary arrays in the CPU cache.
@@ -42,7 +41,7 @@ class Stack:
 
     def __init__(self, job: PatchJob) -> None:
         self._axes = sky.compute_frames(job.ra, job.dec)[:2]
-        width = 2 * (_MAX_PATCH_RADIUS * compute_cell_side(job.order) + sky.PSF_RADIUS)
+        width = 2 * (MAX_CELL_RADIUS * compute_cell_side(job.order) + sky.PSF_RADIUS)
         self._bin_side = max(_MIN_BIN_SIDE, width / (_MAX_COADD_PIXELS * _OVERSAMPLING))
         self._bin_count = _OVERSAMPLING * math.ceil(width / self._bin_side / _OVERSAMPLING)
         # A border of one bin collects the pixels that fall outside.

@@ -19,7 +19,8 @@ from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.queries import QueryHandler
 from skyledger.registry.validation import validate_submission
-from skyledger.store.concurrency import process_items, split_batches
+from skyledger.store.concurrency import split_batches
+from skyledger.system.concurrency import process_items
 
 REQUIRED_SITES = 2
 CONFIRM_BATCH_BYTES = 256 << 20

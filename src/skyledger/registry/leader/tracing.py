@@ -17,8 +17,8 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.sealing import build_seal_request
-from skyledger.store.concurrency import gather_results
 from skyledger.store.extraction import request_rows
+from skyledger.system.concurrency import gather_results
 
 
 class RowRouter:

@@ -20,7 +20,8 @@ from skyledger.release.audit.leaves import check_leaf
 from skyledger.release.audit.manifests import ManifestAuditor
 from skyledger.release.layout import PublishedOutput
 from skyledger.release.sources import ReleaseSource
-from skyledger.store.concurrency import process_items, split_batches
+from skyledger.store.concurrency import split_batches
+from skyledger.system.concurrency import process_items
 from skyledger.system.disk import Buffer
 
 MAX_SHARD_PROBLEMS = 20

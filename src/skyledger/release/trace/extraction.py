@@ -20,8 +20,8 @@ from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.trace import QUERY_TIMEOUT_S, JobRecord, RowExtraction, SelectedRows
 from skyledger.protocol.work import Completion
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import gather_results
 from skyledger.store.extraction import request_rows
+from skyledger.system.concurrency import gather_results
 
 FIRST_READ_BYTES = 256 << 10  # The whole of most patch manifests, and the footer of most others.
 MAX_CONCURRENT_EXTRACTIONS = 4
