@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 import pyarrow as pa
 
+from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import CampaignConfig, ExposuresConfig, Policy, SkyConfig
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.config.pipeline import PipelineConfig, StageConfig
@@ -108,6 +109,8 @@ class FakeCampaign:
 
     site = SITES[0]
     cluster = CLUSTER
+    list_stale_peers = OperatorClient.list_stale_peers
+    avoid_sites = OperatorClient.avoid_sites
 
     def __init__(self, plan: Plan) -> None:
         self.plan = plan

@@ -4,14 +4,21 @@ import asyncio
 import hashlib
 import io
 import itertools
+import tempfile
+from pathlib import Path
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from skyledger.client.operator import OperatorClient
 from skyledger.client.outputs import copy_output, find_output
+from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.ledger.view import STALE_AFTER_S
+from skyledger.release.export import export_release
 from skyledger.release.trace.tracer import Page, connect_tracer
+from skyledger.system.clock import get_time
 from skyledger.system.errors import SkyledgerError
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
@@ -57,3 +64,28 @@ async def test_every_done_jobs_output_is_readable_in_a_blocked_campaign(cluster:
     assert states == {"accepted", "provisional"}
     with pytest.raises(SkyledgerError, match="SHA-256"):
         await copy_output(client, output._replace(record=replace(output.record, sha256=bytes(32))), file)
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1}, policy=Policy())  # A fence would copy the files.
+async def test_commands_do_not_wait_for_the_stores_of_a_stale_site(cluster: SimulatedCluster) -> None:
+    async def download_catalogs(client: OperatorClient) -> None:
+        outputs = [find_output(client, None, patch, "catalog") for patch in cluster.plan.patches.tolist()]
+        await asyncio.gather(
+            *(copy_output(client, item, io.BytesIO()) for item in await asyncio.gather(*outputs))
+        )
+
+    async def export_files(client: OperatorClient) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            await export_release(client, Path(directory, "release"))
+
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    holders = cluster.campaign.records[0].holders
+    (client,) = (client for site, client in cluster.operators.items() if site not in holders)
+    cluster.isolate_site(holders[0])
+    await asyncio.sleep(2 * STALE_AFTER_S)
+    for run_command in (download_catalogs, export_files):
+        vars(client).pop("stores", None)  # A new command knows of no failed store.
+        started_at = get_time()
+        await run_command(client)
+        assert get_time() - started_at < 1

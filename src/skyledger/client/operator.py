@@ -4,6 +4,7 @@ import asyncio
 import getpass
 import os
 import time
+from collections.abc import Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING
 
@@ -120,6 +121,14 @@ class OperatorClient:
     async def get_records(self, campaign: str | None = None) -> CampaignRecords:
         """Return this site's copy of the ledger's records."""
         return await self.call_leader(operator.GET_RECORDS, CampaignQuery(campaign))
+
+    async def list_stale_peers(self) -> list[str]:
+        sites = (await self.get_status()).sites
+        return [name for name, site in sites.items() if site.stale and name != self.site]
+
+    def avoid_sites(self, silent_sites: Sequence[str]) -> None:
+        """Read from a silent site's stores last. A file is at two sites, so reads can avoid only one."""
+        self.stores.peers.avoided_site = silent_sites[0] if len(silent_sites) == 1 else None
 
     async def get_node_status(self, node: str, *, timeout_s: float = 2.0) -> NodeStatus:
         return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=timeout_s)

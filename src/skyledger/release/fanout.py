@@ -71,10 +71,9 @@ async def run_store_tasks(
 
 
 async def _build_queue(client: OperatorClient, tasks: list[StoreTask[RequestT]]) -> TaskQueue:
-    status = await client.get_status()
     queue = TaskQueue(
         {site: client.cluster.list_nodes(site, Role.STORE) for site in (client.site, *client.cluster.sites)},
-        stale_sites=[name for name, site in status.sites.items() if site.stale and name != client.site],
+        stale_sites=await client.list_stale_peers(),
     )
     list_holders = client.stores.peers.list_likely_holders
     for task in tasks:

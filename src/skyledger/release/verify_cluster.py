@@ -52,6 +52,7 @@ async def verify_stored_release(
     started_at, root_digest, progress = get_time(), parse_root_digest(root_digest), Progress()
     records = await client.get_records(campaign)
     spec, release, blocks = records.spec, get_release(records), list_accepted_blocks(records)
+    client.avoid_sites(await client.list_stale_peers())
     plan, contents = await gather_pair(
         read_plan(client, spec),
         client.stores.read_files(list(release.documents.values()), list(client.cluster.sites)),

@@ -109,8 +109,7 @@ class ReleaseWatcher:
         sites = list(dict.fromkeys([self._client.site, *self._client.cluster.sites]))
         replies = await asyncio.gather(*(self._client.poll_registry_nodes(site) for site in sites))
         silent_sites = [site for site, nodes in zip(sites, replies, strict=True) if not any(nodes.values())]
-        # A file is at two sites, so reads can avoid only one.
-        self._client.stores.peers.avoided_site = silent_sites[0] if len(silent_sites) == 1 else None
+        self._client.avoid_sites(silent_sites)
         failures = dict.fromkeys(silent_sites, "no node answers")
         for site in sites:
             try:
