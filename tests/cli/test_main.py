@@ -4,19 +4,20 @@ import sys
 
 import pytest
 
-from skyledger.cli import cluster
-from skyledger.cli.main import COMMAND_MODULES
+from skyledger.cli import cluster_init
+from skyledger.cli.main import COMMANDS
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
 from skyledger.system.version import VERSION
 
 
-@pytest.mark.parametrize("command", COMMAND_MODULES)
-def test_each_command_of_the_table_exists(run_command, command):
-    assert run_command(*command.split(), "--help").exit_code == 0
+@pytest.mark.parametrize("command", COMMANDS)
+def test_each_command_takes_json(run_command, command):
+    result = run_command(*command.split(), "--json", "--help")
+    assert (result.exit_code, result.stderr) == (0, "")
 
 
 def test_help_lists_all_commands(run_command):
-    for key in COMMAND_MODULES:
+    for key in COMMANDS:
         *group, command = key.split()
         assert command in run_command(*group, "--help").stdout
 
@@ -44,7 +45,7 @@ def test_error_becomes_a_message_and_an_exit_code(run_command, monkeypatch, erro
     def raise_error(*_):
         raise error
 
-    monkeypatch.setattr(cluster, "initialize_cluster", raise_error)
+    monkeypatch.setattr(cluster_init, "initialize_cluster", raise_error)
     assert run_command("cluster", "init") == (expected["exit_code"], "", f"error: {error}\n")
     assert json.loads(run_command("cluster", "init", "--json").stdout) == {"error": str(error), **expected}
 
@@ -56,7 +57,15 @@ def test_only_the_module_of_the_command_is_imported():
     assert not {"skyledger.cli.run", "pyarrow", "astropy", "cryptography"}.intersection(modules)
 
 
-def test_frequent_commands_do_not_import_numpy():
-    calls = "main.build_app('status', '--json'); main.build_app('cluster', 'up')"
-    code = f"import sys, skyledger.cli.main as main, skyledger.client.operator; {calls}; print(*sys.modules)"
-    assert "numpy" not in subprocess.check_output([sys.executable, "-c", code], text=True).split()
+@pytest.mark.parametrize(
+    ("commands", "slow_modules"),
+    [
+        (["status", "pause", "site drain", "cluster up"], {"numpy", "pyarrow"}),
+        (["trace", "jobs why", "jobs get"], {"pyarrow", "astropy", "aiohttp"}),
+    ],
+)
+def test_frequent_commands_import_no_slow_module(commands, slow_modules):
+    calls = "; ".join(f"main.build_app(*{command.split()})" for command in commands)
+    code = f"import sys, skyledger.cli.main as main, skyledger.net.transport; {calls}; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert "skyledger.client.operator" in modules and not slow_modules.intersection(modules)

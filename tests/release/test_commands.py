@@ -4,13 +4,13 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from skyledger.cli import release
+from skyledger.cli import common
 from skyledger.cli.main import main
 
 
 @pytest.fixture
 def run_command(campaign, monkeypatch, capsys):
-    monkeypatch.setattr(release, "open_operator", lambda cluster_path, site: contextlib.nullcontext(campaign))
+    monkeypatch.setattr(common, "open_operator", lambda cluster_path, site: contextlib.nullcontext(campaign))
 
     def run_main(*arguments):
         with pytest.raises(SystemExit) as raised:

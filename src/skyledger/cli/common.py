@@ -3,7 +3,7 @@
 import contextlib
 import os
 import re
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 ResultT = TypeVar("ResultT")
 
 DEFAULT_CLUSTER_PATH = Path("cluster.toml")
+DEFAULT_HOST = "127.0.0.1"
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 CampaignOption = Annotated[str | None, typer.Option("--campaign", help="Campaign name. Default: the latest.")]
@@ -34,6 +35,12 @@ SiteOption = Annotated[
         help="Site to connect to. Default: the first site whose operator key is on this machine.",
     ),
 ]
+ReasonOption = Annotated[str, typer.Option("--reason", help="Recorded in the audit log.")]
+ExposureOption = Annotated[str | None, typer.Option("--exposure", help="An exposure id.")]
+DetectorOption = Annotated[int | None, typer.Option("--detector", help="One detector of --exposure.")]
+PatchOption = Annotated[int | None, typer.Option("--patch", help="A patch's HEALPix index.")]
+HostOption = Annotated[str, typer.Option(help="Address to listen on. There is no authentication.")]
+PortOption = Annotated[int, typer.Option(min=0, max=65535, help="Port to listen on; 0 selects a free one.")]
 
 
 def print_json(value: object) -> None:
@@ -77,3 +84,13 @@ async def open_operator(cluster_path: Path, site: str | None) -> AsyncIterator["
     cluster = load_cluster(cluster_path)
     async with open_operator_network(cluster, cluster_path.parent, site) as network:
         yield OperatorClient(network, cluster)
+
+
+def run_as_operator(
+    cluster_path: Path, site: str | None, operation: Callable[["OperatorClient"], Awaitable[ResultT]]
+) -> ResultT:
+    async def run_operation() -> ResultT:
+        async with open_operator(cluster_path, site) as client:
+            return await operation(client)
+
+    return run_coroutine(run_operation())

@@ -11,25 +11,22 @@ from skyledger.cli.common import (
     CampaignOption,
     ClusterOption,
     JsonOption,
+    ReasonOption,
     SiteOption,
-    open_operator,
     print_json,
-    run_coroutine,
+    run_as_operator,
 )
+from skyledger.client.operator import OperatorClient
 from skyledger.ledger.audit_log import AuditEntry, build_audit_log
 from skyledger.protocol.control import Cancel, Pause, Resume
 from skyledger.protocol.operator import Status
 from skyledger.system.errors import InputError
 
-ReasonOption = Annotated[str, typer.Option("--reason", help="Recorded in the audit log.")]
 LocalOption = Annotated[
     bool, typer.Option("--local", help="Only the operator's own site. Works while that site is cut off.")
 ]
 
-app = typer.Typer()
 
-
-@app.command("pause")
 def pause_campaign(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -39,13 +36,10 @@ def pause_campaign(
     as_json: JsonOption = False,
 ) -> None:
     """Lease no further job until `resume`. Leased jobs finish, and their results are accepted."""
-    status = run_coroutine(
-        _set_pause(cluster_path, site, campaign, reason, is_local=is_local, is_paused=True)
-    )
+    status = _set_pause(cluster_path, site, campaign, reason, is_local=is_local, is_paused=True)
     _print_state(status, as_json=as_json)
 
 
-@app.command("resume")
 def resume_campaign(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -55,13 +49,10 @@ def resume_campaign(
     as_json: JsonOption = False,
 ) -> None:
     """End a `pause`, or with --local a `pause --local`."""
-    status = run_coroutine(
-        _set_pause(cluster_path, site, campaign, reason, is_local=is_local, is_paused=False)
-    )
+    status = _set_pause(cluster_path, site, campaign, reason, is_local=is_local, is_paused=False)
     _print_state(status, as_json=as_json)
 
 
-@app.command("cancel")
 def cancel_campaign(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -74,21 +65,19 @@ def cancel_campaign(
 ) -> None:
     """End an unpublished campaign permanently and delete its results. Needs --campaign or --yes."""
 
-    async def commit_cancel() -> Status:
-        async with open_operator(cluster_path, site) as client:
-            status = await client.get_status(campaign)
-            if not (campaign or is_confirmed or status.state in ("none", "cancelled", "published")):
-                raise InputError(
-                    f"cancelling deletes the results of {status.done_job_count:,} done jobs; "
-                    f"confirm with --campaign {status.campaign} or --yes"
-                )
-            await client.commit_action(status.campaign, Cancel(), reason)
-            return await client.get_status(status.campaign)
+    async def commit_cancel(client: OperatorClient) -> Status:
+        status = await client.get_status(campaign)
+        if not (campaign or is_confirmed or status.state in ("none", "cancelled", "published")):
+            raise InputError(
+                f"cancelling deletes the results of {status.done_job_count:,} done jobs; "
+                f"confirm with --campaign {status.campaign} or --yes"
+            )
+        await client.commit_action(status.campaign, Cancel(), reason)
+        return await client.get_status(status.campaign)
 
-    _print_state(run_coroutine(commit_cancel()), as_json=as_json)
+    _print_state(run_as_operator(cluster_path, site, commit_cancel), as_json=as_json)
 
 
-@app.command("audit")
 def show_audit_log(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -97,19 +86,18 @@ def show_audit_log(
 ) -> None:
     """List the submission, operators' actions, reassignments, rejoins and the publication."""
 
-    async def read_audit_log() -> tuple[str, list[AuditEntry]]:
-        async with open_operator(cluster_path, site) as client:
-            records = await client.get_records(campaign)
-            return records.spec.name, build_audit_log(records, client.site)
+    async def read_audit_log(client: OperatorClient) -> tuple[str, list[AuditEntry]]:
+        records = await client.get_records(campaign)
+        return records.spec.name, build_audit_log(records, client.site)
 
-    name, entries = run_coroutine(read_audit_log())
+    name, entries = run_as_operator(cluster_path, site, read_audit_log)
     if as_json:
         print_json({"campaign": name, "entries": entries})
     else:
         print("\n".join(map(_format_entry, entries)))
 
 
-async def _set_pause(
+def _set_pause(
     cluster_path: Path,
     site: str | None,
     campaign: str | None,
@@ -120,12 +108,15 @@ async def _set_pause(
 ) -> Status:
     if is_local and campaign:
         raise InputError("--local takes no --campaign: it applies to every campaign")
-    async with open_operator(cluster_path, site) as client:
+
+    async def commit_pause(client: OperatorClient) -> Status:
         if is_local:
             await client.set_site_pause(is_paused=is_paused, reason=reason)
         else:
             await client.commit_action(campaign, Pause() if is_paused else Resume(), reason)
         return await client.get_status(campaign)
+
+    return run_as_operator(cluster_path, site, commit_pause)
 
 
 def _print_state(status: Status, *, as_json: bool) -> None:

@@ -7,21 +7,20 @@ import typer
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    DEFAULT_HOST,
     ClusterOption,
+    HostOption,
     JsonOption,
+    PortOption,
     SiteOption,
-    open_operator,
     print_json,
-    run_coroutine,
+    run_as_operator,
 )
-from skyledger.cli.http import DEFAULT_HOST, HostOption, PortOption
+from skyledger.client.operator import OperatorClient
 from skyledger.dashboard.server import run_dashboard
 from skyledger.system.logs import configure_logging
 
-app = typer.Typer()
 
-
-@app.command("dashboard")
 def serve_dashboard(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -31,13 +30,12 @@ def serve_dashboard(
 ) -> None:
     """Serve one site's view of the latest campaign as a web page and as Prometheus metrics."""
 
-    async def serve_forever() -> None:
-        async with open_operator(cluster_path, site) as client:
-            configure_logging(f"{client.site}-dashboard", client.site)
-            await run_dashboard(client, host, port, partial(_print_url, client.site, as_json))
+    async def serve_forever(client: OperatorClient) -> None:
+        configure_logging(f"{client.site}-dashboard", client.site)
+        await run_dashboard(client, host, port, partial(_print_url, client.site, as_json))
 
     with contextlib.suppress(KeyboardInterrupt):
-        run_coroutine(serve_forever())
+        run_as_operator(cluster_path, site, serve_forever)
 
 
 def _print_url(site: str, as_json: bool, url: str) -> None:

@@ -13,21 +13,23 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     CampaignOption,
     ClusterOption,
+    DetectorOption,
+    ExposureOption,
     JsonOption,
+    PatchOption,
+    ReasonOption,
     SiteOption,
-    open_operator,
     print_json,
-    run_coroutine,
+    run_as_operator,
 )
 from skyledger.client import lookup, triage
 from skyledger.client.explanations import explain_exposure, explain_patch_job
 from skyledger.client.jobs import Jobs, JobsClient, count_jobs, merge_job_sets
+from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.client.selection import JobFilter, select_jobs
 from skyledger.plan.expansion import PlanExpander
 from skyledger.system.errors import InputError
-
-app = typer.Typer(name="jobs", help="Inspect, retry and exclude jobs.", no_args_is_help=True)
 
 Exposures = Annotated[list[str] | None, typer.Option("--exposure", help="An exposure id. Repeatable.")]
 Detectors = Annotated[list[int] | None, typer.Option("--detector", help="A detector index. Repeatable.")]
@@ -43,12 +45,10 @@ Causes = Annotated[
 ]
 AllFailed = Annotated[bool, typer.Option("--all-failed", help="The jobs that have exhausted their attempts.")]
 DryRun = Annotated[bool, typer.Option("--dry-run", help="Count the jobs and change nothing.")]
-Reason = Annotated[str, typer.Option("--reason", help="Recorded in the audit log and the release.")]
 
 Answer = dict[str, Any]
 
 
-@app.command("failed")
 def show_failures(
     causes: Causes = None,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -69,7 +69,6 @@ def show_failures(
     _run_command(build_answer, jobs_output.format_failures, cluster_path, site, campaign, as_json)
 
 
-@app.command("logs")
 def show_logs(
     exposures: Exposures = None,
     detectors: Detectors = None,
@@ -94,11 +93,10 @@ def show_logs(
     _run_command(build_answer, jobs_output.format_logs, cluster_path, site, campaign, as_json)
 
 
-@app.command("why")
 def explain_jobs(
-    exposure: Annotated[str | None, typer.Option(help="An exposure id.")] = None,
-    detector: Annotated[int | None, typer.Option(help="A detector index. Default: all.")] = None,
-    patch: Annotated[int | None, typer.Option(help="A patch's HEALPix index.")] = None,
+    exposure: ExposureOption = None,
+    detector: DetectorOption = None,
+    patch: PatchOption = None,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     campaign: CampaignOption = None,
@@ -106,7 +104,7 @@ def explain_jobs(
 ) -> None:
     """Show the state, owner and epoch of an exposure's jobs or a patch job, and what they wait for."""
     if (exposure is None) == (patch is None) or (exposure is None and detector is not None):
-        raise InputError("give either --exposure, optionally with --detector, or --patch")
+        raise InputError("pass either --patch, or --exposure and optionally --detector")
 
     async def build_answer(client: JobsClient) -> Answer:
         expander = PlanExpander(await load_plan(client.client, client.campaign))
@@ -119,7 +117,6 @@ def explain_jobs(
     _run_command(build_answer, jobs_output.format_explanations, cluster_path, site, campaign, as_json)
 
 
-@app.command("retry")
 def retry_jobs(
     exposures: Exposures = None,
     detectors: Detectors = None,
@@ -128,7 +125,7 @@ def retry_jobs(
     ids_path: IdsPath = None,
     causes: Causes = None,
     all_failed: AllFailed = False,
-    reason: Reason = "",
+    reason: ReasonOption = "",
     is_dry_run: DryRun = False,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -148,9 +145,8 @@ def retry_jobs(
     _run_command(build_answer, jobs_output.format_retry, cluster_path, site, campaign, as_json)
 
 
-@app.command("exclude")
 def exclude_jobs(
-    reason: Reason,
+    reason: ReasonOption,
     exposures: Exposures = None,
     detectors: Detectors = None,
     bands: Bands = None,
@@ -187,13 +183,12 @@ def _run_command(
     campaign: str | None,
     as_json: bool,
 ) -> None:
-    async def query_cluster() -> Answer:
-        async with open_operator(cluster_path, site) as operator:
-            client = await JobsClient.connect(operator, campaign)
-            answer = await build_answer(client)
-            return {"campaign": client.campaign.name, **answer, "silent_sites": client.silent_sites}
+    async def query_cluster(operator: OperatorClient) -> Answer:
+        client = await JobsClient.connect(operator, campaign)
+        answer = await build_answer(client)
+        return {"campaign": client.campaign.name, **answer, "silent_sites": client.silent_sites}
 
-    answer = run_coroutine(query_cluster())
+    answer = run_as_operator(cluster_path, site, query_cluster)
     if as_json:
         print_json(answer)
     else:

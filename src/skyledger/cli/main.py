@@ -2,8 +2,8 @@
 
 import contextlib
 import gc
-import importlib
 import os
+import pkgutil
 import sys
 from collections.abc import Iterator, Sequence
 from typing import Annotated
@@ -14,38 +14,57 @@ from skyledger.cli.common import print_json
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
 from skyledger.system.version import compute_build_id
 
-# Each module exposes `app`, a `typer.Typer`. A named app is a command group; the commands of an
-# unnamed app are added at the top level. Groups of the same name are merged: a key such as
-# "release serve" names the module of one subcommand, and the key "release" that of the others.
-COMMAND_MODULES = {
-    "demo": "run",
-    "run": "run",
-    "plan": "plan",
-    "submit": "submit",
-    "status": "campaign",
-    "transfers": "campaign",
-    "pause": "control",
-    "resume": "control",
-    "cancel": "control",
-    "audit": "control",
-    "site": "site",
-    "jobs": "jobs",
-    "pipeline": "pipeline",
-    "dashboard": "dashboard",
-    "release": "release",
-    "release serve": "serve",
-    "verify": "release",
-    "trace": "trace",
-    "jobs get": "download",
-    "cluster": "cluster",
-    "cluster up": "machine",
-    "cluster down": "machine",
-    "cluster check": "check",
-    "cluster replace-node": "replace",
-    "node": "node",
-    "pilots": "pilots",
+# The "module:function" of each command. A command starts quickly because only its own module is imported.
+COMMANDS = {
+    "demo": "run:run_demo",
+    "run": "run:run_scenario_file",
+    "plan": "plan:show_plan",
+    "submit": "submit:submit_campaign",
+    "status": "status:show_status",
+    "transfers": "status:show_transfers",
+    "pause": "control:pause_campaign",
+    "resume": "control:resume_campaign",
+    "cancel": "control:cancel_campaign",
+    "audit": "control:show_audit_log",
+    "dashboard": "dashboard:serve_dashboard",
+    "verify": "release:run_verify",
+    "trace": "trace:show_trace",
+    "jobs failed": "jobs:show_failures",
+    "jobs logs": "jobs:show_logs",
+    "jobs why": "jobs:explain_jobs",
+    "jobs retry": "jobs:retry_jobs",
+    "jobs exclude": "jobs:exclude_jobs",
+    "jobs get": "jobs_get:download_output",
+    "pipeline update": "pipeline:update_pipeline",
+    "site drain": "site:drain_site",
+    "site fence": "site:fence_site",
+    "site resume": "site:resume_site",
+    "release check": "release:run_check",
+    "release publish": "release:run_publish",
+    "release verify": "release:run_cluster_verify",
+    "release export": "release:run_export",
+    "release serve": "release_serve:serve_releases",
+    "cluster init": "cluster_init:run_init",
+    "cluster up": "cluster_up:start_machine",
+    "cluster down": "cluster_up:stop_machine",
+    "cluster check": "cluster_check:run_check",
+    "cluster replace-node": "cluster_replace:replace_node",
+    "node registry": "node:serve_registry",
+    "node store": "node:serve_store",
+    "node worker": "node:serve_worker",
+    "pilots slurm": "pilots:run_slurm_pilots",
 }
-SHORT_LIVED_COMMANDS = (["status"], ["trace"], ["jobs", "why"])
+
+GROUP_DESCRIPTIONS = {
+    "jobs": "Inspect, retry and exclude jobs.",
+    "pipeline": "Change a running campaign's pipeline.",
+    "site": "Take a site out of service, or return it.",
+    "release": "Check, publish, verify, export and serve a release.",
+    "cluster": "Initialize, start, stop and check a deployment.",
+    "node": "Run one node of a cluster.",
+    "pilots": "Run workers in a batch system.",
+}
+SHORT_LIVED_COMMANDS = frozenset({"status", "trace", "jobs why"})
 
 
 def main(arguments: Sequence[str] | None = None) -> None:
@@ -57,14 +76,12 @@ def main(arguments: Sequence[str] | None = None) -> None:
     except SkyledgerError as error:
         print(f"error: {error}", file=sys.stderr)
         if "--json" in arguments:
-            print_json(describe_error(error))
+            print_json(_describe_error(error))
         sys.exit(error.exit_code)
 
 
 def _is_short_lived(arguments: list[str]) -> bool:
-    return "--watch" not in arguments and any(
-        arguments[: len(command)] == command for command in SHORT_LIVED_COMMANDS
-    )
+    return "--watch" not in arguments and SHORT_LIVED_COMMANDS.issuperset(_select_commands(arguments))
 
 
 @contextlib.contextmanager
@@ -77,7 +94,7 @@ def _suspend_garbage_collection() -> Iterator[None]:
         gc.enable()
 
 
-def build_app(command: str = "", subcommand: str = "") -> typer.Typer:
+def build_app(*words: str) -> typer.Typer:
     """Import only the module that is needed, or all those that the usage message must list."""
     app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
 
@@ -89,32 +106,22 @@ def build_app(command: str = "", subcommand: str = "") -> typer.Typer:
     ) -> None:
         """Reprocess a sky survey across three computing centers into one verifiable catalog."""
 
-    groups: dict[str, typer.Typer] = {}
-    for module in dict.fromkeys(_select_modules(command, subcommand)):
-        _merge_commands(importlib.import_module(f"skyledger.cli.{module}").app, app, groups)
+    groups = {"": app}
+    for command in _select_commands(words):
+        group, _, name = command.rpartition(" ")
+        if group not in groups:
+            groups[group] = typer.Typer(name=group, help=GROUP_DESCRIPTIONS[group], no_args_is_help=True)
+            app.add_typer(groups[group])
+        groups[group].command(name)(pkgutil.resolve_name(f"skyledger.cli.{COMMANDS[command]}"))
     return app
 
 
-def _select_modules(command: str, subcommand: str) -> list[str]:
-    if module := COMMAND_MODULES.get(f"{command} {subcommand}"):
-        return [module]
-    if command in COMMAND_MODULES and subcommand not in ("", "--help"):
-        return [COMMAND_MODULES[command]]
-    group_modules = [module for key, module in sorted(COMMAND_MODULES.items()) if key.split()[0] == command]
-    return group_modules or list(COMMAND_MODULES.values())
-
-
-def _merge_commands(source: typer.Typer, target: typer.Typer, groups: dict[str, typer.Typer]) -> None:
-    if isinstance(name := source.info.name, str):
-        if name not in groups:
-            groups[name] = typer.Typer(name=name, help=source.info.help, no_args_is_help=True)
-            groups[name].registered_callback = source.registered_callback
-            target.add_typer(groups[name])
-        target = groups[name]
-    target.registered_commands += source.registered_commands
-    for group in source.registered_groups:
-        assert group.typer_instance is not None
-        _merge_commands(group.typer_instance, target, groups)
+def _select_commands(words: Sequence[str]) -> list[str]:
+    """Return the command that `words` start with, or else all of their group, or else every command."""
+    for prefix in (list(words[:2]), list(words[:1])):
+        if commands := [command for command in COMMANDS if command.split()[: len(prefix)] == prefix]:
+            return commands
+    return list(COMMANDS)
 
 
 def _print_version(is_requested: bool) -> None:
@@ -123,7 +130,7 @@ def _print_version(is_requested: bool) -> None:
         raise typer.Exit
 
 
-def describe_error(error: SkyledgerError) -> dict[str, object]:
+def _describe_error(error: SkyledgerError) -> dict[str, object]:
     description: dict[str, object] = {"error": str(error), "exit_code": error.exit_code}
     if isinstance(error, ReleaseRefusedError):
         description |= {"reasons": error.reasons, "is_permanent": error.is_permanent}

@@ -33,18 +33,11 @@ from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_
 
 WORKER_NICENESS = 5  # Beside a store, which other machines wait for.
 
-app = typer.Typer(name="node", help="Run one node of a cluster.", no_args_is_help=True)
 
 NameOption = Annotated[str, typer.Option(help="The node's name in the cluster file: SITE-ROLE-INDEX.")]
 DataOption = Annotated[Path | None, typer.Option(help="Default: data/NAME beside the cluster file.")]
 
 
-@app.callback()
-def prepare_process() -> None:
-    tune_process()
-
-
-@app.command("registry")
 def serve_registry(
     name: NameOption,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -56,6 +49,7 @@ def serve_registry(
     as_json: JsonOption = False,
 ) -> None:
     """Run a member of a site's registry and of the ledger."""
+    tune_process()
     from skyledger.node.formation import SEED_DIRECTORY, Formation, read_seed
     from skyledger.node.registry import run_registry
 
@@ -76,7 +70,6 @@ def serve_registry(
     _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
 
 
-@app.command("store")
 def serve_store(
     name: NameOption,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -84,6 +77,7 @@ def serve_store(
     as_json: JsonOption = False,
 ) -> None:
     """Run a store."""
+    tune_process()
     from skyledger.node.store import run_store
 
     cluster = load_cluster(cluster_path)
@@ -97,7 +91,6 @@ def serve_store(
     _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
 
 
-@app.command("worker")
 def serve_worker(
     site: Annotated[str, typer.Option(help="The site to work for.")],
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -115,6 +108,7 @@ def serve_worker(
     as_json: JsonOption = False,
 ) -> None:
     """Run jobs. Workers may start and stop at any time. On SIGTERM, running jobs finish first."""
+    tune_process()
     if core is not None:
         pin_process(core)
     if home_store is not None:

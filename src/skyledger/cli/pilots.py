@@ -19,10 +19,7 @@ from skyledger.system.errors import InputError
 
 _JOB_NAME = re.compile(r"[A-Za-z0-9_.-]{1,100}")
 
-app = typer.Typer(name="pilots", help="Run workers in a batch system.")
 
-
-@app.command("slurm")
 def run_slurm_pilots(
     site: Annotated[str, typer.Option(help="The site to work for.")],
     pilot_count: Annotated[int, typer.Option("--count", min=0, help="Pilots to keep. 0 drains all.")],

@@ -9,23 +9,21 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     ClusterOption,
     JsonOption,
+    ReasonOption,
     SiteOption,
-    open_operator,
     print_json,
-    run_coroutine,
+    run_as_operator,
 )
+from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.protocol.control import UpdatePipeline
 
-app = typer.Typer(name="pipeline", help="Change a running campaign's pipeline.", no_args_is_help=True)
 
-
-@app.command("update")
 def update_pipeline(
     campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml")],
-    reason: Annotated[str, typer.Option(help="Recorded in the audit log.")] = "",
+    reason: ReasonOption = "",
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     as_json: JsonOption = False,
@@ -34,14 +32,13 @@ def update_pipeline(
     config = load_campaign(campaign_path)
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
-    async def commit_update() -> str:
-        async with open_operator(cluster_path, site) as client:
-            current = (await client.get_outline(config.name)).pipeline
-            if pipeline != current:
-                await client.commit_action(config.name, UpdatePipeline(pipeline), reason)
-            return current.version
+    async def commit_update(client: OperatorClient) -> str:
+        current = (await client.get_outline(config.name)).pipeline
+        if pipeline != current:
+            await client.commit_action(config.name, UpdatePipeline(pipeline), reason)
+        return current.version
 
-    previous_version, version = run_coroutine(commit_update()), pipeline.version
+    previous_version, version = run_as_operator(cluster_path, site, commit_update), pipeline.version
     if as_json:
         print_json(
             {

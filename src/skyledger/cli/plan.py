@@ -19,8 +19,6 @@ from skyledger.plan.survey import load_survey
 from skyledger.plan.tables.exposure_table import TableSummary
 from skyledger.plan.workload import LinkTraffic, SiteWorkload, predict_workload
 
-app = typer.Typer()
-
 
 class PlanSummary(msgspec.Struct):
     name: str
@@ -42,7 +40,6 @@ class PlanSummary(msgspec.Struct):
     links: dict[str, LinkTraffic]
 
 
-@app.command("plan")
 def show_plan(
     campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml", help="A campaign or scenario.")],
     as_json: JsonOption = False,

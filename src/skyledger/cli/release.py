@@ -1,9 +1,8 @@
 """`skyledger release check|publish|export|verify` and `skyledger verify`."""
 
-from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import typer
 from msgspec.structs import asdict
@@ -15,9 +14,8 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     SiteOption,
-    open_operator,
     print_json,
-    run_coroutine,
+    run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.protocol.records import Release
@@ -30,19 +28,12 @@ from skyledger.release.verify_cluster import Progress, verify_stored_release
 from skyledger.release.waiting import publish_when_complete
 from skyledger.system.errors import InputError
 
-ResultT = TypeVar("ResultT")
-
 MAX_PRINTED_PROBLEMS = 50
 PROGRESS_INTERVAL_S = 2.0
 
 RootDigestOption = Annotated[str | None, typer.Option(help="Expected root digest, in hexadecimal.")]
 
-release_app = typer.Typer(name="release", help="Check, publish and export a release.", no_args_is_help=True)
-app = typer.Typer()
-app.add_typer(release_app)
 
-
-@release_app.command("check")
 def run_check(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -50,14 +41,13 @@ def run_check(
     as_json: JsonOption = False,
 ) -> None:
     """List every reason why the release would be refused. Publishes nothing."""
-    name = _run_as_operator(cluster_path, site, lambda client: check_release(client, campaign))
+    name = run_as_operator(cluster_path, site, lambda client: check_release(client, campaign))
     if as_json:
         print_json({"campaign": name, "reasons": []})
     else:
         print(f"Campaign {name} passes the release check.")
 
 
-@release_app.command("publish")
 def run_publish(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -81,14 +71,13 @@ def run_publish(
             return await publish_when_complete(client, campaign, _print_diagnostic, timeout_s)
         return await publish_release(client, campaign)
 
-    release = _run_as_operator(cluster_path, site, publish_campaign)
+    release = run_as_operator(cluster_path, site, publish_campaign)
     if as_json:
         print_json({"root_digest": release.root_digest.hex()})
     else:
         print(f"Published with root digest {release.root_digest.hex()}")
 
 
-@release_app.command("export")
 def run_export(
     output_directory: Annotated[Path, typer.Option("--output", help="Directory to create.")],
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -97,7 +86,7 @@ def run_export(
     as_json: JsonOption = False,
 ) -> None:
     """Copy the published release from the stores into a directory."""
-    summary = _run_as_operator(
+    summary = run_as_operator(
         cluster_path, site, lambda client: export_release(client, output_directory, campaign)
     )
     if as_json:
@@ -106,7 +95,6 @@ def run_export(
         print(f"Exported {_format_summary(summary)}")
 
 
-@release_app.command("verify")
 def run_cluster_verify(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -126,7 +114,7 @@ def run_cluster_verify(
     verify_campaign = partial(
         verify_stored_release, campaign=campaign, root_digest=root_digest, report_progress=print_progress
     )
-    report, progress = _run_as_operator(cluster_path, site, verify_campaign)
+    report, progress = run_as_operator(cluster_path, site, verify_campaign)
     if as_json:
         print_json(asdict(report) | asdict(progress))
     else:
@@ -136,7 +124,6 @@ def run_cluster_verify(
         raise typer.Exit(1)
 
 
-@app.command("verify")
 def run_verify(
     release_directory: Annotated[Path, typer.Argument(help="An exported release.")],
     root_digest: RootDigestOption = None,
@@ -153,16 +140,6 @@ def run_verify(
         _print_report(report)
     if report.problems:
         raise typer.Exit(1)
-
-
-def _run_as_operator(
-    cluster_path: Path, site: str | None, operation: Callable[[OperatorClient], Awaitable[ResultT]]
-) -> ResultT:
-    async def run_operation() -> ResultT:
-        async with open_operator(cluster_path, site) as client:
-            return await operation(client)
-
-    return run_coroutine(run_operation())
 
 
 def _print_diagnostic(message: str) -> None:

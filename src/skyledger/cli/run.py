@@ -24,7 +24,6 @@ from skyledger.testbed.runner import run_scenario, verify_output
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
-app = typer.Typer()
 
 OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the release, report and logs.")]
 VerifyOption = Annotated[bool, typer.Option(help="Verify the exported release.")]
@@ -32,7 +31,6 @@ KeepDataOption = Annotated[bool, typer.Option("--keep-data", help="Keep the node
 DashboardOption = Annotated[bool, typer.Option(help="Serve each site's dashboard during the run.")]
 
 
-@app.command("demo")
 def run_demo(
     output_directory: OutputOption = Path("output/demo"),
     verify: VerifyOption = True,
@@ -45,7 +43,6 @@ def run_demo(
         run_scenario_file(path, output_directory, verify, keep_data, dashboard, as_json)
 
 
-@app.command("run")
 def run_scenario_file(
     scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO.toml")],
     output_directory: OutputOption,

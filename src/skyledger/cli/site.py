@@ -7,17 +7,16 @@ from typing import Annotated
 import msgspec
 import typer
 
-from skyledger.cli.campaign import WATCH_INTERVAL_S, describe_site_state
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     ClusterOption,
     JsonOption,
+    ReasonOption,
     SiteOption,
-    open_operator,
     print_json,
-    run_coroutine,
+    run_as_operator,
 )
-from skyledger.cli.control import ReasonOption
+from skyledger.cli.status import WATCH_INTERVAL_S, describe_site_state
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.protocol.control import DrainSite, FenceSite, ResumeSite
@@ -26,10 +25,7 @@ from skyledger.system.errors import SkyledgerError
 
 TargetArgument = Annotated[str, typer.Argument(metavar="SITE")]
 
-app = typer.Typer(name="site", help="Take a site out of service, or return it.", no_args_is_help=True)
 
-
-@app.command("drain")
 def drain_site(
     target: TargetArgument,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -40,15 +36,13 @@ def drain_site(
 ) -> None:
     """Have SITE finish what it has started and give away the rest. Needs the operator key of SITE."""
 
-    async def commit_drain() -> SiteStatus:
-        async with open_operator(cluster_path, site or target) as client:
-            await client.commit_action(None, DrainSite(target), reason)
-            return await _wait_until_drained(client) if wait else (await client.get_status()).sites[target]
+    async def commit_drain(client: OperatorClient) -> SiteStatus:
+        await client.commit_action(None, DrainSite(target), reason)
+        return await _wait_until_drained(client) if wait else (await client.get_status()).sites[target]
 
-    _print_site(target, run_coroutine(commit_drain()), as_json=as_json)
+    _print_site(target, run_as_operator(cluster_path, site or target, commit_drain), as_json=as_json)
 
 
-@app.command("fence")
 def fence_site(
     target: TargetArgument,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -61,14 +55,13 @@ def fence_site(
 ) -> None:
     """Show the cost of revoking SITE's unaccepted work. With --yes, fence SITE until `site resume`."""
 
-    async def commit_fence() -> FenceCost:
-        async with open_operator(cluster_path, site) as client:
-            cost = await client.call_leader(PREVIEW_FENCE, FenceSite(target))
-            if is_confirmed:
-                await client.commit_action(None, FenceSite(target), reason)
-            return cost
+    async def commit_fence(client: OperatorClient) -> FenceCost:
+        cost = await client.call_leader(PREVIEW_FENCE, FenceSite(target))
+        if is_confirmed:
+            await client.commit_action(None, FenceSite(target), reason)
+        return cost
 
-    cost = run_coroutine(commit_fence())
+    cost = run_as_operator(cluster_path, site, commit_fence)
     if as_json:
         print_json({"site": target, "dry_run": not is_confirmed, **msgspec.structs.asdict(cost)})
         return
@@ -80,7 +73,6 @@ def fence_site(
     )
 
 
-@app.command("resume")
 def resume_site(
     target: TargetArgument,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -90,17 +82,16 @@ def resume_site(
 ) -> None:
     """End an operator's fence of SITE, or its drain. Ending a drain needs the operator key of SITE."""
 
-    async def select_operator_site() -> str:
-        async with open_operator(cluster_path, None) as client:
-            status = (await client.get_status()).sites.get(target)
-            return target if status and status.drain else client.site
+    async def select_operator_site(client: OperatorClient) -> str:
+        status = (await client.get_status()).sites.get(target)
+        return target if status and status.drain else client.site
 
-    async def commit_resume() -> SiteStatus:
-        async with open_operator(cluster_path, site or await select_operator_site()) as client:
-            await client.commit_action(None, ResumeSite(target), reason)
-            return (await client.get_status()).sites[target]
+    async def commit_resume(client: OperatorClient) -> SiteStatus:
+        await client.commit_action(None, ResumeSite(target), reason)
+        return (await client.get_status()).sites[target]
 
-    _print_site(target, run_coroutine(commit_resume()), as_json=as_json)
+    site = site or run_as_operator(cluster_path, None, select_operator_site)
+    _print_site(target, run_as_operator(cluster_path, site, commit_resume), as_json=as_json)
 
 
 async def _wait_until_drained(client: OperatorClient) -> SiteStatus:

@@ -12,19 +12,16 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     SiteOption,
-    open_operator,
     print_json,
-    run_coroutine,
+    run_as_operator,
 )
+from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.plan.builder import build_plan
 
-app = typer.Typer()
 
-
-@app.command("submit")
 def submit_campaign(
     campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml")],
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -35,13 +32,12 @@ def submit_campaign(
     config = load_campaign(campaign_path)
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
-    async def submit_plan() -> int:
-        async with open_operator(cluster_path, site) as client:
-            plan = await asyncio.to_thread(build_plan, config)
-            await client.submit_campaign(config, replace(plan, pipeline=pipeline))
-            return sum(plan.graph.job_counts)
+    async def submit_plan(client: OperatorClient) -> int:
+        plan = await asyncio.to_thread(build_plan, config)
+        await client.submit_campaign(config, replace(plan, pipeline=pipeline))
+        return sum(plan.graph.job_counts)
 
-    job_count = run_coroutine(submit_plan())
+    job_count = run_as_operator(cluster_path, site, submit_plan)
     if as_json:
         print_json({"campaign": config.name, "total_job_count": job_count})
     else:

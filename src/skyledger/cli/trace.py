@@ -13,21 +13,23 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     CampaignOption,
     ClusterOption,
+    DetectorOption,
+    ExposureOption,
     JsonOption,
+    PatchOption,
     SiteOption,
-    open_operator,
     print_json,
     print_text,
+    run_as_operator,
     run_coroutine,
 )
+from skyledger.client.operator import OperatorClient
 from skyledger.release.trace.model import Trace, TracedImage, TracedPatch
 from skyledger.release.trace.prov import build_prov_document
 from skyledger.release.trace.tracer import Page, Tracer, connect_tracer
 from skyledger.system.errors import InputError
 
 DEFAULT_LIMIT = 10
-
-app = typer.Typer()
 
 
 class OutputFormat(enum.StrEnum):
@@ -36,12 +38,11 @@ class OutputFormat(enum.StrEnum):
     PROV_JSON = "prov-json"
 
 
-@app.command("trace")
 def show_trace(
     object_id: Annotated[int | None, typer.Option("--object", help="An object_id of the catalog.")] = None,
-    patch: Annotated[int | None, typer.Option(help="A patch's HEALPix index.")] = None,
-    exposure_id: Annotated[str | None, typer.Option("--exposure", help="An exposure id.")] = None,
-    detector: Annotated[int | None, typer.Option(help="One detector of --exposure. Default: all.")] = None,
+    patch: PatchOption = None,
+    exposure_id: ExposureOption = None,
+    detector: DetectorOption = None,
     release_directory: Annotated[
         Path | None, typer.Option("--release", help="An exported release to read instead of the cluster.")
     ] = None,
@@ -83,16 +84,15 @@ def show_trace(
                 print_text(line)
         _check_reachable([*trace.patches, *trace.images])
 
-    async def open_source() -> None:
-        if release_directory is None:
-            async with open_operator(cluster_path, site) as client:
-                await print_trace(await connect_tracer(client, campaign))
-        else:
-            from skyledger.release.trace.directory import open_tracer  # Only this source needs pyarrow.
+    async def query_cluster(client: OperatorClient) -> None:
+        await print_trace(await connect_tracer(client, campaign))
 
-            await print_trace(open_tracer(release_directory))
+    if release_directory is None:
+        run_as_operator(cluster_path, site, query_cluster)
+    else:
+        from skyledger.release.trace.directory import open_tracer  # Only this source needs pyarrow.
 
-    run_coroutine(open_source())
+        run_coroutine(print_trace(open_tracer(release_directory)))
 
 
 def _check_reachable(jobs: list[TracedImage | TracedPatch]) -> None:

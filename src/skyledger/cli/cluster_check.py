@@ -23,10 +23,7 @@ from skyledger.system.process import raise_descriptor_limit
 MAX_PRINTED_PROBLEMS = 30
 MAX_PRINTED_SUBJECTS = 5
 
-app = typer.Typer(name="cluster")
 
-
-@app.command("check")
 def run_check(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,

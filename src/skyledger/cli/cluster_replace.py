@@ -18,10 +18,7 @@ from skyledger.deploy.replacement import check_node_is_down, validate_replacemen
 from skyledger.node.reloading import RELOAD_INTERVAL_S
 from skyledger.system.errors import InputError
 
-app = typer.Typer(name="cluster")
 
-
-@app.command("replace-node")
 def replace_node(
     name: Annotated[str, typer.Argument(metavar="NODE", help="A registry node or store: SITE-ROLE-INDEX.")],
     address: Annotated[str, typer.Option(help="HOST:PORT of the replacement.")],

@@ -14,10 +14,9 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     SiteOption,
-    open_operator,
     print_json,
     print_text,
-    run_coroutine,
+    run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.net.leader import RETRYABLE_CODES
@@ -27,11 +26,9 @@ from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
 
 WATCH_INTERVAL_S = 1.0
 
-app = typer.Typer()
 console = Console(highlight=False, markup=False)
 
 
-@app.command("status")
 def show_status(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -46,31 +43,25 @@ def show_status(
 ) -> None:
     """Show the campaign's progress as one site sees it."""
 
-    async def print_statuses() -> None:
-        async with open_operator(cluster_path, site) as client:
-            while True:
-                status = await _get_explained_status(client, campaign)
-                (print_json if as_json else _print_status)(status)
-                if watch and status.state in ("blocked", "cancelled"):
-                    raise typer.Exit(ReleaseRefusedError.exit_code)
-                if not watch or status.state in ("complete", "published"):
-                    return
-                await asyncio.sleep(WATCH_INTERVAL_S)
+    async def print_statuses(client: OperatorClient) -> None:
+        while True:
+            status = await _get_explained_status(client, campaign)
+            (print_json if as_json else _print_status)(status)
+            if watch and status.state in ("blocked", "cancelled"):
+                raise typer.Exit(ReleaseRefusedError.exit_code)
+            if not watch or status.state in ("complete", "published"):
+                return
+            await asyncio.sleep(WATCH_INTERVAL_S)
 
-    run_coroutine(print_statuses())
+    run_as_operator(cluster_path, site, print_statuses)
 
 
-@app.command("transfers")
 def show_transfers(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH, site: SiteOption = None, as_json: JsonOption = False
 ) -> None:
     """Show each link's cap, backlog and traffic, and the transfers that hold up the most jobs."""
 
-    async def get_status() -> Status:
-        async with open_operator(cluster_path, site) as client:
-            return await client.get_status()
-
-    sites = run_coroutine(get_status()).sites
+    sites = run_as_operator(cluster_path, site, OperatorClient.get_status).sites
     links = {
         f"{source}>{target}": counters
         for target in sites

@@ -22,10 +22,7 @@ from skyledger.net.tls import Credentials
 from skyledger.system.errors import SkyledgerError
 from skyledger.system.logs import configure_logging
 
-app = typer.Typer(name="cluster")
 
-
-@app.command("up")
 def start_machine(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     requested_hosts: Annotated[
@@ -71,7 +68,6 @@ def start_machine(
         _print_status(status, was_running)
 
 
-@app.command("down")
 def stop_machine(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     timeout_s: Annotated[

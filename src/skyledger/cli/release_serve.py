@@ -13,13 +13,15 @@ import typer
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    DEFAULT_HOST,
     ClusterOption,
+    HostOption,
     JsonOption,
+    PortOption,
     SiteOption,
     open_operator,
     print_json,
 )
-from skyledger.cli.http import DEFAULT_HOST, HostOption, PortOption
 from skyledger.net.http import create_listeners, open_http_server
 from skyledger.release.serve.processes import run_processes
 from skyledger.system.logs import configure_logging
@@ -30,15 +32,12 @@ if TYPE_CHECKING:
 
 DEFAULT_PROCESS_COUNT = min(4, len(os.sched_getaffinity(0)))
 
-app = typer.Typer(name="release")
-
 
 class ServerUrls(msgspec.Struct):
     url: str
     releases: list[dict[str, str]]
 
 
-@app.command("serve")
 def serve_releases(
     release_directory: Annotated[
         Path | None, typer.Argument(help="An exported release. Default: every release of the cluster.")

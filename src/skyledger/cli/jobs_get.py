@@ -4,6 +4,7 @@ import shutil
 import sys
 import tempfile
 from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 from typing import IO, Annotated
 
@@ -13,24 +14,24 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     CampaignOption,
     ClusterOption,
+    DetectorOption,
+    ExposureOption,
     JsonOption,
+    PatchOption,
     SiteOption,
-    open_operator,
     print_json,
-    run_coroutine,
+    run_as_operator,
 )
+from skyledger.client.operator import OperatorClient
 from skyledger.client.outputs import JobOutput, copy_output, find_output
 from skyledger.system.errors import InputError, SkyledgerError
 
-app = typer.Typer(name="jobs")
 
-
-@app.command("get")
 def download_output(
     name: Annotated[str, typer.Argument(help="The output's name, such as image or catalog.")],
-    exposure_id: Annotated[str | None, typer.Option("--exposure", help="An image job's exposure id.")] = None,
-    detector: Annotated[int | None, typer.Option(help="An image job's detector index.")] = None,
-    patch: Annotated[int | None, typer.Option(help="A patch job's HEALPix index.")] = None,
+    exposure_id: ExposureOption = None,
+    detector: DetectorOption = None,
+    patch: PatchOption = None,
     output_path: Annotated[Path | None, typer.Option("--output", help="Default: standard output.")] = None,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -42,15 +43,14 @@ def download_output(
     if output_path is None and (as_json or sys.stdout.isatty()):
         raise InputError("--output is required with --json, and if standard output is a terminal")
 
-    async def download_to(file: IO[bytes]) -> JobOutput:
-        async with open_operator(cluster_path, site) as client:
-            output = await find_output(client, campaign, key, name)
-            await copy_output(client, output, file)
-            return output
+    async def download_to(file: IO[bytes], client: OperatorClient) -> JobOutput:
+        output = await find_output(client, campaign, key, name)
+        await copy_output(client, output, file)
+        return output
 
     try:
         with tempfile.TemporaryFile() as unchecked:
-            output = run_coroutine(download_to(unchecked))
+            output = run_as_operator(cluster_path, site, partial(download_to, unchecked))
             unchecked.seek(0)
             with output_path.open("wb") if output_path else nullcontext(sys.stdout.buffer) as target:
                 shutil.copyfileobj(unchecked, target)

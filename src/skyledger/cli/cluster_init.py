@@ -7,12 +7,7 @@ import typer
 from skyledger.cli.common import DEFAULT_CLUSTER_PATH, ClusterOption, JsonOption, print_json
 from skyledger.node.setup import initialize_cluster
 
-app = typer.Typer(
-    name="cluster", help="Initialize, start, stop and check a deployment.", no_args_is_help=True
-)
 
-
-@app.command("init")
 def run_init(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: Annotated[str | None, typer.Option(help="Initialize only this site. Default: all sites.")] = None,
