@@ -1,8 +1,9 @@
 """Reads the lists of packs that manifests name."""
 
 import asyncio
-from collections import OrderedDict
 from functools import partial
+
+from cachetools import LRUCache
 
 from skyledger.formats.manifest import list_packs
 from skyledger.net.rpc import ErrorCode, RpcError
@@ -18,8 +19,9 @@ MAX_CONCURRENT_READS = 8
 class PackLists:
     def __init__(self, tasks: asyncio.TaskGroup, client: StoreClient) -> None:
         self._client = client
-        self._cache: OrderedDict[FileRef, list[FileRef]] = OrderedDict()
-        self._cached_pack_count = 0
+        self._cache: LRUCache[FileRef, list[FileRef]] = LRUCache(
+            MAX_CACHED_PACKS, lambda packs: min(len(packs) + 1, MAX_CACHED_PACKS)
+        )
         self._reads: SingleFlight[list[FileRef]] = SingleFlight(tasks)
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
 
@@ -37,9 +39,6 @@ class PackLists:
             packs = self._cache[manifest] = await self._read_footer(
                 manifest, sites, min(FOOTER_BYTES, manifest.size)
             )
-        self._cached_pack_count += len(packs) + 1
-        while self._cached_pack_count > MAX_CACHED_PACKS:
-            self._cached_pack_count -= len(self._cache.popitem(last=False)[1]) + 1
         return packs
 
     async def _read_footer(self, manifest: FileRef, sites: list[str], size: int) -> list[FileRef]:
