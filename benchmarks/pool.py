@@ -76,7 +76,7 @@ class ShardTask:
         columns: dict[str, InputColumn] = {}
         with self._time_step("expand patches"):
             shard = expander.expand_shard(self._shard)
-            band = np.array(exposures.band_names).take(exposures.band_codes[shard.exposure_index])
+            band = exposures.get_bands(shard.exposure_index)
             table = InputTable(exposures.ids[shard.exposure_index], shard.detector, band, columns)
             inputs = [PatchInputs(table, images) for images in np.split(shard.images, shard.offsets[1:-1])]
             ra, dec = compute_centers(shard.patches, plan.patch_order)

@@ -52,7 +52,7 @@ class Outcomes:
     outputs: Mapping[str, pa.LargeBinaryArray]  # An excluded job's values are ignored.
     attempt: ArrayLike
     finished_at: ArrayLike  # Unix seconds.
-    exclusions: Mapping[int, str] = field(default_factory=dict)  # Reasons by job number, not by position.
+    exclusions: Mapping[int, str] = field(default_factory=dict)  # Reasons by job number, not by index.
 
 
 def build_completion(

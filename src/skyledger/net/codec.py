@@ -40,7 +40,6 @@ def decode_body(body: memoryview, value_type: type[ValueT]) -> ValueT:
 
 
 def encode_error(error: RpcError) -> bytes:
-    # A message may quote a file name with surrogate escapes, which UTF-8 cannot represent.
     message = truncate_text(str(error), MAX_ERROR_CHARACTERS)
     return _encode(_ErrorBody(error.code, message, error.leader))
 

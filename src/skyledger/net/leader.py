@@ -53,7 +53,7 @@ class LeaderClient:
         call_timeout_s: float | None = None,
         lane: int = CONTROL_LANE,
     ) -> ReplyT:
-        """Retry passing failures for `timeout_s` in all. The request must be safe to repeat.
+        """Retry transient failures for `timeout_s` in all. The request must be safe to repeat.
 
         `call_timeout_s` lets an attempt that a leader is working on outlast `timeout_s`.
         """

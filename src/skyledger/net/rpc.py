@@ -43,7 +43,7 @@ class Method(Generic[RequestT, ReplyT]):
 class ErrorCode(enum.StrEnum):
     UNREACHABLE = "unreachable"  # Timeout or connection failure: the call may or may not have run.
     NOT_LEADER = "not_leader"
-    UNAVAILABLE = "unavailable"  # A passing condition, such as overload or a full disk.
+    UNAVAILABLE = "unavailable"  # A transient condition, such as overload or a full disk.
     THROTTLED = "throttled"  # A link cap delayed the call for too long. The caller may retry at once.
     FORBIDDEN = "forbidden"
     INVALID = "invalid"

@@ -9,7 +9,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from skyledger.pipeline.inputs import InputBatch, PatchInputs
-from skyledger.pipeline.rows import ExposureRows
+from skyledger.pipeline.rows import RowColumn
 from skyledger.plan.arrays import IntArray
 
 OutputColumn: TypeAlias = "Sequence[bytes | pa.Table | None] | NDArray[Any] | pa.Array"
@@ -51,7 +51,7 @@ class ImageBatch:
     site: str
     attempt: int
     parameters: Mapping[str, Any]
-    row: ExposureRows | NDArray[np.object_] | None = None
+    row: RowColumn | NDArray[np.object_] | None = None
 
     def __len__(self) -> int:
         return len(self.detector)

@@ -11,7 +11,7 @@ from skyledger.plan.arrays import IntArray
 
 
 @dataclass(frozen=True, slots=True, eq=False)
-class ExposureRows:
+class RowColumn:
     """Indexed like a numpy array of mappings, which it becomes when it is sent to a child process."""
 
     read_row: Callable[[int, int], dict[str, Any]]  # Takes an exposure index and a detector.
@@ -23,7 +23,7 @@ class ExposureRows:
 
     def __getitem__(self, index: int | IntArray) -> Any:
         if isinstance(index, np.ndarray):
-            return ExposureRows(self.read_row, self.exposure_index[index], self.detector[index])
+            return RowColumn(self.read_row, self.exposure_index[index], self.detector[index])
         return _Row(self.read_row, self.exposure_index.item(index), self.detector.item(index))
 
     def __reduce__(self) -> tuple[Any, ...]:

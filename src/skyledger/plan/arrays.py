@@ -13,7 +13,7 @@ _FIBONACCI_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def expand_ranges(starts: IntArray, counts: IntArray) -> tuple[IntArray, IntArray]:
-    """Returns (range index, value) for each value of each `range(start, start + count)`."""
+    """Return (range index, value) for each value of each `range(start, start + count)`."""
     range_index = np.repeat(np.arange(len(counts)), counts)
     shifts = starts - (np.cumsum(counts) - counts)
     return range_index, np.arange(len(range_index)) + shifts.take(range_index)
@@ -28,7 +28,7 @@ def sort_unique(values: IntArray) -> IntArray:
 
 
 def factorize_values(values: IntArray) -> tuple[IntArray, IntArray]:
-    """Returns the ascending distinct values, and each value's index into them."""
+    """Return the ascending distinct values, and each value's index into them."""
     distinct = sort_unique(values)
     # A direct-mapped hash table resolves most values, and a binary search resolves the collisions.
     slot_bits = len(distinct).bit_length() + 4
@@ -48,7 +48,7 @@ def _compute_hash_slots(values: IntArray, slot_bits: int) -> IntArray:
 
 
 def raise_malloc_thresholds() -> None:
-    """Stops glibc from returning temporary arrays to the kernel, only to page-fault them in again.
+    """Stop glibc from returning temporary arrays to the kernel, only to page-fault them in again.
 
     Freeing a memory-mapped allocation of up to 32 MiB raises the dynamic mmap and trim thresholds; see
     mallopt(3). The pages are never touched, and other allocators are unaffected.

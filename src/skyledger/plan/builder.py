@@ -39,7 +39,7 @@ def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline
 
 
 def _estimate_job_counts(scan: ScanResult, cells: IntArray, extent_order: int) -> FloatArray:
-    """Divides each image equally between the observed `cells` of its extent."""
+    """Divide each image equally between the observed `cells` of its extent."""
     extent_index, extent_cells = list_extent_cells(scan.list_extents(), extent_order)
     cell_index = np.minimum(np.searchsorted(cells, extent_cells), len(cells) - 1)
     is_observed = cells[cell_index] == extent_cells

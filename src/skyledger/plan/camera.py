@@ -60,7 +60,7 @@ class Camera:
 
 
 def build_lsstcam() -> Camera:
-    """Builds Rubin's camera: 5 x 5 rafts without the four corner rafts, each of 3 x 3 detectors."""
+    """Build Rubin's camera: 5 x 5 rafts without the four corner rafts, each of 3 x 3 detectors."""
     centers = {
         f"R{raft_row}{raft_column}_S{row}{column}": (
             _LSSTCAM_RAFT_PITCH_DEG * (raft_column - 2) + _LSSTCAM_DETECTOR_PITCH_DEG * (column - 1),

@@ -53,7 +53,7 @@ class CandidateFinder:
         self._extent_radius = _EXTENT_RADII * camera.detector_radius + _NEAR_MISS_DISTANCE
 
     def find_images(self, cells: Sequence[tuple[int, int]]) -> tuple[IntArray, IntArray]:
-        """Returns ascending (exposure index, detector) of the images whose extent may intersect all `cells`.
+        """Return ascending (exposure index, detector) of the images whose extent may intersect all `cells`.
 
         `cells` holds (cell, order) pairs in nested order.
         """
@@ -112,7 +112,7 @@ class CandidateFinder:
 
 
 def _search_box(exposures: Exposures, center: FloatArray, chord: float) -> IntArray:
-    """Returns the ascending exposures in an (ra, dec) box around a circle of radius `chord`.
+    """Return the ascending exposures in an (ra, dec) box around a circle of radius `chord`.
 
     A linear scan of two million integers takes a millisecond, whereas an index would be built by every
     process. The box has a margin, so rounding differences in libm cannot drop an exposure in the circle.
@@ -129,14 +129,14 @@ def _search_box(exposures: Exposures, center: FloatArray, chord: float) -> IntAr
 
 
 def compute_cell_vectors(cells: ArrayLike, order: int, dx: ArrayLike, dy: ArrayLike) -> FloatArray:
-    """Returns the unit vectors at the offsets `dx` and `dy` from each cell's origin, in units of its side."""
+    """Return the unit vectors at the offsets `dx` and `dy` from each cell's origin, in units of its side."""
     turns, axis_distance, z = compute_cylindrical_positions(cells, order, dx, dy)
     sine, cosine = compute_sine_cosine(turns)
     return np.array([axis_distance * cosine, axis_distance * sine, z])
 
 
 def _sample_rectangle(cell: int, order: int, margins: FloatArray) -> tuple[FloatArray, float]:
-    """Returns the counterclockwise boundary of a cell whose edges are moved out by `margins` cell sides.
+    """Return the counterclockwise boundary of a cell whose edges are moved out by `margins` cell sides.
 
     It has the shape (3, edge, sample). The second result bounds a boundary point's distance from a sample.
     """

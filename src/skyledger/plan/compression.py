@@ -63,7 +63,7 @@ def decompress_codes(data: bytes) -> NDArray[np.uint16]:
 
 
 def _deflate_unsigned(values: IntArray) -> tuple[int, memoryview]:
-    """Returns the smallest item size that holds `values`, and the values deflated at that size."""
+    """Return the smallest item size that holds `values`, and the values deflated at that size."""
     size = np.min_scalar_type(int(values.max())).itemsize
     return size, memoryview(zlib.compress(values.astype(f"<u{size}").data, _LEVEL))
 

@@ -84,11 +84,11 @@ class PlanExpander:
         return describe_images(self.plan.exposures, self.plan.camera, exposure_index, detector)
 
     def get_exposure_row(self, exposure_index: int, detector: int) -> dict[str, Any]:
-        """Returns the image's row of the exposure table, by column name; empty for synthetic exposures."""
+        """Return the image's row of the exposure table, by column name; empty for synthetic exposures."""
         return self.plan.rows.get_row(int(exposure_index), int(detector))
 
     def find_image_blocks(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
-        """Returns the block of each image, without expanding any block."""
+        """Return the block of each image, without expanding any block."""
         graph, shards = self.plan.graph, self.plan.shards
         image_blocks = np.empty(len(detector), np.int32)
         for chunk, footprints in self._project_chunks(exposure_index, detector):
@@ -113,7 +113,7 @@ class PlanExpander:
             return self._shards[shard]
 
     def _expand_blocks_read_by(self, readers: tuple[int, ...]) -> dict[int, ImageJobs]:
-        """Expands every block that all of `readers` read, since the same candidates contain them all."""
+        """Expand every block that all of `readers` read, since the same candidates contain them all."""
         graph, shards = self.plan.graph, self.plan.shards
         blocks = graph.list_common_inputs(readers)
         exposure_index, detector = self._candidates.find_images([shards.get_cell(s) for s in readers])
@@ -136,7 +136,7 @@ class PlanExpander:
     def _classify_images(
         self, footprints: Footprints, exposure_index: IntArray, blocks: list[int]
     ) -> IntArray:
-        """Returns each image's block, or -1 if that is not one of `blocks`."""
+        """Return each image's block, or -1 if that is not one of `blocks`."""
         graph, shards, exposures = self.plan.graph, self.plan.shards, self.plan.exposures
         by_key = {(graph.readers[block], graph.get_site_set_index(block)): block for block in blocks}
         extents, labels = footprints.group_by_extent(shards.max_order)
@@ -185,7 +185,7 @@ class PlanExpander:
     def _find_overlaps(
         self, shard: int, exposure_index: IntArray, detector: IntArray, image_bits: int
     ) -> IntArray:
-        """Returns ascending (patch's offset in the shard, image) pairs, each packed into one integer."""
+        """Return ascending (patch's offset in the shard, image) pairs, each packed into one integer."""
         cell, order = self.plan.shards.get_cell(shard)
         face, patch_bits = cell >> (2 * order), 2 * (self.plan.patch_order - order)
         dtype = np.int32 if patch_bits + image_bits < 31 else np.int64

@@ -30,10 +30,13 @@ class Exposures:
         return len(self.ids)
 
     def restrict_sites(self, sites: Sequence[tuple[str, ...]]) -> "Exposures":
-        """Returns a copy in which exposure `i` is readable only at the sorted `sites[i]`."""
+        """Return a copy in which exposure `i` is readable only at the sorted `sites[i]`."""
         codes = {site_set: code for code, site_set in enumerate(sorted(set(sites)))}
         site_codes = np.fromiter(map(codes.get, sites), np.uint16)
         return replace(self, site_codes=site_codes, site_sets=tuple(codes))
+
+    def get_bands(self, indexes: IntArray) -> NDArray[np.str_]:
+        return np.array(self.band_names).take(self.band_codes[indexes])
 
     def get_site_codes(self, indexes: IntArray) -> IntArray:
         return np.zeros(len(indexes), np.uint16) if self.site_codes is None else self.site_codes[indexes]

@@ -43,7 +43,7 @@ class Footprints:
             self.quads[face] = project_images(image, vectors, camera.max_edge_length, face)
 
     def group_by_extent(self, order: int) -> tuple[list[Extent], IntArray]:
-        """Returns the distinct extents in cells of `order`, and each image's index into them."""
+        """Return the distinct extents in cells of `order`, and each image's index into them."""
         extents: list[Extent] = []
         labels: IntArray = np.empty(0, np.int64)
         for face, bounds in self._bounds.items():
@@ -59,7 +59,7 @@ class Footprints:
         return extents, labels
 
     def compute_sort_keys(self) -> IntArray:
-        """Returns the cell at the centre of each image's bounding box, which defines the sky order."""
+        """Return the cell at the centre of each image's bounding box, which defines the sky order."""
         keys = np.zeros(self.image_count, np.int64)
         for face, (lower, upper) in self._bounds.items():
             x, y = (lower + upper) >> 1
@@ -72,7 +72,7 @@ class Footprints:
 
 
 def compute_exposure_footprints(exposures: Exposures, camera: Camera, indexes: IntArray) -> Footprints:
-    """Projects every detector of the exposures at `indexes`, in (exposure, detector) order."""
+    """Project every detector of the exposures at `indexes`, in (exposure, detector) order."""
     axes = exposures.compute_axes(indexes).astype(np.float32)
     corners = np.tile(camera.corner_vectors.astype(np.float32), len(indexes))
     vectors = compute_dot_products(axes.repeat(camera.detector_count, axis=-1)[:, :, None], corners)
@@ -83,7 +83,7 @@ def compute_exposure_footprints(exposures: Exposures, camera: Camera, indexes: I
 def compute_image_footprints(
     exposures: Exposures, camera: Camera, exposure_index: IntArray, detector: IntArray
 ) -> Footprints:
-    """Projects single images, with results bit-identical to those of `compute_exposure_footprints`."""
+    """Project single images, with results bit-identical to those of `compute_exposure_footprints`."""
     indexes, exposure = factorize_values(exposure_index)
     axes = exposures.compute_axes(indexes).astype(np.float32)
     corners = camera.corner_vectors.astype(np.float32).take(detector, axis=-1)
@@ -92,7 +92,7 @@ def compute_image_footprints(
 
 
 def list_extent_cells(extents: Sequence[Extent], order: int) -> tuple[IntArray, IntArray]:
-    """Returns (extent index, cell) for each cell of each extent, in ascending order of the index."""
+    """Return (extent index, cell) for each cell of each extent, in ascending order of the index."""
     boxes = np.fromiter(itertools.chain.from_iterable(extents), np.int64)
     extent_index = np.repeat(np.arange(len(extents)), np.fromiter(map(len, extents), np.int64))
     face, first_x, first_y, last_x, last_y = (
@@ -104,7 +104,7 @@ def list_extent_cells(extents: Sequence[Extent], order: int) -> tuple[IntArray, 
 
 
 def _compute_bounds(quads: Quads, image_count: int) -> IntArray:
-    """Returns each image's first and last (x, y), with shape (2, 2, image). The last is -1 if it has none."""
+    """Return each image's first and last (x, y), with shape (2, 2, image). The last is -1 if it has none."""
     scaled = np.array([quads.lower, quads.upper]) * (1 << _COORDINATE_BITS)
     quad_bounds: IntArray = np.clip(scaled, 0, _MAX_COORDINATE).astype(np.int32)
     if np.array_equal(quads.image, np.arange(image_count)):
@@ -118,7 +118,7 @@ def _compute_bounds(quads: Quads, image_count: int) -> IntArray:
 
 
 def _pack_boxes(face: int, bounds: IntArray) -> IntArray:
-    """Packs (face, first x, first y, last x, last y). A last y of -1 sets every bit, giving `_NO_BOX`."""
+    """Pack (face, first x, first y, last x, last y). A last y of -1 sets every bit, giving `_NO_BOX`."""
     first, last = (bounds[:, 0] << _COORDINATE_BITS) | bounds[:, 1]
     first |= face << (2 * _COORDINATE_BITS)
     return np.asarray((first.astype(np.int64) << (2 * _COORDINATE_BITS)) | last)

@@ -51,7 +51,7 @@ class BlockGraph(msgspec.Struct, frozen=True, dict=True):
         return sum(self.job_counts[self.shard_count :])
 
     def list_common_inputs(self, readers: tuple[int, ...]) -> list[int]:
-        """Returns the ascending image blocks that all of `readers` read."""
+        """Return the ascending image blocks that all of `readers` read."""
         return [block for block in self.inputs[readers[0]] if set(readers).issubset(self.readers[block])]
 
     def is_patch_block(self, block: int) -> bool:

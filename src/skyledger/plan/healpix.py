@@ -27,7 +27,7 @@ _BIT_MASKS = (
 
 
 def compute_cell_side(order: int) -> float:
-    """Returns the square root of a cell's area, in radians."""
+    """Return the square root of a cell's area, in radians."""
     return math.sqrt(math.pi / 3) / (1 << order)
 
 
@@ -37,14 +37,14 @@ def encode_cells(face: ArrayLike, x: ArrayLike, y: ArrayLike, order: int) -> NDA
 
 
 def decode_cells(cells: ArrayLike, order: int) -> tuple[IntArray, IntArray, IntArray]:
-    """Returns each cell's face, x and y."""
+    """Return each cell's face, x and y."""
     indexes = np.asarray(cells, np.int64)
     bits = indexes & ((1 << (2 * order)) - 1)
     return indexes >> (2 * order), _compact_bits(bits, order), _compact_bits(bits >> 1, order)
 
 
 def compute_cells(ra: ArrayLike, dec: ArrayLike, order: int) -> NDArray[np.int64]:
-    """Returns the cell that contains each position, given in degrees."""
+    """Return the cell that contains each position, given in degrees."""
     side = 1 << order
     quadrants = np.asarray(ra, np.float64) / 90
     latitude = np.radians(np.asarray(dec, np.float64))
@@ -68,14 +68,14 @@ def compute_cells(ra: ArrayLike, dec: ArrayLike, order: int) -> NDArray[np.int64
 
 
 def compute_centers(cells: ArrayLike, order: int) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Returns each cell's centre as (ra, dec) in degrees."""
+    """Return each cell's centre as (ra, dec) in degrees."""
     return compute_positions(cells, order, 0.5, 0.5)
 
 
 def compute_positions(
     cells: ArrayLike, order: int, dx: ArrayLike, dy: ArrayLike
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Returns (ra, dec) in degrees at the offsets `dx` and `dy` in [0, 1) inside each cell.
+    """Return (ra, dec) in degrees at the offsets `dx` and `dy` in [0, 1) inside each cell.
 
     Uniform offsets give positions that are uniform on the sphere.
     """
@@ -86,7 +86,7 @@ def compute_positions(
 def compute_cylindrical_positions(
     cells: ArrayLike, order: int, dx: ArrayLike, dy: ArrayLike
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Returns (ra in turns, cos(dec), sin(dec)) at the offsets `dx` and `dy` inside each cell."""
+    """Return (ra in turns, cos(dec), sin(dec)) at the offsets `dx` and `dy` inside each cell."""
     face, column, row = decode_cells(cells, order)
     x = (column + np.asarray(dx, np.float64)) / (1 << order)
     y = (row + np.asarray(dy, np.float64)) / (1 << order)
@@ -98,7 +98,7 @@ def compute_cylindrical_positions(
 
 
 def _spread_bits(values: ArrayLike, bit_count: int) -> NDArray[np.int64]:
-    """Moves bit i to bit 2i."""
+    """Move bit i to bit 2i."""
     bits = np.array(values, np.int64)
     for step in reversed(range((bit_count - 1).bit_length())):
         bits |= bits << (1 << step)
@@ -107,7 +107,7 @@ def _spread_bits(values: ArrayLike, bit_count: int) -> NDArray[np.int64]:
 
 
 def _compact_bits(values: IntArray, bit_count: int) -> IntArray:
-    """Moves bit 2i to bit i, and drops the odd bits."""
+    """Move bit 2i to bit i, and drop the odd bits."""
     bits = values & _BIT_MASKS[0]
     for step in range((bit_count - 1).bit_length()):
         bits |= bits >> (1 << step)

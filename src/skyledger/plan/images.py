@@ -34,7 +34,7 @@ def describe_images(
     return ImageColumns(
         exposure_id=exposures.ids[exposure_index],
         detector=np.asarray(detector, np.int16),
-        band=np.array(exposures.band_names).take(exposures.band_codes[exposure_index]),
+        band=exposures.get_bands(exposure_index),
         ra=ra,
         dec=dec,
         rotation=convert_to_degrees(exposures.rotation[exposure_index].astype(np.uint32)),
@@ -43,7 +43,7 @@ def describe_images(
 
 
 def convert_to_ra_dec(vectors: FloatArray) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Returns the directions of `vectors` in degrees. Calls libm, so the last bit may vary by machine."""
+    """Return the directions of `vectors` in degrees. Calls libm, so the last bit may vary by machine."""
     x, y, z = vectors
     ra = np.degrees(np.arctan2(-y, -x)) + 180
     return np.where(ra < 360, ra, 0.0), np.degrees(np.arctan2(z, np.sqrt(x * x + y * y)))

@@ -37,7 +37,7 @@ def write_mapped_plan(plan: Plan, file: IO[bytes]) -> None:
 
 
 def read_mapped_plan(path: Path) -> Plan:
-    """Returns a plan with read-only arrays. Raises ValueError if the file is corrupt."""
+    """Return a plan with read-only arrays. Raises ValueError if the file is corrupt."""
     with path.open("rb") as file:
         contents = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
     if len(contents) < _FOOTER.size:

@@ -30,7 +30,7 @@ def assign_blocks(graph: BlockGraph, shares: Mapping[str, float]) -> list[str]:
     bisector = _Bisector(graph)
     regions = min(
         bisector.split_region(np.arange(graph.shard_count), positive_shares),
-        key=lambda split: bisector.rate_split(shares, [(site,) for site in split], list(split.values())),
+        key=lambda split: bisector.compute_penalty(shares, [(site,) for site in split], list(split.values())),
     )
     owners = [""] * graph.shard_count
     for site, shards in regions.items():
@@ -124,12 +124,12 @@ class _Bisector:
                 for heights in itertools.chain(self._heights, self._heights + bias if bias.any() else ())
             )
             for taken, remaining in heapq.nsmallest(
-                CUTS_PER_SITE, cuts, key=partial(self.rate_split, shares, groups)
+                CUTS_PER_SITE, cuts, key=partial(self.compute_penalty, shares, groups)
             ):
                 for regions in self.split_region(remaining, other_shares):
                     yield {site: taken, **regions}
 
-    def rate_split(
+    def compute_penalty(
         self, shares: Mapping[str, float], groups: Sequence[tuple[str, ...]], regions: Sequence[Indexes]
     ) -> float:
         """Return a penalty, in jobs, for giving each of `regions` to the corresponding group of sites.

@@ -106,7 +106,7 @@ def encode_plan(plan: Plan) -> bytes:
 
 
 def decode_plan(data: bytes) -> Plan:
-    """Returns a plan that refers to `data`. Raises ValueError if it has another format or version."""
+    """Return a plan that refers to `data`. Raises ValueError if it has another format or version."""
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
         raise ValueError(f"not a plan: the data does not start with {_MAGIC!r} and a version")
     _, version, exposure_count = _HEADER.unpack_from(data)

@@ -67,7 +67,7 @@ class Quads(NamedTuple):
 
 
 def find_candidate_faces(centers: FloatArray, radius: float) -> BoolArray:
-    """Returns a (face, circle) mask that includes every face within `radius` of each centre."""
+    """Return a (face, circle) mask that includes every face within `radius` of each centre."""
     faces = np.arange(FACE_COUNT)[:, None]
     x, y, z = _rotate_to_face(centers[:, None], faces)
     coordinates = _project_points(x, y, z, np.sqrt(x * x + y * y), faces)
@@ -78,7 +78,7 @@ def find_candidate_faces(centers: FloatArray, radius: float) -> BoolArray:
 
 
 def project_images(image: IntArray, corner_vectors: FloatArray, max_edge_length: float, face: int) -> Quads:
-    """Covers the parts of the images that lie in `face`. `corner_vectors` has the shape (3, 4, image)."""
+    """Cover the parts of the images that lie in `face`. `corner_vectors` has the shape (3, 4, image)."""
     vectors = _rotate_to_face(corner_vectors, face)
     edge_length: FloatArray = np.array([max_edge_length], np.float32)
     levels = []
@@ -99,7 +99,7 @@ def project_images(image: IntArray, corner_vectors: FloatArray, max_edge_length:
 
 
 def _rotate_to_face(vectors: FloatArray, face: int | IntArray) -> FloatArray:
-    """Rotates about the polar axis so that the face's central meridian has longitude 0."""
+    """Rotate about the polar axis so that the face's central meridian has longitude 0."""
     cosine, sine = _FACE_MERIDIANS[face, 0], _FACE_MERIDIANS[face, 1]
     x, y, z = vectors
     rotated = np.empty((3, *np.broadcast(x, cosine).shape), np.float32)
@@ -141,7 +141,7 @@ def _project_quads(image: IntArray, vectors: FloatArray, edge_length: FloatArray
 
 
 def _bound_curvature_error(edge_length: FloatArray, axis_distance: FloatArray) -> FloatArray:
-    """Bounds how far a projected edge deviates from the line between its projected ends.
+    """Bound how far a projected edge deviates from the line between its projected ends.
 
     Along a great circle, the second derivative of a face coordinate is below 2 / axis_distance, so the
     deviation is below length**2 / (4 * axis_distance). Beside a pole, the gradient limits it to 2 * length.
@@ -152,7 +152,7 @@ def _bound_curvature_error(edge_length: FloatArray, axis_distance: FloatArray) -
 
 
 def _bound_cap_boundary_error(z: FloatArray) -> FloatArray:
-    """Bounds the deviation of an edge that enters a polar cap, where the slope in z changes by under 0.9."""
+    """Bound the deviation of an edge that enters a polar cap, where the slope in z changes by under 0.9."""
     height = np.abs(z)
     above = np.maximum(height.max(axis=0) - POLAR_CAP_Z, 0)
     below = np.maximum(POLAR_CAP_Z - height.min(axis=0), _ROUNDING_ERROR)
@@ -166,7 +166,7 @@ def _overlaps_lune(vectors: FloatArray) -> BoolArray:
 
 
 def _subdivide_quads(vectors: FloatArray) -> FloatArray:
-    """Splits each quadrilateral into four, at the midpoints of its edges."""
+    """Split each quadrilateral into four, at the midpoints of its edges."""
     midpoints = normalize_vectors(vectors + np.roll(vectors, -1, axis=1))
     centers = np.broadcast_to(compute_quad_centers(vectors)[:, None], vectors.shape)
     children = np.stack([vectors, midpoints, centers, np.roll(midpoints, 1, axis=1)], axis=1)

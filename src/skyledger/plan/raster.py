@@ -13,7 +13,7 @@ _MIN_NORMAL = 1e-12  # Replaces the zero x component of a horizontal edge's norm
 def rasterize_quads(
     quads: Quads, order: int, window_cell: int, window_order: int
 ) -> tuple[IntArray, IntArray]:
-    """Returns (image, cell) for each cell of `order` in `window_cell` that a padded quadrilateral overlaps.
+    """Return (image, cell) for each cell of `order` in `window_cell` that a padded quadrilateral overlaps.
 
     `quads` must be in the face of `window_cell`. A subdivided image can yield duplicate pairs.
     """
@@ -37,7 +37,7 @@ def rasterize_quads(
 def _intersect_scanlines(
     quads: Quads, order: int, quad: IntArray, y: IntArray
 ) -> tuple[FloatArray, FloatArray]:
-    """Returns the first and last cell in row `y` that no edge of `quad` separates from it."""
+    """Return the first and last cell in row `y` that no edge of `quad` separates from it."""
     corners = quads.corners * (1 << order)
     edge_x, edge_y = compute_edges(corners)
     normal_x, normal_y = np.where(np.abs(edge_y) < _MIN_NORMAL, _MIN_NORMAL, edge_y), -edge_x

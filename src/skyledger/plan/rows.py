@@ -34,7 +34,7 @@ class ExposureRows:
 
 
 def compress_rows(columns: Mapping[str, Sequence[Any]], row_indexes: IntArray) -> ExposureRows:
-    """Keeps the rows at `row_indexes`, which has the shape (exposure, rows per exposure)."""
+    """Keep the rows at `row_indexes`, which has the shape (exposure, rows per exposure)."""
     if not columns:
         return ExposureRows()
     ordered = [np.array(values, object)[row_indexes.ravel()].tolist() for values in columns.values()]

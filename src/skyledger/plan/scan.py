@@ -35,12 +35,12 @@ class ScanResult(NamedTuple):
     patches: IntArray  # Ascending.
 
     def list_extents(self) -> list[Extent]:
-        """Returns the extent of each item of `image_counts`."""
+        """Return the extent of each item of `image_counts`."""
         return [extent for extent, _ in self.image_counts]
 
 
 def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_order: int) -> ScanResult:
-    """Projects every image, but rasterises only those that can add a patch.
+    """Project every image, but rasterise only those that can add a patch.
 
     A sample that is spread over the sky is scanned first, and finds nearly all patches. After it, an image
     needs no rasterising if all patches in all cells of its extent are known.
@@ -103,7 +103,7 @@ class _Scanner:
 
 
 def _split_sample(exposures: Exposures, camera: Camera) -> tuple[IntArray, IntArray]:
-    """Returns a few exposures from each cell smaller than the field, and all others, both in sky order."""
+    """Return a few exposures from each cell smaller than the field, and all others, both in sky order."""
     order = sum(compute_cell_side(order) > camera.field_radius for order in range(MAX_PATCH_ORDER))
     cells = compute_cells(convert_to_degrees(exposures.ra), convert_to_degrees(exposures.dec), order)
     cells, indexes = np.divmod(np.sort(cells * len(cells) + np.arange(len(cells))), len(cells))

@@ -37,16 +37,16 @@ class Shards:
         return int(self.orders.max())
 
     def get_cell(self, shard: int) -> tuple[int, int]:
-        """Returns the shard's cell and order."""
+        """Return the shard's cell and order."""
         return int(self.cells[shard]), int(self.orders[shard])
 
     def compute_cell_ranges(self, order: int) -> tuple[IntArray, IntArray]:
-        """Returns each shard's half-open range of cells of `order`, which must be at least `max_order`."""
+        """Return each shard's half-open range of cells of `order`, which must be at least `max_order`."""
         shifts = 2 * (order - self.orders)
         return self.cells << shifts, (self.cells + 1) << shifts
 
     def find_readers(self, extents: Sequence[Extent], order: int) -> list[tuple[int, ...]]:
-        """Returns the ascending shards that each extent, given in cells of `order`, intersects."""
+        """Return the ascending shards that each extent, given in cells of `order`, intersects."""
         extent_index, cells = list_extent_cells(extents, order)
         starts, stops = self.compute_cell_ranges(order)
         shard = np.searchsorted(starts, cells, side="right") - 1
@@ -62,7 +62,7 @@ def choose_max_shard_order(sky: SkyConfig, camera: Camera) -> int:
 
 
 def choose_shards(sky: SkyConfig, camera: Camera, cells: IntArray, job_counts: FloatArray) -> Shards:
-    """Covers `cells`: the ascending observed cells of the maximum shard order, with their image jobs."""
+    """Cover `cells`: the ascending observed cells of the maximum shard order, with their image jobs."""
     max_order = choose_max_shard_order(sky, camera)
     max_shallow_order = _find_finest_order(sky, _MIN_SHALLOW_SIDE * 2 * camera.detector_radius)
     deep_target = shallow_target = float(sky.shard_jobs or _DEFAULT_SHARD_JOBS)

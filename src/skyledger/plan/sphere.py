@@ -22,7 +22,7 @@ _COSINE_COEFFICIENTS = tuple((-1) ** index / math.factorial(2 * index) for index
 
 
 def quantize_angles(degrees: ArrayLike) -> NDArray[np.int32]:
-    """Rounds to 0.3 milliarcseconds and wraps to [-180, 180) degrees."""
+    """Round to 0.3 milliarcseconds and wrap to [-180, 180) degrees."""
     units = np.rint(np.asarray(degrees, np.float64) / 360 * _UNITS_PER_TURN)
     return np.asarray(units, np.int64).astype(np.int32)
 
@@ -54,7 +54,7 @@ def compute_unit_vectors(ra: IntArray, dec: IntArray) -> FloatArray:
 
 
 def compute_camera_axes(ra: IntArray, dec: IntArray, rotation: IntArray) -> FloatArray:
-    """Returns the sky vectors of the camera's x axis, y axis and boresight, with shape (3, 3, count).
+    """Return the sky vectors of the camera's x axis, y axis and boresight, with shape (3, 3, count).
 
     `rotation` is the position angle of the y axis, east of north. At 0 the x axis points east.
     """
@@ -69,7 +69,7 @@ def compute_camera_axes(ra: IntArray, dec: IntArray, rotation: IntArray) -> Floa
 
 
 def compute_dot_products(left: FloatArray, right: FloatArray) -> FloatArray:
-    """Contracts axis 0 of both arrays, in a fixed order, and broadcasts the other axes."""
+    """Contract axis 0 of both arrays, in a fixed order, and broadcast the other axes."""
     result: FloatArray = left[0] * right[0]
     result += left[1] * right[1]
     result += left[2] * right[2]
@@ -85,10 +85,10 @@ def normalize_vectors(vectors: FloatArray) -> FloatArray:
 
 
 def compute_quad_centers(corners: FloatArray) -> FloatArray:
-    """Returns the centres of quadrilaterals whose `corners` have the shape (3, 4, count)."""
+    """Return the centres of quadrilaterals whose `corners` have the shape (3, 4, count)."""
     return normalize_vectors(corners[:, 0] + corners[:, 1] + corners[:, 2] + corners[:, 3])
 
 
 def compute_edges(corners: FloatArray) -> FloatArray:
-    """Returns the vector from each corner of a quadrilateral to the next. Axis 1 has the four corners."""
+    """Return the vector from each corner of a quadrilateral to the next. Axis 1 has the four corners."""
     return corners.take((1, 2, 3, 0), axis=1) - corners

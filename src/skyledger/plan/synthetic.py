@@ -47,7 +47,7 @@ def generate_exposures(config: SyntheticExposures) -> Exposures:
 def _generate_dithers(
     field: DeepField, count: int, random: np.random.Generator
 ) -> tuple[FloatArray, FloatArray]:
-    """Draws (ra, dec) uniformly from a disc around the field's centre."""
+    """Draw (ra, dec) uniformly from a disc around the field's centre."""
     radius = _DITHER_RADIUS * np.sqrt(random.random(count))
     angle = random.uniform(0, math.tau, count)
     offsets = np.array([radius * np.cos(angle), radius * np.sin(angle), np.ones(count)])

@@ -33,7 +33,7 @@ class LinkTraffic(msgspec.Struct):
 def predict_workload(
     graph: BlockGraph, pipeline: PipelineSpec, shares: Mapping[str, float], sizes: OutputSizes
 ) -> tuple[dict[str, SiteWorkload], dict[str, LinkTraffic]]:
-    """Returns the workload by site, and the traffic by "source>target"."""
+    """Return the workload by site, and the traffic by "source>target"."""
     owners = assign_blocks(graph, shares)
     sites = {site: _count_jobs(graph, owners, shares, site) for site in shares}
     for site in sites.values():

@@ -16,8 +16,9 @@ from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, Pipeline, Stage
 from skyledger.plan.arrays import IntArray
 from skyledger.system.clock import get_time
+from skyledger.worker.failures import OutputError
 from skyledger.worker.leases import LeaseState
-from skyledger.worker.results import OutputError, ResultConverter, Results, parse_batch_result
+from skyledger.worker.results import ResultConverter, Results, parse_batch_result
 
 logger = logging.getLogger(__name__)
 

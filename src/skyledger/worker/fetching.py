@@ -126,7 +126,7 @@ class InputFetcher:
                 write_part, *await retry_read(pack.block, partial(self._stores.read_ranges, [part]))
             )
         if digest.digest() != expected_digest:
-            raise _describe_mismatch(pack, offset)
+            raise _build_mismatch_error(pack, offset)
 
 
 def _plan_reads(packs: Sequence[FileRef], locations: OutputColumns) -> tuple[IntArray, list[_Chunk]]:
@@ -174,11 +174,11 @@ def _extract_values(
     digests, expected = hash_ranges(data, offsets), locations.sha256.take(chunk.images)
     if digests.tobytes() != expected.tobytes():
         image = chunk.images[(digests != expected).argmax()]
-        raise _describe_mismatch(packs[locations.pack_index[image]], locations.offset[image])
+        raise _build_mismatch_error(packs[locations.pack_index[image]], locations.offset[image])
     return data
 
 
-def _describe_mismatch(pack: FileRef, offset: int) -> UnreadableInputError:
+def _build_mismatch_error(pack: FileRef, offset: int) -> UnreadableInputError:
     return UnreadableInputError(
         pack.block, f"the value at offset {offset} of {pack} does not match its SHA-256"
     )

@@ -9,7 +9,7 @@ from skyledger.formats.digests import compute_input_digests
 from skyledger.formats.manifest import OutputLocations
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.inputs import InputColumn, InputTable, PatchInputs
-from skyledger.pipeline.rows import ExposureRows
+from skyledger.pipeline.rows import RowColumn
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.healpix import compute_centers
@@ -85,7 +85,7 @@ class LeasePreparer:
             site=self._site,
             attempt=lease.grant.attempt,
             parameters=lease.pipeline.parameters,
-            row=ExposureRows(self._expander.get_exposure_row, exposure_index, detector),
+            row=RowColumn(self._expander.get_exposure_row, exposure_index, detector),
         )
 
     def _describe_patches(
@@ -104,7 +104,7 @@ class LeasePreparer:
         lease.provenance = {"patch": patches, "input_count": input_count, "input_digest": input_digest}
 
         exposures, exposure_index = plan.exposures, shard.exposure_index[images]
-        band = np.array(exposures.band_names).take(exposures.band_codes[exposure_index])
+        band = exposures.get_bands(exposure_index)
         table = InputTable(exposures.ids[exposure_index], shard.detector[images], band, columns)
         groups = np.split(edges, offsets[1:-1])
         if locations.is_excluded.any():

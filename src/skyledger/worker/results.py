@@ -1,6 +1,5 @@
 """Validates what a pipeline returned, and converts it to columns of bytes."""
 
-import traceback
 from array import array
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -17,22 +16,7 @@ from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
-from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
-from skyledger.system.text import truncate_text
-
-MAX_CAUSE_LENGTH = 400
-
-
-class OutputError(Exception):
-    """A pipeline function returned something other than its stage's outputs."""
-
-
-class ProcessError(Exception):
-    """An attempt failed in a child process. The first line of `message` is the cause."""
-
-    def __init__(self, message: str, log: str = "") -> None:
-        super().__init__(message)
-        self.log = log
+from skyledger.worker.failures import OutputError, ProcessError, format_failure
 
 
 class ByteColumn(NamedTuple):
@@ -60,20 +44,6 @@ class Results:
             self.failures[row], self.log = format_failure(str(error)), error.log
         else:
             self.failures[row] = format_failure(error)
-
-
-def format_failure(error: object) -> str:
-    """Return the cause on one line, followed by as much of the end of the traceback as fits."""
-    if isinstance(error, BaseException):
-        summary = traceback.TracebackException.from_exception(error)
-        cause = f"{type(error).__name__}: {summary}"
-        has_traceback = error.__traceback__ is not None and not isinstance(error, OutputError)
-        details = "".join(summary.format()) if has_traceback else ""
-    else:
-        cause, _, details = str(error).partition("\n")
-    cause = " ".join(cause[:MAX_CAUSE_LENGTH].split())
-    message = f"{cause}\n{details[len(cause) + 1 - MAX_FAILURE_MESSAGE_LENGTH :]}".rstrip()
-    return truncate_text(message, MAX_FAILURE_MESSAGE_LENGTH)
 
 
 @dataclass(frozen=True, slots=True)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 Seeds = NDArray[np.uint64]
 
-_GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)
+_GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)  # SplitMix64's increment.
 _STREAM_BITS = 40
 
 

@@ -26,7 +26,7 @@ def load_camera(config: CameraConfig) -> Camera:
 
 
 def read_camera_table(path: Path, config: CameraConfig) -> Camera:
-    """Orders detectors by their names if all are integers, and otherwise by first appearance."""
+    """Order detectors by their names if all are integers, and otherwise by first appearance."""
     table = read_table(path, _COLUMN_NAMES)
     detector, x, y = (_get_column(table, name) for name in _COLUMN_NAMES)
     rows_by_name: dict[str, list[int]] = {}
@@ -48,7 +48,7 @@ def _get_column(table: Table, name: str) -> Column:
 
 
 def _parse_offsets(table: Table, x: Column, y: Column, angle_unit: str | None) -> FloatArray:
-    """Returns each row's (x, y) in radians."""
+    """Return each row's (x, y) in radians."""
     offsets: FloatArray = np.array(
         [table.parse_column(x, parse_number), table.parse_column(y, parse_number)]
     ).T
@@ -67,7 +67,7 @@ def _parse_offsets(table: Table, x: Column, y: Column, angle_unit: str | None) -
 
 
 def _sort_corners(path: Path, name: str, corners: FloatArray) -> FloatArray:
-    """Returns the corners in counterclockwise order."""
+    """Return the corners in counterclockwise order."""
     if len(corners) != 4:
         raise InputError(f"{path}: detector {name} has {len(corners)} rows; expected 4 corners")
     x, y = (corners - corners.mean(axis=0)).T

@@ -24,12 +24,12 @@ _NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "-", "--"))
 
 
 def normalize_name(name: str) -> str:
-    """Drops letter case, punctuation and a unit suffix, so that "Field RA (deg)" matches "fieldRA"."""
+    """Drop letter case, punctuation and a unit suffix, so that "Field RA (deg)" matches "fieldRA"."""
     return re.sub(r"[\W_]+", "", _UNIT_SUFFIX.sub("", name.strip())).casefold()
 
 
 def parse_number(value: Any) -> float:
-    """Parses a finite number. Text may have a decimal comma."""
+    """Parse a finite number. Text may have a decimal comma."""
     try:
         number = float(value.replace(",", ".") if isinstance(value, str) else value)
     except (TypeError, ValueError):
@@ -74,7 +74,7 @@ class Table:
     def parse_column(
         self, column: Column, parse_value: Callable[[Any], ValueT], default: ValueT | None = None
     ) -> list[ValueT]:
-        """Applies `parse_value`, which may raise ValueError. Nulls are errors without a `default`."""
+        """Apply `parse_value`, which may raise ValueError. Nulls are errors without a `default`."""
         parsed = []
         for row, value in enumerate(map(clean_value, column.values)):
             try:
@@ -89,7 +89,7 @@ class Table:
 
 
 def clean_value(value: Any) -> Any:
-    """Strips text, and maps every representation of a missing value to None."""
+    """Strip text, and map every representation of a missing value to None."""
     if isinstance(value, float):
         return None if math.isnan(value) else value
     if isinstance(value, bytes):

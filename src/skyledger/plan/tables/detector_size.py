@@ -12,7 +12,7 @@ from skyledger.system.errors import InputError
 
 
 def infer_detector_size(table: Table, id_column: Column, exposures: Exposures) -> tuple[float, float] | None:
-    """Returns the width and height in degrees that enclose every row's image, if each row is one image."""
+    """Return the width and height in degrees that enclose every row's image, if each row is one image."""
     names: tuple[str, ...]
     size_deg = (0.0, 0.0)
     if id_column in table.find_columns(selection.DETECTOR_ID_NAMES):
@@ -41,13 +41,13 @@ def _find_maximum(table: Table, column: Column) -> float:
 
 
 def _parse_polygon(value: Any) -> list[float]:
-    """Returns the coordinates of an STC-S polygon, and nothing for any other region."""
+    """Return the coordinates of an STC-S polygon, and nothing for any other region."""
     words = str(value).lower().split()
     return list(map(parse_number, words[2:])) if words[:2] == ["polygon", "icrs"] else []
 
 
 def _measure_region_side(table: Table, exposures: Exposures) -> float:
-    """Returns the side in degrees of a centred square that encloses every `s_region` polygon, or 0."""
+    """Return the side in degrees of a centred square that encloses every `s_region` polygon, or 0."""
     vertices = [
         (row, ra, dec)
         for column in table.find_columns([selection.REGION_NAME])

@@ -88,9 +88,8 @@ def read_exposure_table(
         column.name: convert_to_scalars(table, column)
         for column in selection.read_kept_columns(table, config)
     }
-    kept_rows = find_distinct_rows(table, row_ids, kept, "omit that column from exposures.keep_columns")[
-        :, None
-    ]
+    remedy = "omit that column from exposures.keep_columns"
+    kept_rows = find_distinct_rows(table, row_ids, kept, remedy)[:, None]
     if "detector" in columns and camera.detector_count > 1:
         kept_rows = find_detector_rows(table, exposures.ids, columns["detector"], camera)
     names = {key: column.name for key, column in columns.items()}
@@ -103,7 +102,7 @@ def read_exposure_table(
 def _parse_exposures(
     table: Table, columns: dict[str, Column], units: dict[str, str], config: ExposuresConfig
 ) -> Exposures:
-    """Returns the rows in file order."""
+    """Return the rows in file order."""
     nulls = Column("", [None] * table.row_count)
     ra, dec, rotation = (
         parse_angles(table, key, columns.get(key, nulls), units.get(key, "deg")) for key in _ANGLE_KEYS

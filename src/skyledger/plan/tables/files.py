@@ -36,7 +36,7 @@ class _Request:
 def read_table(
     path: Path, column_names: Iterable[str], sqlite_table: str | None = None, *, read_all: bool = False
 ) -> Table:
-    """Reads those of `column_names` that the file has, or all. The file's content determines its format."""
+    """Read those of `column_names` that the file has, or all. The file's content determines its format."""
     request = _Request(frozenset(map(normalize_name, column_names)), read_all)
     try:
         with path.open("rb") as file:
@@ -127,7 +127,7 @@ def _quote_identifier(name: str) -> str:
 
 
 def _read_delimited_text(path: Path, request: _Request) -> Table:
-    """Skips the lines above the header. The first row below it may hold units, as in VizieR's tables."""
+    """Skip the lines above the header. The first row below it may hold units, as in VizieR's tables."""
     with path.open(encoding="utf-8-sig", newline="") as file:
         header_line, delimiter, names = _find_header(itertools.islice(file, _MAX_HEADER_LINE), request)
         if not names:
@@ -177,7 +177,7 @@ def _is_unit_row(fields: list[str]) -> bool:
 
 
 def _find_header(lines: Iterable[str], request: _Request) -> tuple[int, str, list[str]]:
-    """Returns the line number, delimiter and names of the first line with the most requested names.
+    """Return the line number, delimiter and names of the first line with the most requested names.
 
     A space is the delimiter only if no other one matches two names, since a title can contain names too.
     """

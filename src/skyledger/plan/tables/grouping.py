@@ -16,7 +16,7 @@ from skyledger.system.errors import InputError
 def find_distinct_rows(
     table: Table, ids: NDArray[Any], columns: Mapping[str, NDArray[Any] | Sequence[Any]], remedy: str
 ) -> IntArray:
-    """Returns the first row of each id, by ascending id. Rows with the same id must agree in `columns`."""
+    """Return the first row of each id, by ascending id. Rows with the same id must agree in `columns`."""
     _, first_rows, labels = np.unique(ids, return_index=True, return_inverse=True)
     if len(first_rows) == len(ids):
         return first_rows
@@ -34,13 +34,13 @@ def find_distinct_rows(
 
 
 def combine_ids(exposure_ids: NDArray[Any], detectors: NDArray[Any]) -> NDArray[np.str_]:
-    """Returns "EXPOSURE/DETECTOR" for each row."""
+    """Return "EXPOSURE/DETECTOR" for each row."""
     pairs = zip(exposure_ids.tolist(), detectors.tolist(), strict=True)
     return np.array([f"{exposure_id}/{detector}" for exposure_id, detector in pairs])
 
 
 def find_detector_rows(table: Table, ids: NDArray[Any], column: Column, camera: Camera) -> IntArray:
-    """Returns the row of each image, with the shape (exposure, detector)."""
+    """Return the row of each image, with the shape (exposure, detector)."""
     indexes = {parse_id(name): index for index, name in enumerate(camera.detector_names)}
     if not any(isinstance(name, int) for name in indexes):
         indexes |= {index: index for index in range(camera.detector_count)}

@@ -12,7 +12,7 @@ from skyledger.plan.tables.columns import Column, Table
 def parse_site_sets(
     table: Table, column: Column, rule: ReadabilityRule, shares: Mapping[str, float]
 ) -> list[tuple[str, ...]]:
-    """Returns the sorted sites that can read each row's raw image."""
+    """Return the sorted sites that can read each row's raw image."""
     find_sites = partial(_match_rule, rule) if rule.values or rule.prefixes else _split_site_names
     resolve_sites = cache(partial(_resolve_sites, shares))
 

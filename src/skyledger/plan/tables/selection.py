@@ -60,7 +60,7 @@ def choose_column(table: Table, key: str, config: ExposuresConfig) -> Column | N
 
 
 def get_named_column(table: Table, name: str, key: str) -> Column:
-    """Returns the column that `exposures.KEY` names."""
+    """Return the column that `exposures.KEY` names."""
     matches = table.find_columns([name])
     if not matches:
         raise InputError(
@@ -70,7 +70,7 @@ def get_named_column(table: Table, name: str, key: str) -> Column:
 
 
 def read_kept_columns(table: Table, config: ExposuresConfig) -> list[Column]:
-    """Returns the columns of `keep_columns`. The default of all is read only after its size is checked."""
+    """Return the columns of `keep_columns`. The default of all is read only after its size is checked."""
     names = config.keep_columns
     if names is None:
         names = tuple(name for name in table.names if name not in _INDEX_NAMES)

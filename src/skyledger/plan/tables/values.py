@@ -28,7 +28,7 @@ _MJD_EPOCH = datetime(1858, 11, 17, tzinfo=UTC)
 
 
 def find_angle_unit(column: Column) -> str | None:
-    """Returns the unit that the column's values, metadata or name state, if any."""
+    """Return the unit that the column's values, metadata or name state, if any."""
     if _SEXAGESIMAL.fullmatch(str(clean_value(column.values[0]))):
         return "sexagesimal"
     if column.unit in DEGREES_PER_UNIT:
@@ -37,7 +37,7 @@ def find_angle_unit(column: Column) -> str | None:
 
 
 def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[np.float64]:
-    """Returns degrees. `key` is "ra", "dec" or "rotation"; only the last may have missing values."""
+    """Return degrees. `key` is "ra", "dec" or "rotation"; only the last may have missing values."""
     parse_value = partial(_parse_angle, key, DEGREES_PER_UNIT.get(column.unit, DEGREES_PER_UNIT.get(unit, 1)))
     return np.array(table.parse_column(column, parse_value, 0.0 if key == "rotation" else None))
 
@@ -58,7 +58,7 @@ def _parse_angle(key: str, degrees_per_unit: float, value: Any) -> float:
 
 
 def parse_mjd(value: Any) -> float:
-    """Accepts a modified Julian date, a timestamp or ISO 8601 text. The default time zone is UTC."""
+    """Accept a modified Julian date, a timestamp or ISO 8601 text. The default time zone is UTC."""
     if isinstance(value, str) and re.match(r"\d{4}-\d\d-", value):
         value = datetime.fromisoformat(value)
     if isinstance(value, datetime):
@@ -70,7 +70,7 @@ def parse_mjd(value: Any) -> float:
 
 
 def parse_ids(table: Table, column: Column) -> NDArray[Any]:
-    """Returns int64 if every id is an integer, and otherwise text."""
+    """Return int64 if every id is an integer, and otherwise text."""
     ids = table.parse_column(column, parse_id)
     if all(isinstance(value, int) for value in ids):
         return np.array(ids, np.int64)
@@ -89,7 +89,7 @@ def parse_id(value: Any) -> int | str:
 
 
 def convert_to_scalars(table: Table, column: Column) -> Sequence[Any]:
-    """Returns values that JSON can represent. A text file's column is numeric only if all its values are."""
+    """Return values that JSON can represent. A text file's column is numeric only if all its values are."""
     if not table.delimiter:
         return [_convert_to_scalar(value) for value in column.values]
     texts = [clean_value(value) for value in column.values]

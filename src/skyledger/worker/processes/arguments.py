@@ -10,7 +10,7 @@ import msgspec
 from skyledger.config.command import expand_placeholders, list_placeholders
 from skyledger.pipeline import ImageJob, PatchJob
 from skyledger.pipeline.loader import CommandStage
-from skyledger.worker.results import ProcessError
+from skyledger.worker.failures import ProcessError
 
 # Programs read an argument that starts with one of these as an option, or as a file of more arguments.
 _OPTION_PREFIXES = ("-", "@")

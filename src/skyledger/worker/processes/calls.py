@@ -6,10 +6,10 @@ from skyledger.pipeline import ExcludeJob
 from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.worker.calls import Call, JobGroup, ResultsCallback
+from skyledger.worker.failures import ProcessError
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.processes.commands import run_command
 from skyledger.worker.processes.functions import FunctionPool
-from skyledger.worker.results import ProcessError
 
 
 class ProcessCall(Call):

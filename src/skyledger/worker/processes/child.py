@@ -14,9 +14,9 @@ from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from skyledger.worker.failures import ProcessError
 from skyledger.worker.processes import supervisor
 from skyledger.worker.processes.logs import LogCapture
-from skyledger.worker.results import ProcessError
 
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
 

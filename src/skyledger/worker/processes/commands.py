@@ -16,9 +16,10 @@ from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_files import read_catalog
 from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.pipeline.loader import CommandStage
+from skyledger.worker.failures import OutputError, ProcessError
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.child import ChildProcess, describe_exit, open_child
-from skyledger.worker.results import OutputError, ProcessError, ResultConverter, Results
+from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
 

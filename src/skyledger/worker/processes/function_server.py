@@ -16,7 +16,8 @@ import numpy as np
 
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
-from skyledger.worker.results import ProcessError, ResultConverter, Results, format_failure
+from skyledger.worker.failures import ProcessError, format_failure
+from skyledger.worker.results import ResultConverter, Results
 
 REQUEST_NAME = "request.pickle"
 REPLY_NAME = "reply.pickle"

@@ -11,9 +11,10 @@ from dataclasses import dataclass
 
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import FunctionStage
+from skyledger.worker.failures import ProcessError
 from skyledger.worker.processes import function_server
 from skyledger.worker.processes.child import ChildProcess, describe_exit, open_child
-from skyledger.worker.results import ProcessError, Results
+from skyledger.worker.results import Results
 
 IMPORT_TIMEOUT_S = 600.0
 # The child has the worker's `sys.path`, so it imports the files whose digest the worker verifies.

@@ -1,0 +1,34 @@
+"""The errors that fail an attempt, and the message that reports one."""
+
+import traceback
+
+from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
+from skyledger.system.text import truncate_text
+
+MAX_CAUSE_LENGTH = 400
+
+
+class OutputError(Exception):
+    """A pipeline function returned something other than its stage's outputs."""
+
+
+class ProcessError(Exception):
+    """An attempt failed in a child process. The first line of `message` is the cause."""
+
+    def __init__(self, message: str, log: str = "") -> None:
+        super().__init__(message)
+        self.log = log
+
+
+def format_failure(error: object) -> str:
+    """Return the cause on one line, followed by as much of the end of the traceback as fits."""
+    if isinstance(error, BaseException):
+        summary = traceback.TracebackException.from_exception(error)
+        cause = f"{type(error).__name__}: {summary}"
+        has_traceback = error.__traceback__ is not None and not isinstance(error, OutputError)
+        details = "".join(summary.format()) if has_traceback else ""
+    else:
+        cause, _, details = str(error).partition("\n")
+    cause = " ".join(cause[:MAX_CAUSE_LENGTH].split())
+    message = f"{cause}\n{details[len(cause) + 1 - MAX_FAILURE_MESSAGE_LENGTH :]}".rstrip()
+    return truncate_text(message, MAX_FAILURE_MESSAGE_LENGTH)
