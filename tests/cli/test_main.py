@@ -50,6 +50,22 @@ def test_error_becomes_a_message_and_an_exit_code(run_command, monkeypatch, erro
     assert json.loads(run_command("cluster", "init", "--json").stdout) == {"error": str(error), **expected}
 
 
+def test_control_characters_in_an_error_are_escaped(run_command, tmp_path):
+    result = run_command("status", "--cluster", tmp_path / "\x1b[2J")
+    assert result.stderr == f"error: {tmp_path}/\\x1b[2J: No such file or directory\n"
+
+
+def test_argument_that_is_not_utf8_is_bad_input(run_command, tmp_path):
+    result = run_command("status", "--cluster", tmp_path / "\udcff", "--json")
+    assert result.exit_code == 2 and "not valid UTF-8" in json.loads(result.stdout)["error"]
+
+
+def test_data_directory_that_cannot_be_created_is_bad_input(run_command, cluster_path):
+    options = ("--cluster", cluster_path, "--data-directory", cluster_path / "data")
+    result = run_command("node", "store", "--name", "lyra-store-0", *options)
+    assert result.exit_code == 2 and "--data-directory: cannot create" in result.stderr
+
+
 def test_only_the_module_of_the_command_is_imported():
     code = "import sys, skyledger.cli.main as main; main.build_app('node'); print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()

@@ -50,3 +50,15 @@ def test_failed_verification_exits_with_1(run_command, release_copy, name):
 def test_bad_verify_arguments_exit_with_2(run_command, intact_release):
     assert run_command("verify", intact_release / "absent")[0] == 2
     assert run_command("verify", intact_release, "--root-digest", "abc")[0] == 2
+
+
+def test_problems_escape_the_paths_in_sha256sums(run_command, release_copy):
+    with (release_copy / "SHA256SUMS").open("ab") as file:
+        file.write(b"0" * 64 + b"  \x1b[2J\xff\n")
+    assert r"\x1b[2J\udcff" in run_command("verify", release_copy)[1]
+    assert len(run_command("verify", release_copy, "--json")[1]["problems"]) == 1
+
+
+def test_trace_refuses_the_release_of_another_campaign(run_command, intact_release):
+    arguments = ("trace", "--release", intact_release, "--exposure", 11, "--campaign")
+    assert [run_command(*arguments, name)[0] for name in ("dr1", "dr2")] == [0, 2]

@@ -62,6 +62,9 @@ async def test_every_done_jobs_output_is_readable_in_a_blocked_campaign(cluster:
             assert len(file.getvalue()) == output.record.size > 0
             states.add(output.state)
     assert states == {"accepted", "provisional"}
+    with pytest.raises(SkyledgerError, match="no campaign unknown") as raised:
+        await find_output(client, "unknown", key, "image")
+    assert raised.value.exit_code == 2
     with pytest.raises(SkyledgerError, match="SHA-256"):
         await copy_output(client, output._replace(record=replace(output.record, sha256=bytes(32))), file)
 

@@ -8,6 +8,7 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     ClusterOption,
     JsonOption,
+    SiteOption,
     open_operator_network,
     print_json,
     run_coroutine,
@@ -26,6 +27,7 @@ def replace_node(
         bool, typer.Option("--decommissioned", help="Confirm that the old machine can never run NODE again.")
     ] = False,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Give a node's name to a new machine, which starts blank and catches up."""
@@ -39,7 +41,7 @@ def replace_node(
         )
 
     async def check_old_machine() -> None:
-        async with open_operator_network(cluster, cluster_path.parent, None) as network:
+        async with open_operator_network(cluster, cluster_path.parent, site) as network:
             await check_node_is_down(network, node)
 
     if is_changed := (host, port) != (node.host, node.port):

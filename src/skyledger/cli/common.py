@@ -3,9 +3,10 @@
 import contextlib
 import os
 import re
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TextIO, TypeVar
 
 import msgspec
 import typer
@@ -21,6 +22,7 @@ ResultT = TypeVar("ResultT")
 
 DEFAULT_CLUSTER_PATH = Path("cluster.toml")
 DEFAULT_HOST = "127.0.0.1"
+_CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
 CampaignOption = Annotated[str | None, typer.Option("--campaign", help="Campaign name. Default: the latest.")]
@@ -56,9 +58,13 @@ def create_directory(option: str, directory: Path) -> Path:
     return directory.resolve()
 
 
-def print_text(text: str) -> None:
-    """Escape control characters, so that a pipeline's messages cannot control the terminal."""
-    print(re.sub(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]", lambda match: repr(match[0])[1:-1], text))
+def print_text(text: str, file: TextIO | None = None) -> None:
+    """Escape control characters, so that text from a pipeline or a release cannot control the terminal."""
+    print(_CONTROL_CHARACTER.sub(lambda match: repr(match[0])[1:-1], text), file=file, flush=True)
+
+
+def print_diagnostic(text: str) -> None:
+    print_text(text, sys.stderr)
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:

@@ -3,8 +3,6 @@
 import contextlib
 from functools import partial
 
-import typer
-
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     DEFAULT_HOST,
@@ -14,6 +12,7 @@ from skyledger.cli.common import (
     PortOption,
     SiteOption,
     print_json,
+    print_text,
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
@@ -42,4 +41,4 @@ def _print_url(site: str, as_json: bool, url: str) -> None:
     if as_json:
         print_json({"site": site, "url": url, "metrics_url": f"{url}metrics"})
     else:
-        typer.echo(f"Dashboard of {site}: {url}")
+        print_text(f"Dashboard of {site}: {url}")

@@ -10,8 +10,8 @@ from typing import Annotated
 
 import typer
 
-from skyledger.cli.common import print_json
-from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
+from skyledger.cli.common import print_diagnostic, print_json
+from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
 from skyledger.system.version import compute_build_id
 
 # The "module:function" of each command. A command starts quickly because only its own module is imported.
@@ -71,13 +71,23 @@ def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else list(arguments)
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing numpy starts a thread per core.
     try:
+        _check_encoding(arguments)
         with _suspend_garbage_collection() if _is_short_lived(arguments) else contextlib.nullcontext():
             build_app(*arguments[:2])(arguments, prog_name="skyledger")
     except SkyledgerError as error:
-        print(f"error: {error}", file=sys.stderr)
+        print_diagnostic(f"error: {error}")
         if "--json" in arguments:
             print_json(_describe_error(error))
         sys.exit(error.exit_code)
+
+
+def _check_encoding(arguments: list[str]) -> None:
+    """Arguments end up in messages and in JSON, which are UTF-8."""
+    for argument in arguments:
+        try:
+            argument.encode()
+        except UnicodeEncodeError as error:
+            raise InputError(f"the argument {os.fsencode(argument)!r} is not valid UTF-8") from error
 
 
 def _is_short_lived(arguments: list[str]) -> bool:

@@ -18,6 +18,7 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     ClusterOption,
     JsonOption,
+    create_directory,
     print_json,
     run_coroutine,
 )
@@ -56,7 +57,8 @@ def serve_registry(
     cluster = load_cluster(cluster_path)
     node = _find_node(cluster, name, Role.REGISTRY)
     disk = _open_disk(cluster_path, name, data_directory)
-    runtime_disk = LocalDisk(runtime_directory or _create_runtime_directory(node))
+    runtime_directory = runtime_directory or _create_runtime_directory(node)
+    runtime_disk = LocalDisk(create_directory("--runtime-directory", runtime_directory))
     seed = read_seed(cluster_path.parent / SEED_DIRECTORY / name)
 
     async def run_node(network: Network) -> None:
@@ -97,7 +99,7 @@ def serve_worker(
     name: Annotated[
         str | None, typer.Option(help="Recorded in provenance. Default: SITE-worker-HOSTNAME.")
     ] = None,
-    slots: Annotated[int, typer.Option(min=1, help="The number of concurrent jobs.")] = 1,
+    slot_count: Annotated[int, typer.Option("--slots", min=1, help="The number of concurrent jobs.")] = 1,
     core: Annotated[int | None, typer.Option(help="Run on this CPU core only. Default: on any.")] = None,
     pipeline_path: Annotated[
         Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")
@@ -134,7 +136,7 @@ def serve_worker(
             cluster,
             network,
             Random(),
-            slots,
+            slot_count,
             drain=drain,
             pipeline_path=pipeline_path,
             home_store=home_store,
@@ -151,7 +153,9 @@ def _find_node(cluster: ClusterConfig, name: str, role: Role) -> Node:
 
 
 def _open_disk(cluster_path: Path, name: str, data_directory: Path | None) -> LocalDisk:
-    return LocalDisk(data_directory or cluster_path.parent / "data" / name)
+    return LocalDisk(
+        create_directory("--data-directory", data_directory or cluster_path.parent / "data" / name)
+    )
 
 
 def _create_runtime_directory(node: Node) -> Path:

@@ -2,14 +2,21 @@
 
 import contextlib
 import re
-import sys
 import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from skyledger.cli.common import DEFAULT_CLUSTER_PATH, ClusterOption, JsonOption, create_directory, print_json
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    ClusterOption,
+    JsonOption,
+    create_directory,
+    print_diagnostic,
+    print_json,
+    print_text,
+)
 from skyledger.config.cluster import Role, load_cluster
 from skyledger.deploy.pilots import PilotPool, PoolStatus
 from skyledger.deploy.slurm import MAX_SIGNAL_ADVANCE_S, PilotSettings, SlurmError, SlurmQueue
@@ -63,9 +70,8 @@ def run_slurm_pilots(
         sbatch_options=sbatch_options or (),
     )
     pool = PilotPool(SlurmQueue(settings), pilot_count, drain_s)
-    status = pool.reconcile_queue(
-        time.monotonic()
-    )  # A failure now is probably a wrong option, so it is fatal.
+    # A failure now is probably a wrong option, so it is fatal.
+    status = pool.reconcile_queue(time.monotonic())
     _print_status(status, as_json)
     if not once:
         with contextlib.suppress(KeyboardInterrupt):
@@ -80,7 +86,7 @@ def _poll_queue(
         try:
             previous_status, status = status, pool.reconcile_queue(time.monotonic())
         except SlurmError as error:
-            print(f"warning: {error}", file=sys.stderr)
+            print_diagnostic(f"warning: {error}")
             continue
         if status != previous_status:
             _print_status(status, as_json)
@@ -95,4 +101,4 @@ def _print_status(status: PoolStatus, as_json: bool) -> None:
         line += f"; {len(status.failed)} failed at the start: see the log of job {status.failed[0]}"
     if status.is_backing_off:
         line += "; submitting one pilot at a time, with backoff"
-    print(f"{time.strftime('%F %T')} {line}", flush=True)
+    print_text(f"{time.strftime('%F %T')} {line}")

@@ -14,7 +14,9 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     SiteOption,
+    print_diagnostic,
     print_json,
+    print_text,
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
@@ -68,7 +70,7 @@ def run_publish(
 
     async def publish_campaign(client: OperatorClient) -> Release:
         if wait:
-            return await publish_when_complete(client, campaign, _print_diagnostic, timeout_s)
+            return await publish_when_complete(client, campaign, print_diagnostic, timeout_s)
         return await publish_release(client, campaign)
 
     release = run_as_operator(cluster_path, site, publish_campaign)
@@ -109,7 +111,7 @@ def run_cluster_verify(
         nonlocal printed_at_s
         if progress.elapsed_s >= printed_at_s + PROGRESS_INTERVAL_S:
             printed_at_s = progress.elapsed_s
-            _print_diagnostic(_format_progress(progress))
+            print_diagnostic(_format_progress(progress))
 
     verify_campaign = partial(
         verify_stored_release, campaign=campaign, root_digest=root_digest, report_progress=print_progress
@@ -142,15 +144,11 @@ def run_verify(
         raise typer.Exit(1)
 
 
-def _print_diagnostic(message: str) -> None:
-    typer.echo(message, err=True)
-
-
 def _print_report(report: VerificationReport) -> None:
     if report.summary is not None:
         print(f"Verified {_format_summary(report.summary)}")
     else:
-        print(*report.problems[:MAX_PRINTED_PROBLEMS], sep="\n")
+        print_text("\n".join(report.problems[:MAX_PRINTED_PROBLEMS]))
         print(f"Verification failed. Problems found: {len(report.problems):,}")
 
 

@@ -21,6 +21,7 @@ from skyledger.cli.common import (
     SiteOption,
     open_operator,
     print_json,
+    print_text,
 )
 from skyledger.net.http import create_listeners, open_http_server
 from skyledger.release.serve.processes import run_processes
@@ -92,8 +93,8 @@ async def _open_releases(
 
 
 def _print_urls(urls: ServerUrls) -> None:
-    typer.echo(f"Serving {len(urls.releases)} release(s) at {urls.url}")
+    print_text(f"Serving {len(urls.releases)} release(s) at {urls.url}")
     for release in urls.releases:
-        typer.echo(
+        print_text(
             "{campaign}\n  HATS:        {hats_url}\n  cone search: {cone_search_url}".format(**release)
         )

@@ -1,7 +1,6 @@
 """`skyledger site drain`, `fence` and `resume`."""
 
 import asyncio
-import sys
 from typing import Annotated
 
 import msgspec
@@ -13,6 +12,7 @@ from skyledger.cli.common import (
     JsonOption,
     ReasonOption,
     SiteOption,
+    print_diagnostic,
     print_json,
     run_as_operator,
 )
@@ -110,7 +110,7 @@ async def _wait_until_drained(client: OperatorClient) -> SiteStatus:
             )
         if site.drain_blockers != reported_blockers:
             reported_blockers = site.drain_blockers
-            print(f"draining {client.site}: {'; '.join(reported_blockers)}", file=sys.stderr)
+            print_diagnostic(f"draining {client.site}: {'; '.join(reported_blockers)}")
         await asyncio.sleep(WATCH_INTERVAL_S)
 
 

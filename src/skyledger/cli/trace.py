@@ -18,6 +18,7 @@ from skyledger.cli.common import (
     JsonOption,
     PatchOption,
     SiteOption,
+    print_diagnostic,
     print_json,
     print_text,
     run_as_operator,
@@ -69,6 +70,8 @@ def show_trace(
     page = Page(min(offset, sys.maxsize), min(limit, sys.maxsize) or None)
 
     async def print_trace(tracer: Tracer) -> None:
+        if campaign not in (None, tracer.campaign):
+            raise InputError(f"--campaign is {campaign!r}, but the release is of {tracer.campaign!r}")
         if object_id is not None:
             trace = await tracer.trace_object(object_id, page)
         elif patch is not None:
@@ -97,9 +100,7 @@ def show_trace(
 
 def _check_reachable(jobs: list[TracedImage | TracedPatch]) -> None:
     if count := sum(job.state == "unreachable" for job in jobs):
-        typer.echo(
-            f"error: the trace is incomplete: no reachable store has the rows of {count} jobs", err=True
-        )
+        print_diagnostic(f"error: the trace is incomplete: no reachable store has the rows of {count} jobs")
         raise typer.Exit(1)
 
 

@@ -30,6 +30,12 @@ COMMAND_TIMEOUT_S = 24 * 3600.0  # Publication rereads the release. Keepalives d
 LEADER_TIMEOUT_S = 10.0
 
 
+class UnknownCampaignError(RpcError):
+    """Bad input to a command. A caller that waits may retry, because the site can be behind the ledger."""
+
+    exit_code = InputError.exit_code
+
+
 def get_operator_name() -> str:
     """Return the name for the audit log."""
     try:
@@ -80,6 +86,8 @@ class OperatorClient:
         except RpcError as error:
             if error.code == ErrorCode.INVALID:
                 raise InputError(str(error)) from error
+            if error.code == ErrorCode.NOT_FOUND:
+                raise UnknownCampaignError(error.code, str(error)) from error
             raise
 
     async def submit_campaign(self, config: CampaignConfig, plan: "Plan") -> None:

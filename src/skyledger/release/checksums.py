@@ -59,6 +59,8 @@ def read_checksums(directory: Path) -> dict[str, bytes]:
             match = _CHECKSUM_LINE.fullmatch(line)
             if match is None or (path := os.fsdecode(match[2])) in checksums:
                 raise ValueError(f"{CHECKSUMS_PATH}: line {number} is malformed or repeats a path")
+            if not path.isprintable():
+                raise ValueError(f"{CHECKSUMS_PATH}: {path!r} in line {number} is not a valid file name")
             checksums[path] = bytes.fromhex(match[1].decode())
     return checksums
 
