@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import socket
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
@@ -26,12 +25,12 @@ from skyledger.cli.common import (
 from skyledger.net.http import create_listeners, open_http_server
 from skyledger.release.serve.processes import run_processes
 from skyledger.system.logs import configure_logging
-from skyledger.system.process import tune_process
+from skyledger.system.process import count_cores, tune_process
 
 if TYPE_CHECKING:
     from skyledger.release.serve.catalog import ReleaseFiles
 
-DEFAULT_PROCESS_COUNT = min(4, len(os.sched_getaffinity(0)))
+DEFAULT_PROCESS_COUNT = min(4, count_cores())
 
 
 class ServerUrls(msgspec.Struct):

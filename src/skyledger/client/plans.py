@@ -29,10 +29,15 @@ class PlanOwner(Protocol):
 async def load_plan(client: OperatorClient, spec: PlanOwner) -> Plan:
     plan = await asyncio.to_thread(_read_cached_plan, spec.plan.digest)
     if plan is None:
-        contents = await client.stores.read_file(spec.plan, list(client.cluster.sites))
-        plan = await asyncio.to_thread(decode_plan, contents)
+        plan = await read_plan(client, spec)
         await asyncio.to_thread(_write_cached_plan, spec.plan.digest, plan)
     return plan
+
+
+async def read_plan(client: OperatorClient, spec: PlanOwner) -> Plan:
+    """Read the stored plan, and not a cached copy."""
+    contents = await client.stores.read_file(spec.plan, list(client.cluster.sites))
+    return await asyncio.to_thread(decode_plan, contents)
 
 
 def get_cache_directory() -> Path:

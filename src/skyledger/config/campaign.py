@@ -26,7 +26,7 @@ COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector")
 
 _SLUG = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _SLUG_RULE = "must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
-_SCENARIO_KEYS = ("testbed", "faults")
+SCENARIO_KEYS = ("testbed", "faults")
 
 
 RightAscension = Annotated[float, Meta(ge=0, le=360)]
@@ -82,7 +82,7 @@ class ExposuresConfig(Section, frozen=True):
         return self.readable_at if isinstance(self.readable_at, ReadabilityRule) else None
 
     def list_site_sets(self) -> dict[str, Sites]:
-        """Returns each list of sites in `readable_at`, by its key."""
+        """Return each list of sites in `readable_at`, by its key."""
         rule = self.readable_at
         if not isinstance(rule, ReadabilityRule):
             return {} if rule is None else {"readable_at": rule}
@@ -195,8 +195,8 @@ class CampaignConfig(Section, frozen=True):
 
 
 def load_campaign(path: str | Path) -> CampaignConfig:
-    """Reads a campaign file, or the campaign of a scenario file. Paths in the result are absolute."""
-    document = {key: value for key, value in read_toml(path).items() if key not in _SCENARIO_KEYS}
+    """Read a campaign file, or the campaign of a scenario file. Paths in the result are absolute."""
+    document = {key: value for key, value in read_toml(path).items() if key not in SCENARIO_KEYS}
     config = convert_document(document, CampaignConfig, path)
     directory = Path(path).parent
     return replace(

@@ -12,7 +12,7 @@ import tomlkit
 from skyledger.config.hosts import expand_ranges, split_address, validate_address, validate_host
 from skyledger.config.loading import load_toml
 from skyledger.config.pipeline import AllowedPipeline
-from skyledger.config.schema import SITE_NAME, SITE_NAME_RULE
+from skyledger.config.schema import SITE_NAME, SITE_NAME_RULE, PositiveInt, Section
 from skyledger.system.errors import InputError
 
 SITE_COUNT = 3
@@ -29,12 +29,12 @@ class Role(enum.StrEnum):
     OPERATOR = "operator"
 
 
-class WorkerGroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
+class WorkerGroup(Section, frozen=True, omit_defaults=True, dict=True):
     """Workers that `cluster up` starts. Unlisted ones may join too, because workers only dial out."""
 
     hosts: str | tuple[str, ...]
     processes: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None  # Default: one per core.
-    slots: Annotated[int, msgspec.Meta(ge=1)] = 1  # Of each process.
+    slots: PositiveInt = 1  # Of each process.
     pin_cores: bool = False
 
     @cached_property
@@ -45,7 +45,7 @@ class WorkerGroup(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
         return tuple(host.strip("[]") for host in hosts)
 
 
-class DashboardConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class DashboardConfig(Section, frozen=True, omit_defaults=True):
     """A dashboard that `cluster up` starts. The defaults are those of `skyledger dashboard`."""
 
     host: str  # The machine that runs it.
@@ -53,7 +53,7 @@ class DashboardConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
 
 
-class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class SiteConfig(Section, frozen=True, omit_defaults=True):
     registry: tuple[str, ...]  # "host:port" of each node
     stores: tuple[str, ...]
     pack_copies: int | None = None
@@ -64,7 +64,7 @@ class SiteConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     dashboard: DashboardConfig | None = None
 
 
-class ProxyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ProxyConfig(Section, frozen=True):
     """An HTTP CONNECT proxy for connections between two sites, or inside one site if it is named twice."""
 
     sites: tuple[str, str]
@@ -83,7 +83,7 @@ class Node(msgspec.Struct, frozen=True):
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
 
-class ClusterConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
+class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     sites: dict[str, SiteConfig]
     proxies: tuple[ProxyConfig, ...] = ()
 

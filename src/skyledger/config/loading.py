@@ -30,7 +30,7 @@ def read_toml(path: str | Path) -> dict[str, Any]:
 
 
 def convert_document(document: dict[str, Any], config_type: type[ConfigT], path: str | Path) -> ConfigT:
-    """Validates a parsed TOML document. `path` is used only in error messages."""
+    """Validate a parsed TOML document. `path` is used only in error messages."""
     try:
         return msgspec.convert(document, config_type)
     except msgspec.ValidationError as error:
@@ -53,7 +53,7 @@ def _find_invalid_name(document: dict[str, Any], config_type: type, error: msgsp
 
 
 def _format_validation_error(error: msgspec.ValidationError) -> str:
-    """Rewrites msgspec's "MESSAGE - at `$.a.b`" with TOML's dotted keys."""
+    """Rewrite msgspec's "MESSAGE - at `$.a.b`" with TOML's dotted keys."""
     message, _, location = str(error).partition(" - at `$")
     key = location.strip(".`")
     if match := _FIELD_ERROR.fullmatch(message):

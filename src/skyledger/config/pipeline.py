@@ -43,9 +43,7 @@ class StageConfig(Section, frozen=True):
     publish: tuple[str, ...] = ()  # Patch stage only.
     command: Annotated[tuple[str, ...], Meta(min_length=1, max_length=1024)] | None = None
     timeout_s: PositiveSeconds | None = None  # A function with a timeout runs in a child process.
-    max_file_bytes: Annotated[int, Meta(ge=1, le=1 << 60)] = (
-        16 << 30
-    )  # Of any file that a child process writes.
+    max_file_bytes: Annotated[int, Meta(ge=1, le=1 << 60)] = 16 << 30  # For a child process's writes.
     file_names: dict[str, str] = {}  # Of a command's outputs and inputs. The default is their names.
     exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
     catalog_columns: tuple[str, ...] = ()  # Patch stage only. Each is "name: type".

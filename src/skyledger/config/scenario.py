@@ -7,7 +7,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from skyledger.config.campaign import CampaignConfig, load_campaign
+from skyledger.config.campaign import SCENARIO_KEYS, CampaignConfig, load_campaign
 from skyledger.config.cluster import MIN_PACK_COPIES, SITE_COUNT, Role
 from skyledger.config.loading import convert_document, read_toml
 from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
@@ -172,6 +172,6 @@ class Scenario(Section, frozen=True):
 
 
 def load_scenario(path: str | Path) -> Scenario:
-    document = {key: value for key, value in read_toml(path).items() if key in ("testbed", "faults")}
+    document = {key: value for key, value in read_toml(path).items() if key in SCENARIO_KEYS}
     document.update(campaign=load_campaign(path), directory=str(Path(path).absolute().parent))
     return convert_document(document, Scenario, path)

@@ -6,6 +6,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from skyledger.client.operator import OperatorClient
+from skyledger.client.plans import read_plan
 from skyledger.client.polling import LEADER_TIMEOUT_S, update_ledger
 from skyledger.dashboard import view
 from skyledger.dashboard.rates import RateHistory
@@ -14,7 +15,6 @@ from skyledger.dashboard.skymap import SkyMap, build_sky_map
 from skyledger.dashboard.view import View
 from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import RpcError
-from skyledger.plan.plan import decode_plan
 from skyledger.protocol.monitoring import GET_SITE_REPORTS
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results
@@ -52,18 +52,14 @@ class Poller:
         if campaign is None or (self.sky_map and self.sky_map.campaign == campaign.name):
             return
         try:
-            contents = await self._client.stores.read_file(
-                campaign.spec.plan, list(self._client.cluster.sites)
-            )
+            plan = await read_plan(self._client, campaign.spec)
         except RpcError as error:
             logger.warning(
                 "cannot read the plan for the sky map: %s", error, extra={"campaign": campaign.name}
             )
             await asyncio.sleep(PLAN_RETRY_INTERVAL_S)
         else:
-            self.sky_map = await asyncio.to_thread(
-                lambda: build_sky_map(campaign.name, decode_plan(contents))
-            )
+            self.sky_map = await asyncio.to_thread(build_sky_map, campaign.name, plan)
 
     async def _update_view(self) -> None:
         try:

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from skyledger.deploy.backoff import Backoff
 from skyledger.deploy.slurm import MAX_SIGNAL_ADVANCE_S, Pilot, SlurmQueue
+from skyledger.system.backoff import Backoff
 
 INITIAL_SUBMIT_DELAY_S = 10.0
 MAX_SUBMIT_DELAY_S = 900.0
@@ -70,7 +70,7 @@ class PilotPool:
         if failed_ids:
             self._next_submit_time = now + self._backoff.record_failure()
         elif any(pilot.elapsed_s >= STABLE_UPTIME_S for pilot in new_pilots):
-            self._backoff.record_success()
+            self._backoff.reset_delay()
             self._next_submit_time = None
         return failed_ids
 

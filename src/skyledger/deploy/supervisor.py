@@ -13,7 +13,6 @@ import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.deploy.assignment import NodeCommand
-from skyledger.deploy.backoff import Backoff
 from skyledger.deploy.control import (
     REPLY_TIMEOUT_S,
     ControlRequest,
@@ -23,6 +22,7 @@ from skyledger.deploy.control import (
     is_same_user,
 )
 from skyledger.deploy.processes import SKYLEDGER_COMMAND, Process, open_process_group
+from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
@@ -79,7 +79,7 @@ class Supervisor:
                 failure = f"cannot start: {error}"
             self._exit_counts[process.name] += 1
             if get_time() - started_at >= STABLE_UPTIME_S:
-                backoff.record_success()
+                backoff.reset_delay()
             delay_s = backoff.record_failure()
             logger.warning("%s %s; restarting it in %g s", process.name, failure, delay_s)
             await asyncio.sleep(delay_s)

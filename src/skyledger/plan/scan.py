@@ -21,6 +21,7 @@ from skyledger.plan.footprints import Extent, compute_exposure_footprints, list_
 from skyledger.plan.healpix import compute_cell_side, compute_cells
 from skyledger.plan.raster import rasterize_quads
 from skyledger.plan.sphere import convert_to_degrees
+from skyledger.system.process import count_cores
 
 _CHUNK_IMAGES = 48_000
 _MAX_CHUNK_OVERLAPS = 2_000_000  # Bounds memory where a detector covers many patches.
@@ -128,7 +129,7 @@ def _merge_results(results: Iterable[ScanResult]) -> ScanResult:
 def _choose_process_count(image_count: int) -> int:
     if image_count < _MIN_PARALLEL_IMAGES:
         return 1
-    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    core_count = count_cores()
     return min(core_count, image_count // _MIN_IMAGES_PER_PROCESS)
 
 

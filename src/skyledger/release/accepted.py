@@ -1,13 +1,11 @@
 """A campaign's accepted manifests, as the ledger names them and the stores hold them."""
 
-import asyncio
 from collections.abc import Iterable, Mapping, Sequence
 
-from skyledger.client.operator import OperatorClient
-from skyledger.plan.plan import Plan, decode_plan
+from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.operator import CampaignRecords
-from skyledger.protocol.records import CampaignSpec, Release
+from skyledger.protocol.records import Release
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
 from skyledger.release.pipelining import run_pipelined
@@ -66,12 +64,6 @@ def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary
         output_row_count=sum(seal.output_row_count for seal in seals),
         catalog_row_count=sum(seal.catalog_row_count for seal in seals),
     )
-
-
-async def read_plan(client: OperatorClient, spec: CampaignSpec) -> Plan:
-    """Read the stored plan, and not a cached copy."""
-    contents = await client.stores.read_file(spec.plan, list(client.cluster.sites))
-    return await asyncio.to_thread(decode_plan, contents)
 
 
 async def read_manifests(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[bytes]:

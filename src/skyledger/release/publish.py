@@ -5,17 +5,14 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from skyledger.client.operator import OperatorClient
+from skyledger.client.plans import read_plan
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import Release
 from skyledger.release import hats, layout
-from skyledger.release.accepted import (
-    hash_release,
-    list_accepted_blocks,
-    read_plan,
-)
+from skyledger.release.accepted import hash_release, list_accepted_blocks
 from skyledger.release.leaf_index import index_catalog
 from skyledger.release.operations import build_operations
 from skyledger.release.ownership import build_ownership

@@ -8,7 +8,6 @@ import asyncio
 import functools
 import hashlib
 import multiprocessing
-import os
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
@@ -36,6 +35,7 @@ from skyledger.release.layout import ReleaseSummary
 from skyledger.release.sources import DirectorySource
 from skyledger.store.concurrency import split_batches
 from skyledger.system.errors import InputError
+from skyledger.system.process import count_cores
 
 _MIN_BYTES_PER_PROCESS = 32 << 20  # Verifying less takes less time than starting a process.
 _AUDIT_TASKS_PER_PROCESS = 4
@@ -52,9 +52,7 @@ def verify_release(
         summary = _read_summary(directory)
         sizes = list_files(directory)
         sizes.pop(layout.CHECKSUMS_PATH, None)
-        process_count = process_count or min(
-            _count_cores(), 1 + sum(sizes.values()) // _MIN_BYTES_PER_PROCESS
-        )
+        process_count = process_count or min(count_cores(), 1 + sum(sizes.values()) // _MIN_BYTES_PER_PROCESS)
         with _create_executor(process_count) as executor:
             checksums = hash_files(directory, sizes, executor)
             raise_problems(compare_checksums(checksums, read_checksums(directory), layout.CHECKSUMS_PATH))
@@ -65,10 +63,6 @@ def verify_release(
     except PARSE_ERRORS as error:
         return VerificationReport([str(error)], None)
     return VerificationReport([], summary)
-
-
-def _count_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def _create_executor(process_count: int) -> Executor:

@@ -5,13 +5,13 @@ from collections.abc import Callable
 import msgspec
 
 from skyledger.client.operator import OperatorClient
+from skyledger.client.plans import read_plan
 from skyledger.protocol.release import AUDIT_SHARD, AcceptedBlock, AuditRequest, AuditResult
 from skyledger.release.accepted import (
     build_summary,
     get_release,
     list_accepted_blocks,
     list_root_checksums,
-    read_plan,
 )
 from skyledger.release.audit.comparison import VerificationError
 from skyledger.release.audit.release import (

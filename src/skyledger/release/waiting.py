@@ -7,6 +7,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.records import Release
 from skyledger.release.publish import publish_release
+from skyledger.system.backoff import Backoff
 from skyledger.system.errors import ReleaseRefusedError
 
 FINAL_STATES = ("blocked", "cancelled", "complete", "published")  # No more jobs will run.
@@ -23,7 +24,7 @@ class RetryPolicy:
     def __init__(self, report_message: Callable[[str], object]) -> None:
         self.last_error: RpcError | ReleaseRefusedError | None = None
         self._report_message = report_message
-        self._delay_s = RETRY_DELAY_S
+        self._backoff = Backoff(RETRY_DELAY_S, MAX_RETRY_DELAY_S)
 
     async def handle_failure(self, operation: str, error: RpcError | ReleaseRefusedError) -> None:
         """Raise `error` if no later attempt can succeed."""
@@ -31,10 +32,9 @@ class RetryPolicy:
             raise error
         if self.last_error is None or _list_reasons(error)[0] != _list_reasons(self.last_error)[0]:
             self._report_message(f"retrying the {operation}: {_list_reasons(error)[0]}")
-            self._delay_s = RETRY_DELAY_S
+            self._backoff.reset_delay()
         self.last_error = error
-        await asyncio.sleep(self._delay_s)
-        self._delay_s = min(2 * self._delay_s, MAX_RETRY_DELAY_S)
+        await asyncio.sleep(self._backoff.record_failure())
 
 
 async def publish_when_complete(

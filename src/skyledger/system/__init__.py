@@ -1,1 +1,1 @@
-"""Disk, clock and task primitives that a simulation can replace."""
+"""The disk and the clock, which a simulation replaces, and errors, logs and process settings."""

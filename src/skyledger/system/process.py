@@ -45,6 +45,11 @@ def raise_descriptor_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
+def count_cores() -> int:
+    """Commands that need no cluster also run on systems without `sched_getaffinity`."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
 def pin_process(core: int) -> None:
     """Keep this thread and later ones on `core`, where passing the interpreter lock wakes no other core."""
     if core not in (allowed_cores := os.sched_getaffinity(0)):

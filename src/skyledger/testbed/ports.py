@@ -9,7 +9,7 @@ from pathlib import Path
 from skyledger.system.errors import SkyledgerError
 
 LOOPBACK_HOST = "127.0.0.1"
-PORT_RANGE = range(12000, 32000)  # Below the default ephemeral ranges of Linux and macOS.
+PORT_RANGE = range(12000, 32000)  # Below the default ephemeral range.
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 MAX_ATTEMPTS = 1000
 

@@ -2,7 +2,6 @@
 
 import math
 import resource
-import sys
 import time
 from collections import Counter
 from collections.abc import Mapping
@@ -98,8 +97,7 @@ class Report(msgspec.Struct, kw_only=True):
             cpu_times_s = [process.cpu_s for process in group]
             peak_rss_bytes = max(process.peak_rss_bytes for process in group)
             self.resources[role] = RoleUsage(len(group), sum(cpu_times_s), max(cpu_times_s), peak_rss_bytes)
-        rss_unit_bytes = 1 if sys.platform == "darwin" else 1024
-        peak_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * rss_unit_bytes
+        peak_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
         cpu_s = time.process_time()
         self.resources["runner"] = RoleUsage(1, cpu_s, cpu_s, peak_rss_bytes)
         self.peak_disk_bytes = testbed.peak_disk_bytes

@@ -22,6 +22,7 @@ from skyledger.testbed.cluster import DEFAULT_OPTIONS, Testbed, TestbedOptions, 
 from skyledger.testbed.faults import FaultInjector
 from skyledger.testbed.monitor import StatusMonitor
 from skyledger.testbed.output import OutputPaths
+from skyledger.testbed.ports import LOOPBACK_HOST
 from skyledger.testbed.publication import Publisher
 from skyledger.testbed.report import Report
 from skyledger.testbed.tasks import TaskStarter, open_background_tasks
@@ -129,7 +130,7 @@ class ScenarioRun:
     def _start_dashboards(self, start_task: TaskStarter) -> None:
         for site, client in self._testbed.operators.items():
             start_task(
-                run_dashboard(client, "127.0.0.1", 0, partial(logger.info, "dashboard of %s: %s", site))
+                run_dashboard(client, LOOPBACK_HOST, 0, partial(logger.info, "dashboard of %s: %s", site))
             )
 
     def _is_site_ready(self, site: str) -> bool:

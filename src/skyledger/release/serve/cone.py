@@ -82,9 +82,8 @@ class ConeSearcher:
     def __init__(self, tasks: asyncio.TaskGroup, cache_bytes: int) -> None:
         self._leaves = LeafReader(tasks, cache_bytes)
         self._large_cones = asyncio.Semaphore(MAX_CONCURRENT_LARGE_CONES)
-        self._encoding = (
-            asyncio.Lock()
-        )  # Encoding holds the interpreter lock, so a second thread gains nothing.
+        # Encoding holds the interpreter lock, so a second thread gains nothing.
+        self._encoding = asyncio.Lock()
 
     async def search_cone(self, catalog: Catalog, query: ConeQuery) -> bytes:
         """Return a VOTable in `object_id` order. A radius of 0 requests only the columns' metadata."""

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from skyledger.formats.catalog import INDEX_ORDER, read_degrees
+from skyledger.formats.row_groups import get_footer_size
 from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.release.serve.cache import ByteSemaphore, LoadingCache
 from skyledger.release.serve.catalog import CatalogFile
@@ -20,7 +21,6 @@ from skyledger.system.errors import SkyledgerError
 TAIL_BYTES = 8 << 10  # Contains most footers, and the whole of a small leaf.
 MAX_LOADING_BYTES = 64 << 20
 MAX_INLINE_BYTES = 1 << 20  # For less, passing the interpreter lock costs as much as a thread gains.
-_TRAILER_BYTES = 8  # The footer's length and the magic number.
 _COLUMN_OVERHEAD_BYTES = 1024  # An estimate for the C++ objects of one column chunk or array.
 
 
@@ -75,7 +75,7 @@ async def _read_footer(file: CatalogFile) -> _Footer:
         return bytes(await file.read_range(max(0, file.size - size), min(size, file.size)))
 
     tail = await read_tail(TAIL_BYTES)
-    footer_size = int.from_bytes(tail[-_TRAILER_BYTES:][:4], "little") + _TRAILER_BYTES
+    footer_size = get_footer_size(tail)
     if footer_size > len(tail):
         tail = await read_tail(footer_size)
     with _report_corruption():

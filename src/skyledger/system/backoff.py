@@ -12,5 +12,5 @@ class Backoff:
         self._delay_s = min(2 * self._delay_s or self._initial_delay_s, self._max_delay_s)
         return self._delay_s
 
-    def record_success(self) -> None:
+    def reset_delay(self) -> None:
         self._delay_s = 0.0
