@@ -16,7 +16,7 @@ def check_directories(history_directory: Path, release_directory: Path) -> None:
     history, release = History(load_events(history_directory)), load_release(release_directory)
     violations = find_violations(history, release)
     print(json.dumps(measure_coverage(history, release)))
-    print("\n".join(violations) or "P1 to P4 hold")
+    print("\n".join(violations) or "every promise holds")
     raise typer.Exit(1 if violations else 0)
 
 

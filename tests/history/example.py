@@ -1,4 +1,7 @@
-"""A small valid history. Lyra is cut off and fenced, and westhaven redoes its image block 1."""
+"""A small valid history. Lyra is cut off and fenced, and westhaven redoes its image block 1.
+
+Westhaven's operator pauses, fences, updates the pipeline and excludes the patch job, which finishes first.
+"""
 
 import hashlib
 from typing import Any
@@ -10,6 +13,10 @@ from tests.history.checker.release import Block, Release
 
 IMAGE_MANIFEST, PATCH_MANIFEST = "11" * 32, "22" * 32
 INPUTS_DIGESTS = [hashlib.sha256(bytes.fromhex(IMAGE_MANIFEST)).hexdigest(), hashlib.sha256().hexdigest()]
+
+
+def build_lease(block: int, epoch: int, exclusion_reason: str | None = None) -> dict[str, Any]:
+    return {"block": block, "epoch": epoch, "jobs": [0], "exclusion_reason": exclusion_reason}
 
 
 class Example:
@@ -28,6 +35,9 @@ class Example:
             reassignments=[
                 {"reason": "fence", "previous_owner": "lyra", "blocks": [{"block": 1, "epoch": 2}]}
             ],
+            audit_log=[],
+            pipeline_parameters={"v1": {"sources_bytes": 16}, "v2": {"sources_bytes": 17}},
+            sources_sizes={("v2", 17)},
             blocks={
                 0: Block("westhaven", 1, PATCH_MANIFEST, ["patch"], {1: IMAGE_MANIFEST}),
                 1: Block("westhaven", 2, IMAGE_MANIFEST, ["new-0", "new-1"]),
@@ -36,6 +46,7 @@ class Example:
             consumed_images={99: [(("7", 0), b"new")]},
         )
         self._record_outage()
+        self._record_commands()
         self._record_publication()
 
     def list_failed_checks(self) -> set[str]:
@@ -61,6 +72,7 @@ class Example:
         """`counts` has each site's accepted and done job counts."""
         sites = {
             key: {"stale": is_cut and key != site, "accepted_job_count": accepted, "done_job_count": done}
+            | {"paused": False, "drain": None}
             for key, (accepted, done) in counts.items()
         }
         accepted, done = map(sum, zip(*counts.values(), strict=True))
@@ -70,16 +82,26 @@ class Example:
 
     def add_records(self, name: str, changes: list[list[Any]], release: str | None = None) -> None:
         reply = {"history_length": 1, "unaccepted_block_count": 0 if release else 2}
+        reply["actions"] = [entry["reason"] for entry in self.release.audit_log]
         self.add_call(name, "westhaven", "campaign.records", {}, changes=changes, release=release, **reply)
+
+    def add_command(self, action: str, **fields: Any) -> None:
+        command = {"action": action, "reason": f"command {action}", **fields}
+        self.add_call(action, "westhaven", "campaign.commit_action", command)
+        self.release.audit_log.append({"site": "westhaven", **command})
+        self.add_records(f"{action} records", [])
+
+    def add_poll(self, name: str, site: str, version: str, *leases: dict[str, Any]) -> None:
+        self.add_call(name, site, "work.poll", {"pipeline_version": version}, leases=list(leases))
 
     def _record_outage(self) -> None:
         for site in ("lyra", "westhaven"):
             self.add_event(site, "header", registry_count=3, store_count=3, pack_copies=2)
         self.add_call("submission", "lyra", "campaign.submit", {"job_count": 3})
-        self.add_call("poll", "lyra", "work.poll", {}, leases=[{"block": 1, "epoch": 1}])
+        self.add_poll("poll", "lyra", "v1", build_lease(1, 1))
         self.add_report("first report", "lyra", 1, 1, {0: "old-0"})
         self.add_status("first status", "lyra", lyra=(0, 1), westhaven=(0, 0))
-        records = {"history_length": 0, "unaccepted_block_count": 2, "release": None}
+        records = {"history_length": 0, "unaccepted_block_count": 2, "release": None, "actions": []}
         self.add_call(
             "first records", "lyra", "campaign.records", {}, changes=[[1, "lyra", 1, None]], **records
         )
@@ -103,6 +125,22 @@ class Example:
         self.add_status("fence status", "westhaven", is_cut=True, lyra=(0, 0), westhaven=(0, 0))
         self.add_event(None, "fault", id="0", phase="end")
 
+    def _record_commands(self) -> None:
+        self.add_command("pause")
+        self.add_poll("paused poll", "westhaven", "v1")
+        self.add_command("resume")
+        self.add_call("local pause", "westhaven", "site.pause", {"is_paused": True})
+        self.add_poll("locally paused poll", "westhaven", "v1")
+        self.add_call("local resume", "westhaven", "site.pause", {"is_paused": False})
+        self.add_command("fence_site", target_site="westhaven")
+        self.time_s = 12
+        self.add_poll("fenced poll", "westhaven", "v1")
+        self.add_command("resume_site", target_site="westhaven")
+        self.add_command("update_pipeline", pipeline_version="v2")
+        self.add_poll("updated poll", "westhaven", "v2", build_lease(1, 2), build_lease(0, 1))
+        self.add_command("exclude", jobs=[[0, [0]]])
+        self.add_poll("exclusion poll", "westhaven", "v1", build_lease(0, 1, "command exclude"))
+
     def _record_publication(self) -> None:
         self.add_report("image report", "westhaven", 1, 2, {0: "new-0", 1: "new-1"})
         self.add_report("patch report", "westhaven", 0, 1, {0: "patch"})
@@ -113,4 +151,5 @@ class Example:
         accepted = [[0, "westhaven", 1, PATCH_MANIFEST], [1, "westhaven", 2, IMAGE_MANIFEST]]
         self.add_records("last records", accepted, "root")
         self.add_status("last status", "westhaven", lyra=(0, 0), westhaven=(3, 3))
+        self.replies["last status"]["sites"]["westhaven"]["drain"] = "drained"
         self.export = self.add_event("westhaven", "export", release="root", tree_digest="tree").data

@@ -23,6 +23,7 @@ from skyledger.release.publish import publish_release
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.tasks import open_background_tasks
 from tests.history.checker.release import hash_tree
+from tests.history.operations import RacingOperator
 from tests.history.recorder import Recorder, RecordingNetwork, create_site_recorder
 
 STATUS_INTERVAL_S = 0.25
@@ -45,10 +46,13 @@ class Observer:
         self._campaign = campaign
         self._plan = plan
 
-    async def run(self) -> None:
+    async def run(self, operator_seed: int | None) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_repeat_operation(self._poll_status, STATUS_INTERVAL_S))
             await self._has_campaign.wait()
+            if operator_seed is not None:
+                operator = RacingOperator(self._client, self._plan, operator_seed)
+                tasks.create_task(_repeat_operation(operator.run_step, STATUS_INTERVAL_S))
             for operation, interval_s in (
                 (self._client.get_records, RECORDS_INTERVAL_S),
                 (lambda: self._client.submit_campaign(self._campaign, self._plan), SUBMIT_INTERVAL_S),
@@ -85,9 +89,14 @@ async def _repeat_operation(operation: Callable[[], Awaitable[object]], interval
 
 @contextlib.asynccontextmanager
 async def open_observer(
-    history_directory: Path, cluster_path: Path, site: str, campaign: CampaignConfig, plan: Plan
+    history_directory: Path,
+    cluster_path: Path,
+    site: str,
+    campaign: CampaignConfig,
+    plan: Plan,
+    operator_seed: int | None,
 ) -> AsyncIterator[Observer]:
-    """Yield a running observer."""
+    """Yield a running observer. With an `operator_seed` it also issues random commands."""
     cluster, identity = load_cluster(cluster_path), Identity(site, Role.OPERATOR)
     with contextlib.closing(
         create_site_recorder(history_directory, cluster, site, Role.OPERATOR)
@@ -98,7 +107,7 @@ async def open_observer(
         ):
             client = OperatorClient(RecordingNetwork(network, recorder), cluster)
             observer = Observer(client, recorder, campaign, plan)
-            start_task(observer.run())
+            start_task(observer.run(operator_seed))
             yield observer
 
 
@@ -107,13 +116,16 @@ def observe_campaign(
     campaign_path: Path,
     cluster_path: ClusterOption,
     site: Annotated[str, typer.Option()],
+    operator_seed: Annotated[int | None, typer.Option(help="Also issue random commands.")] = None,
 ) -> None:
     """Wait for the campaign, then poll, resubmit, publish and export it. Exit after the first export."""
     campaign = load_campaign(campaign_path)
     plan = build_plan(campaign)
 
     async def wait_for_export() -> None:
-        async with open_observer(history_directory, cluster_path, site, campaign, plan) as observer:
+        async with open_observer(
+            history_directory, cluster_path, site, campaign, plan, operator_seed
+        ) as observer:
             await observer.has_exported.wait()
 
     run_coroutine(wait_for_export())

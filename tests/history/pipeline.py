@@ -27,7 +27,11 @@ async def calibrate_image(job: skyledger.ImageJob) -> dict[str, bytes]:
         raise RuntimeError("injected failure")
     if random.random() < EXCLUSION_RATE:
         raise skyledger.ExcludeJob("injected exclusion")
-    return {"image": random.randbytes(IMAGE_BYTES), "sources": random.randbytes(16)}
+    # The size of "sources" identifies the pipeline version that ran.
+    return {
+        "image": random.randbytes(IMAGE_BYTES),
+        "sources": random.randbytes(job.parameters["sources_bytes"]),
+    }
 
 
 def list_inputs(job: skyledger.PatchJob) -> dict[str, bytes | pa.Table]:

@@ -12,12 +12,13 @@ from pyroaring import BitMap
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import Method, Network, RpcError
-from skyledger.protocol import operator, work
+from skyledger.protocol import control, operator, work
+from skyledger.protocol.jobs import SitePause
 from skyledger.protocol.records import BlockRecord, Release
 from tests.history.checker.events import FILE_SUFFIX, FORMAT, GZIP_WINDOW_BITS
 from tests.history.checker.rows import fingerprint_reported_rows
 
-RECORDED_METHOD_PREFIXES = ("work.", "campaign.", "release.")
+RECORDED_METHOD_PREFIXES = ("work.", "campaign.", "release.", "site.pause")
 MAX_REASONS = 3
 VIEW_FIELDS = ("stale", "accepted_job_count", "done_job_count")
 
@@ -87,7 +88,9 @@ class RecordingNetwork:
         match reply:
             case work.PollReply():
                 leases = [
-                    _select_fields(lease, "lease_id", "block", "epoch", "jobs") for lease in reply.leases
+                    _select_fields(lease, "lease_id", "block", "epoch", "exclusion_reason")
+                    | {"jobs": list(BitMap.deserialize(lease.jobs))}
+                    for lease in reply.leases
                 ]
                 return {"leases": leases, "cancelled_lease_ids": reply.cancelled_lease_ids}
             case work.ReportReply():
@@ -101,7 +104,8 @@ class RecordingNetwork:
                 return {"verdicts": verdicts}
             case operator.Status():
                 sites = {
-                    name: _select_fields(site, *VIEW_FIELDS, "fenced") for name, site in reply.sites.items()
+                    name: _select_fields(site, *VIEW_FIELDS, "fenced", "paused", "drain")
+                    for name, site in reply.sites.items()
                 }
                 fields = ("state", "total_job_count", "local_done_job_count", "release")
                 return _select_fields(reply, *VIEW_FIELDS, *fields) | {"sites": sites}
@@ -121,6 +125,10 @@ class RecordingNetwork:
                 if item not in previous
             ],
             "unaccepted_block_count": sum(item.seal is None for item in records.blocks),
+            "actions": [
+                item.reason or item.action.__struct_config__.tag
+                for item in records.actions + records.later_actions
+            ],
             "history_length": len(records.history),
             "release": _get_root_digest(records.release),
         }
@@ -129,7 +137,8 @@ class RecordingNetwork:
 def _describe_request(request: object) -> dict[str, Any]:
     match request:
         case work.PollRequest():
-            return {"lease_count": len(request.leases), "unreadable_blocks": request.unreadable_blocks}
+            fields = _select_fields(request, "unreadable_blocks", "pipeline_version")
+            return {"lease_count": len(request.leases), **fields}
         case work.ReportRequest():
             return {
                 "completions": list(map(_describe_completion, request.completions)),
@@ -139,7 +148,23 @@ def _describe_request(request: object) -> dict[str, Any]:
             return {"job_count": sum(request.spec.graph.job_counts)}
         case operator.PublishRequest():
             return {"release": _get_root_digest(request.release)}
+        case control.CommitAction():
+            return _describe_action(request.record)
+        case SitePause():
+            return {"is_paused": request.is_paused}
     return {}
+
+
+def _describe_action(record: control.AuditRecord) -> dict[str, Any]:
+    fields = {"action": record.action.__struct_config__.tag, "reason": record.reason}
+    match record.action:
+        case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
+            fields["jobs"] = [(item.block, list(BitMap.deserialize(item.jobs))) for item in job_sets]
+        case control.UpdatePipeline(pipeline):
+            fields["pipeline_version"] = pipeline.version
+        case control.DrainSite(site) | control.FenceSite(site) | control.ResumeSite(site):
+            fields["target_site"] = site
+    return fields
 
 
 def _describe_completion(completion: work.Completion) -> dict[str, Any]:

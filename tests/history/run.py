@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from unittest import mock
 
 from skyledger.cli.common import run_coroutine
 from skyledger.config.scenario import Scenario
+from skyledger.deploy.assignment import NodeCommand
 from skyledger.deploy.processes import PYTHON_MODULE_COMMAND
 from skyledger.plan.builder import build_plan
 from skyledger.release.verify import verify_release
@@ -25,6 +26,7 @@ from tests.history.observer import Observer, open_observer
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 READER_TIMEOUT_S = 90.0
+HOME_STORES = {"lyra-worker-0": "lyra-store-1", "northmoor-worker-0": "northmoor-store-0"}
 
 
 class RunResult(NamedTuple):
@@ -32,20 +34,29 @@ class RunResult(NamedTuple):
     coverage: dict[str, int]
 
 
-def run_checked_scenario(scenario: Scenario, output_directory: Path) -> RunResult:
+def run_checked_scenario(
+    scenario: Scenario, output_directory: Path, operator_seed: int | None = None
+) -> RunResult:
     """`output_directory` must be new. It receives the testbed's output, the disks and `history/`."""
     history_directory, release_directory = (
         output_directory.absolute() / "history",
         output_directory / "release",
     )
     try:
-        with mock.patch("skyledger.testbed.faults.FaultAction", _create_action_class(history_directory)):
-            run_coroutine(_record_scenario(scenario, output_directory, history_directory))
+        with (
+            mock.patch("skyledger.testbed.faults.FaultAction", _create_action_class(history_directory)),
+            mock.patch("skyledger.testbed.cluster.NodeCommand", _create_node_command),
+        ):
+            run_coroutine(_record_scenario(scenario, output_directory, history_directory, operator_seed))
     except SkyledgerError as error:
         return RunResult([f"run: {error}"], {})
     history, release = History(load_events(history_directory)), load_release(release_directory)
     errors = [f"verify: {problem}" for problem in verify_release(release_directory, process_count=1).problems]
     return RunResult(errors + find_violations(history, release), measure_coverage(history, release))
+
+
+def _create_node_command(name: str, *arguments: Any, **settings: Any) -> NodeCommand:
+    return NodeCommand(name, *arguments, **settings | {"home_store": HOME_STORES.get(name)})
 
 
 def _create_action_class(history_directory: Path) -> type[FaultAction]:
@@ -64,7 +75,9 @@ def _create_action_class(history_directory: Path) -> type[FaultAction]:
     return RecordedAction
 
 
-async def _record_scenario(scenario: Scenario, output_directory: Path, history_directory: Path) -> None:
+async def _record_scenario(
+    scenario: Scenario, output_directory: Path, history_directory: Path, operator_seed: int | None
+) -> None:
     launcher = (*PYTHON_MODULE_COMMAND, "tests.history.worker", str(history_directory))
     options = TestbedOptions(
         keep_data=True, worker_command=("env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *launcher)
@@ -79,7 +92,9 @@ async def _record_scenario(scenario: Scenario, output_directory: Path, history_d
             after_shutdown.callback(run.write_report)
             observers = [
                 await stack.enter_async_context(
-                    open_observer(history_directory, testbed.paths.cluster_file, site, campaign, plan)
+                    open_observer(
+                        history_directory, testbed.paths.cluster_file, site, campaign, plan, operator_seed
+                    )
                 )
                 for site in scenario.sites
             ]

@@ -16,6 +16,8 @@ import typer
 from tests.history.run import RunResult, run_checked_scenario
 from tests.history.schedule import draw_scenario
 
+FAULTS_ONLY_PERIOD = 5  # Every fifth seed has no commands, which could mask a stall or justify a revocation.
+
 
 def run_seed(seed: int, parent_directory: Path, keep: bool) -> RunResult:
     """A seed fixes the campaign and the fault schedule, but not the timing of real processes."""
@@ -24,7 +26,7 @@ def run_seed(seed: int, parent_directory: Path, keep: bool) -> RunResult:
     scenario = draw_scenario(seed)
     (directory / "scenario.json").write_bytes(msgspec.json.encode(scenario))
     try:
-        result = run_checked_scenario(scenario, directory)
+        result = run_checked_scenario(scenario, directory, seed if seed % FAULTS_ONLY_PERIOD else None)
     except Exception:
         result = RunResult([traceback.format_exc()], {})
     if result.errors:

@@ -6,11 +6,13 @@ from pathlib import Path
 import pytest
 
 from tests.history.checker.promises import CHECKS
-from tests.history.example import Example
+from tests.history.example import Example, build_lease
 
 
 def remove_polls(example: Example) -> None:
-    example.requests["poll"]["method"] = "other"
+    for request in example.requests.values():
+        if request["method"] == "work.poll":
+            request["method"] = "other"
 
 
 def remove_isolated_report(example: Example) -> None:
@@ -27,6 +29,20 @@ def move_fault_to_future(example: Example) -> None:
     for event in example.events:
         if event.kind == "fault":
             event.tick += len(example.events)
+
+
+def refuse_pause(example: Example) -> None:
+    (event,) = (event for event in example.events if event.data is example.replies["pause"])
+    event.kind, event.data["code"] = "error", "invalid"
+
+
+def reassign_excluded_job(example: Example) -> None:
+    blocks = [{"block": 0, "epoch": 1}]
+    example.release.reassignments.append({"reason": "rebalance", "previous_owner": "lyra", "blocks": blocks})
+
+
+def append_action(entry: str) -> Callable[[Example], object]:
+    return lambda example: example.replies["last records"]["actions"].append(entry)
 
 
 def edit_reply(name: str, **fields: object) -> Callable[[Example], object]:
@@ -54,6 +70,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "fence long after fault": move_fault_to_past,
         "fence before fault": move_fault_to_future,
         "rebalance of done job": edit_reassignment(reason="rebalance"),
+        "drain of done job": edit_reassignment(reason="drain"),
         "loss without disk fault": edit_reassignment(reason="loss"),
         "stall without worker fault": edit_reassignment(reason="stall"),
     },
@@ -61,7 +78,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
     "check_first_acknowledgements": {
         "two firsts": lambda example: example.add_report("second", "lyra", 1, 1, {0: "other"})
     },
-    "check_epoch_owners": {"two owners": edit_reply("poll", leases=[{"block": 1, "epoch": 2}])},
+    "check_epoch_owners": {"two owners": edit_reply("poll", leases=[build_lease(1, 2)])},
     "check_accepted_manifests": {
         "two accepted versions": edit_reply("fence records", changes=[[1, "westhaven", 2, "other"]])
     },
@@ -112,6 +129,46 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "partial export": lambda example: example.failed_export.update(tree_digest="partial"),
     },
     "check_refusals": {"false permanent refusal": edit_reply("early check", is_permanent=True)},
+    "check_command_outcomes": {
+        "applied twice": append_action("command pause"),
+        "never sent": append_action("command other"),
+        "refused and applied": refuse_pause,
+    },
+    "check_audit_order": {
+        "acknowledged and absent": edit_reply("pause records", actions=[]),
+        "two orders": edit_reply("resume records", actions=["command resume", "command pause"]),
+    },
+    "check_released_audit_log": {
+        "missing entry": lambda example: example.release.audit_log.pop(),
+        "other order": lambda example: example.release.audit_log.reverse(),
+        "other site": lambda example: example.release.audit_log[0].update(site="lyra"),
+        "other jobs": lambda example: example.release.audit_log[-1].update(jobs=[[1, [0]]]),
+    },
+    "check_pauses": {"lease during pause": edit_reply("paused poll", leases=[build_lease(1, 2)])},
+    "check_local_pauses": {
+        "lease during pause": edit_reply("locally paused poll", leases=[build_lease(1, 2)]),
+        "pause ends without resume": lambda example: example.requests["local resume"].update(method="other"),
+    },
+    "check_fenced_sites": {"lease during fence": edit_reply("fenced poll", leases=[build_lease(1, 2)])},
+    "check_drained_sites": {
+        "unaccepted done job": lambda example: example.replies["last status"]["sites"]["westhaven"].update(
+            accepted_job_count=2
+        )
+    },
+    "check_exclusion_leases": {
+        "excluded job runs": edit_reply("exclusion poll", leases=[build_lease(0, 1)]),
+        "other job": edit_reply("exclusion poll", leases=[build_lease(1, 2, "command exclude")]),
+        "before the command": edit_reply("updated poll", leases=[build_lease(0, 1, "command exclude")]),
+    },
+    "check_released_exclusions": {
+        "runs in a later epoch": reassign_excluded_job,
+        "other job": lambda example: example.release.exclusion_reasons.update({(1, 0): "command exclude"}),
+    },
+    "check_pipeline_versions": {
+        "lease for replaced version": edit_reply("exclusion poll", leases=[build_lease(1, 2)]),
+        "mislabelled result": lambda example: example.release.sources_sizes.add(("v2", 16)),
+        "unknown version": lambda example: example.release.sources_sizes.add(("v3", 16)),
+    },
 }
 
 

@@ -1,9 +1,10 @@
-"""P1: a done job is in the release, unless a fault beyond a minority crash revoked its epoch."""
+"""P1: a done job is in the release, unless an operator or more than a minority crash revoked its epoch."""
 
 import math
 from collections.abc import Iterator
 from typing import Any
 
+from tests.history.checker.actions import ActionLog
 from tests.history.checker.events import Event
 from tests.history.checker.history import Assignment, Fault, History
 from tests.history.checker.release import Release
@@ -69,9 +70,11 @@ def _has_cause(history: History, reason: str, site: str, observation: Event) -> 
     stores = [fault for fault in faults if fault.role == "store"]
     match reason:
         case "fence":
+            states = ActionLog(history).list_possible_states(observation, observation, REVOCATION_DELAY_S)
             registries = [fault for fault in faults if fault.role == "registry"]
             return (
-                any(fault.action in SITE_ACTIONS for fault in faults)
+                any(site in state.fenced_sites for state in states)
+                or any(fault.action in SITE_ACTIONS for fault in faults)
                 or len({frozenset((fault.site, fault.peer)) for fault in faults if fault.peer}) == 2
                 or _count_concurrent_nodes(registries, machine) > sizes["registry_count"] // 2
             )

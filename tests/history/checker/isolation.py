@@ -4,6 +4,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
+from tests.history.checker.actions import ActionLog
 from tests.history.checker.durability import NODE_RECOVERY_S
 from tests.history.checker.history import Assignment, Call, Completion, Fault, History
 from tests.history.checker.release import Release
@@ -38,6 +39,8 @@ def check_isolated_progress(history: History, release: Release) -> Iterator[str]
     for fault in _list_isolations(history):
         late_calls = _list_isolated_calls(history, fault, STALE_DELAY_S + PROGRESS_TIMEOUT_S)
         if not late_calls or _list_isolated_completions(history, fault) or _has_node_fault(history, fault):
+            continue
+        if _is_stopped_by_operator(history, fault):
             continue
         for assignment in _list_unfinished_assignments(history, release, fault):
             yield f"{fault.site} completed no job while cut off, although {assignment} was unfinished"
@@ -84,6 +87,16 @@ def _has_node_fault(history: History, isolation: Fault) -> bool:
         for fault in history.faults
         if fault.site == isolation.site and fault.action != "isolate_site" and fault.peer is None
         for call in _list_isolated_calls(history, isolation, STALE_DELAY_S)
+    )
+
+
+def _is_stopped_by_operator(history: History, isolation: Fault) -> bool:
+    log, site = ActionLog(history), isolation.site
+    return any(
+        call.reply.data["sites"][site]["paused"] or state.is_paused or site in state.fenced_sites
+        for call in _list_isolated_calls(history, isolation, STALE_DELAY_S)
+        if call.reply
+        for state in log.list_possible_states(call.request, call.reply)
     )
 
 

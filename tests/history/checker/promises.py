@@ -1,9 +1,11 @@
-"""Checks a history against P1 to P4. Nothing in this package imports skyledger."""
+"""Checks a history against P1 to P4 and the commands' promises. This package never imports skyledger."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator
 
-from tests.history.checker import counts, durability, isolation, publication, versions
+from tests.history.checker import audit, control, counts, durability, isolation, publication, versions
+from tests.history.checker.actions import ActionLog
 from tests.history.checker.history import History
 from tests.history.checker.release import Release
 
@@ -49,6 +51,16 @@ CHECKS = {
         publication.check_exports,
         publication.check_refusals,
     ),
+    "audit": (audit.check_command_outcomes, audit.check_audit_order, audit.check_released_audit_log),
+    "control": (
+        control.check_pauses,
+        control.check_local_pauses,
+        control.check_fenced_sites,
+        control.check_drained_sites,
+        control.check_exclusion_leases,
+        control.check_released_exclusions,
+        control.check_pipeline_versions,
+    ),
 }
 
 
@@ -82,4 +94,26 @@ def measure_coverage(history: History, release: Release) -> dict[str, int]:
         ),
         "exports": sum(bool(event.data["release"]) for event in history.exports),
         "faults": len(history.faults),
+        **_measure_command_coverage(history, release),
+    }
+
+
+def _measure_command_coverage(history: History, release: Release) -> dict[str, int]:
+    log = ActionLog(history)
+    unanswered = [
+        reason
+        for reason, calls in log.attempts.items()
+        if not any(call.reply or (call.error and call.error.data["code"] == "invalid") for call in calls)
+    ]
+    return {
+        **Counter(f"{entry['action']}_entries" for entry in release.audit_log),
+        "unanswered_commands": len(unanswered),
+        "unanswered_committed_commands": len(set(unanswered).intersection(log.entries)),
+        "local_pauses": sum(call.request.data["is_paused"] for call, _ in history.list_replies("site.pause")),
+        "paused_polls": control.count_paused_polls(history),
+        "drained_statuses": sum(
+            reply["sites"][call.request.site]["drain"] == "drained"
+            for call, reply in history.list_replies("campaign.status")
+        ),
+        "exclusions_in_later_epochs": len(control.find_binding_exclusions(history, release)),
     }

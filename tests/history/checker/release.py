@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow.parquet as pq
+from pyroaring import BitMap
 
 from tests.history.checker.rows import fingerprint_manifest_row
 
@@ -32,6 +33,10 @@ class Release:
     tree_digest: str
     job_count: int
     reassignments: list[dict[str, Any]]
+    audit_log: list[dict[str, Any]]
+    pipeline_parameters: dict[str, dict[str, Any]]  # By version, starting with the plan's.
+    exclusion_reasons: dict[tuple[int, int], str] = field(default_factory=dict)  # By block and job.
+    sources_sizes: set[tuple[str, int]] = field(default_factory=set)  # With the pipeline version.
     blocks: dict[int, Block] = field(default_factory=dict)
     images: dict[ImageKey, bytes | None] = field(default_factory=dict)  # Digests of the "image" outputs.
     consumed_images: dict[int, list[tuple[ImageKey, bytes]]] = field(default_factory=dict)  # By patch.
@@ -46,11 +51,17 @@ def hash_tree(directory: Path) -> str:
 def load_release(directory: Path) -> Release:
     digests = _hash_files(directory)
     summary = json.loads((directory / "release.json").read_text())
+    operations = json.loads((directory / "operations.json").read_text())
+    for entry in operations["audit_log"]:
+        for job_set in entry.get("jobs", ()):
+            job_set[1] = list(BitMap.deserialize(base64.b64decode(job_set[1])))
     release = Release(
         root_digest=summary["root_digest"],
         tree_digest=_hash_listing("", digests),
         job_count=summary["image_job_count"] + summary["patch_job_count"],
         reassignments=json.loads((directory / "ownership.json").read_text())["history"],
+        audit_log=operations["audit_log"],
+        pipeline_parameters={item["version"]: item.get("parameters", {}) for item in operations["pipelines"]},
     )
     root_files = {
         path: digest
@@ -84,8 +95,15 @@ def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
         epoch=header["epoch"],
         digest=_hash_file(path),
         fingerprints=[fingerprint_manifest_row(row, list(header["outputs"])) for row in rows],
-        inputs={block: base64.b64decode(digest).hex() for _, block, _, _, digest, *_ in header["inputs"]},
+        inputs={
+            block: base64.b64decode(digest).hex() for _, block, _, _, digest, _size, _home in header["inputs"]
+        },
     )
+    for job, row in enumerate(rows):
+        if row["outcome"] == "excluded":
+            release.exclusion_reasons[header["block"], job] = row["exclusion_reason"]
+        elif "sources_size" in row:
+            release.sources_sizes.add((row["pipeline_version"], row["sources_size"]))
     return rows
 
 
