@@ -5,6 +5,7 @@ import contextlib
 import tempfile
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -16,6 +17,7 @@ from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.cluster import Role, load_cluster
 from skyledger.net.rpc import Identity
 from skyledger.net.transport import open_network
+from skyledger.pipeline.versions import pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
 from skyledger.release.export import export_release
@@ -111,6 +113,12 @@ async def open_observer(
             yield observer
 
 
+def build_pinned_plan(campaign: CampaignConfig, directory: str | Path) -> Plan:
+    """Return the plan that `submit` builds."""
+    plan = build_plan(campaign)
+    return replace(plan, pipeline=pin_pipeline(plan.pipeline, directory))
+
+
 def observe_campaign(
     history_directory: Path,
     campaign_path: Path,
@@ -120,7 +128,7 @@ def observe_campaign(
 ) -> None:
     """Wait for the campaign, then poll, resubmit, publish and export it. Exit after the first export."""
     campaign = load_campaign(campaign_path)
-    plan = build_plan(campaign)
+    plan = build_pinned_plan(campaign, campaign_path.parent)
 
     async def wait_for_export() -> None:
         async with open_observer(

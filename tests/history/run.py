@@ -10,7 +10,6 @@ from skyledger.cli.common import run_coroutine
 from skyledger.config.scenario import Scenario
 from skyledger.deploy.assignment import NodeCommand
 from skyledger.deploy.processes import PYTHON_MODULE_COMMAND
-from skyledger.plan.builder import build_plan
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.actions import FaultAction
@@ -22,7 +21,7 @@ from tests.history.checker.history import History
 from tests.history.checker.promises import find_violations, measure_coverage
 from tests.history.checker.release import load_release
 from tests.history.mark import Phase, mark_fault
-from tests.history.observer import Observer, open_observer
+from tests.history.observer import Observer, build_pinned_plan, open_observer
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 READER_TIMEOUT_S = 90.0
@@ -82,7 +81,7 @@ async def _record_scenario(
     options = TestbedOptions(
         keep_data=True, worker_command=("env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *launcher)
     )
-    campaign, plan = scenario.campaign, build_plan(scenario.campaign)
+    campaign, plan = scenario.campaign, build_pinned_plan(scenario.campaign, scenario.directory)
     with contextlib.ExitStack() as after_shutdown:
         async with (
             open_testbed(scenario, output_directory, options) as testbed,
