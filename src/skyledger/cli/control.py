@@ -1,6 +1,7 @@
 """`skyledger pause`, `resume`, `cancel` and `audit`."""
 
 import datetime
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -65,16 +66,9 @@ def cancel_campaign(
 ) -> None:
     """End an unpublished campaign permanently and delete its results. Needs --campaign or --yes."""
 
-    async def commit_cancel(client: OperatorClient) -> Status:
-        status = await client.get_status(campaign)
-        if not (campaign or is_confirmed or status.state in ("none", "cancelled", "published")):
-            raise InputError(
-                f"cancelling deletes the results of {status.done_job_count:,} done jobs; "
-                f"confirm with --campaign {status.campaign} or --yes"
-            )
-        await client.commit_action(status.campaign, Cancel(), reason)
-        return await client.get_status(status.campaign)
-
+    commit_cancel = partial(
+        cancel_confirmed_campaign, campaign=campaign, reason=reason, is_confirmed=is_confirmed
+    )
     _print_state(run_as_operator(cluster_path, site, commit_cancel), as_json=as_json)
 
 
@@ -95,6 +89,22 @@ def show_audit_log(
         print_json({"campaign": name, "entries": entries})
     else:
         print("\n".join(map(_format_entry, entries)))
+
+
+async def cancel_confirmed_campaign(
+    client: OperatorClient, campaign: str | None, reason: str, *, is_confirmed: bool
+) -> Status:
+    """Always name the campaign to the ledger, whose latest one may be unknown to this site."""
+    status = await client.get_status(campaign)
+    if status.campaign is None:
+        raise InputError(f"site {client.site} knows no campaign")
+    if not (campaign or is_confirmed or status.state in ("cancelled", "published")):
+        raise InputError(
+            f"cancelling deletes the results of {status.done_job_count:,} done jobs; "
+            f"confirm with --campaign {status.campaign} or --yes"
+        )
+    await client.commit_action(status.campaign, Cancel(), reason)
+    return await client.get_status(status.campaign)
 
 
 def _set_pause(

@@ -18,7 +18,6 @@ from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import pin_pipeline
-from skyledger.protocol.control import UpdatePipeline
 
 
 def update_pipeline(
@@ -33,10 +32,7 @@ def update_pipeline(
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
     async def commit_update(client: OperatorClient) -> str:
-        current = (await client.get_outline(config.name)).pipeline
-        if pipeline != current:
-            await client.commit_action(config.name, UpdatePipeline(pipeline), reason)
-        return current.version
+        return await client.update_pipeline(config.name, pipeline, reason)
 
     previous_version, version = run_as_operator(cluster_path, site, commit_update), pipeline.version
     if as_json:

@@ -10,11 +10,19 @@ from typing import TYPE_CHECKING
 
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import operator
-from skyledger.protocol.control import COMMIT_ACTION, Action, AuditRecord, CommitAction, SitePause
+from skyledger.protocol.control import (
+    COMMIT_ACTION,
+    Action,
+    AuditRecord,
+    CommitAction,
+    SitePause,
+    UpdatePipeline,
+)
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
@@ -119,6 +127,14 @@ class OperatorClient:
     async def set_site_pause(self, *, is_paused: bool, reason: str = "") -> None:
         """Pause or resume the operator's own site, with or without a ledger quorum."""
         await self.call_leader(PAUSE_SITE, SitePause(is_paused, time.time(), get_operator_name(), reason))
+
+    async def update_pipeline(self, campaign: str, pipeline: PipelineSpec, reason: str = "") -> str:
+        """Return the previous version. A repeated update commits nothing, so it resets no attempts."""
+        is_stale = (await self.get_status(campaign)).stale  # The ledger may then have another version.
+        current = (await self.get_outline(campaign)).pipeline
+        if is_stale or pipeline != current:
+            await self.commit_action(campaign, UpdatePipeline(pipeline), reason)
+        return current.version
 
     async def get_status(self, campaign: str | None = None, *, timeout_s: float = LEADER_TIMEOUT_S) -> Status:
         return await self.call_leader(operator.GET_STATUS, CampaignQuery(campaign), timeout_s=timeout_s)

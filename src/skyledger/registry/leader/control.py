@@ -21,7 +21,7 @@ class Controller:
     async def commit_action(self, _caller: Identity, request: CommitAction) -> None:
         if not self._link.is_fresh:  # A proposal could take effect long after the command has failed.
             raise RpcError(ErrorCode.UNAVAILABLE, f"site {self._context.site} has no ledger quorum")
-        decision = await self._link.propose_command(request)
+        decision = await self._link.commit_operator_command(request)
         if decision.refusal:
             raise RpcError(ErrorCode.INVALID, decision.refusal)
 

@@ -7,6 +7,7 @@ from skyledger.config.cluster import Role
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import PROPOSE_COMMAND, READ_SEQUENCE, Command, Decision, LedgerDelta, Proposal
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.system.clock import get_time, wait_for_event
@@ -45,6 +46,14 @@ class LedgerLink:
         await self._wait_for_copy(decision.sequence)
         return decision
 
+    async def commit_operator_command(self, command: Command) -> Decision:
+        """Succeed only once the site's copy has `command`, which the operator's next query must see."""
+        decision = await self.propose_command(command)
+        if not (decision.refusal or await self._wait_for_copy(decision.sequence, PROPOSAL_TIMEOUT_S)):
+            message = f"the ledger committed the command, but site {self._context.site} has not received it"
+            raise RpcError(ErrorCode.UNAVAILABLE, message)
+        return decision
+
     async def confirm_copy(self) -> None:
         """Compare the site's copy with a linearizable read of the ledger."""
         started_at = get_time()
@@ -57,8 +66,8 @@ class LedgerLink:
         if self._replica.ledger.sequence > base_sequence:
             await self._context.commit_entry(self._replica.ledger.build_delta(base_sequence))
 
-    async def _wait_for_copy(self, sequence: int) -> bool:
-        deadline = get_time() + COPY_TIMEOUT_S
+    async def _wait_for_copy(self, sequence: int, timeout_s: float = COPY_TIMEOUT_S) -> bool:
+        deadline = get_time() + timeout_s
         while self._context.machine.ledger.sequence < sequence:
             if get_time() >= deadline:
                 return False

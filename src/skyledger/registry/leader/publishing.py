@@ -59,7 +59,7 @@ class Publisher:
             raise RpcError(
                 ErrorCode.UNAVAILABLE, f"the plan is at {holder_count} site(s); expected {REQUIRED_SITES}"
             )
-        decision = await self._link.propose_command(CreateCampaign(request.spec, request.owners))
+        decision = await self._link.commit_operator_command(CreateCampaign(request.spec, request.owners))
         if decision.refusal:
             raise RpcError(ErrorCode.INVALID, decision.refusal)
 
@@ -78,7 +78,7 @@ class Publisher:
         reply = judge_findings(campaign, await self._find_files(campaign, list(dict.fromkeys(documents))))
         if release is None or reply.refusal_reasons:
             return reply
-        decision = await self._link.propose_command(Publish(campaign.name, release, request.operator))
+        decision = await self._link.commit_operator_command(Publish(campaign.name, release, request.operator))
         return PublishReply([decision.refusal], is_permanent=True) if decision.refusal else reply
 
     async def confirm_files(self, _caller: Identity, request: ConfirmRequest) -> list[Availability]:

@@ -1,0 +1,72 @@
+"""Commands at a site whose copy of the ledger is behind."""
+
+import asyncio
+from contextlib import AbstractContextManager
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from skyledger.cli.control import cancel_confirmed_campaign
+from skyledger.ledger.view import STALE_AFTER_S
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.control import DrainSite, Pause
+from skyledger.protocol.ledger import LedgerDelta
+from skyledger.registry.entries import Entry
+from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.ledger_link import COPY_TIMEOUT_S
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import InputError
+from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, NORTHMOOR
+
+
+def delay_ledger_copy(site: str, delay_s: float) -> AbstractContextManager[object]:
+    """Delay each `LedgerDelta` entry of `site`, as a congested link would."""
+    commit_entry = LeaderContext.commit_entry
+
+    async def commit_delayed_entry(context: LeaderContext, entry: Entry) -> object:
+        if context.site == site and isinstance(entry, LedgerDelta):
+            await asyncio.sleep(delay_s)
+        return await commit_entry(context, entry)
+
+    return mock.patch.object(LeaderContext, "commit_entry", commit_delayed_entry)
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.01})
+async def test_an_operator_reads_each_acknowledged_command(cluster: SimulatedCluster) -> None:
+    operator = cluster.operators[LYRA]
+    with delay_ledger_copy(LYRA, 2 * COPY_TIMEOUT_S):
+        await cluster.submit_campaign()
+        assert (await operator.get_status()).campaign == CAMPAIGN
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(2 * COPY_TIMEOUT_S)
+    with delay_ledger_copy(LYRA, 2 * COPY_TIMEOUT_S):
+        assert await publish_release(operator) == (await operator.get_records()).release
+        await operator.commit_action(None, DrainSite(LYRA))
+        assert (await operator.get_status()).sites[LYRA].drain
+
+
+@simulate_cluster()
+async def test_cancel_needs_confirmation_for_a_campaign_that_the_site_lacks(
+    cluster: SimulatedCluster,
+) -> None:
+    operator = cluster.operators[NORTHMOOR]
+    with delay_ledger_copy(NORTHMOOR, 1.5):
+        await cluster.submit_campaign()
+        with pytest.raises(InputError, match="knows no campaign"):
+            await cancel_confirmed_campaign(operator, None, "", is_confirmed=False)
+    assert not cluster.campaign.is_cancelled
+
+
+@simulate_cluster()
+async def test_a_cut_off_site_cannot_confirm_a_pipeline_version(cluster: SimulatedCluster) -> None:
+    pipeline = cluster.plan.pipeline
+    await cluster.submit_campaign()
+    await cluster.operators[NORTHMOOR].commit_action(CAMPAIGN, Pause())
+    cluster.isolate_site(NORTHMOOR)
+    await cluster.operators[LYRA].update_pipeline(CAMPAIGN, replace(pipeline, version="2"))
+    await asyncio.sleep(2 * STALE_AFTER_S)
+    with pytest.raises(RpcError, match="no ledger quorum"):
+        await cluster.operators[NORTHMOOR].update_pipeline(CAMPAIGN, pipeline)
