@@ -1,6 +1,7 @@
 """`cluster check` against the nodes' real handlers, on the simulated network."""
 
 import datetime
+import time
 from random import Random
 
 import msgspec
@@ -13,6 +14,7 @@ from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.rpc import Identity
 from skyledger.node.diagnostics import Diagnostics
 from skyledger.protocol.deployment import DESCRIBE_NODE
+from skyledger.system.clock import get_time
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.loop import run_simulation
 from tests.simulation.network import SimulatedFabric
@@ -56,6 +58,25 @@ def test_node_that_differs_is_named(tmp_path, change, expected):
     [problem] = run_simulation(run()).problems
     assert problem.subjects == ["b-store-0"]
     assert expected in problem.message
+
+
+@pytest.mark.parametrize(("timeout_s", "expected"), [(5, ["starting"]), (60, [])])
+def test_check_waits_for_a_starting_node_until_the_timeout(tmp_path, timeout_s, expected):
+    async def run():
+        fabric, checker = start_cluster(tmp_path)
+        description = await fabric.endpoints["operator"].call("b-store-0", DESCRIBE_NODE, None, timeout_s=5)
+        ready_at = get_time() + 10
+
+        async def describe_node(*_):
+            problem = "starting" if get_time() < ready_at else None
+            return msgspec.structs.replace(description, problem=problem, time=time.time())
+
+        fabric.endpoints["b-store-0"].register_handler(DESCRIBE_NODE, describe_node)
+        await checker.wait_for_nodes(timeout_s)
+        assert get_time() < ready_at + 2
+        return await checker.check_cluster(0)
+
+    assert [problem.message for problem in run_simulation(run()).problems] == expected
 
 
 def test_certificate_that_expires_soon_is_named(tmp_path, monkeypatch):

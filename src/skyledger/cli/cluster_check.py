@@ -31,11 +31,14 @@ def run_check(
         int,
         typer.Option("--samples", min=0, max=20, help="Links to measure per ordered pair of sites; 0: none."),
     ] = 1,
+    wait_s: Annotated[
+        float, typer.Option("--wait-seconds", min=0, help="Time to wait for nodes that are still starting.")
+    ] = 0,
     as_json: JsonOption = False,
 ) -> None:
     """Check every node's reachability, version, certificate, clock and disk, and measure some links."""
     raise_descriptor_limit()
-    report = run_coroutine(_check_cluster(cluster_path, site, sample_count))
+    report = run_coroutine(_check_cluster(cluster_path, site, sample_count, wait_s))
     if as_json:
         print_json(report)
     else:
@@ -44,10 +47,13 @@ def run_check(
         raise typer.Exit(1)
 
 
-async def _check_cluster(cluster_path: Path, site: str | None, sample_count: int) -> CheckReport:
+async def _check_cluster(
+    cluster_path: Path, site: str | None, sample_count: int, wait_s: float
+) -> CheckReport:
     cluster = load_cluster(cluster_path)
     async with open_operator_network(cluster, cluster_path.parent, site) as network:
         checker = ClusterChecker(cluster, cluster_path.parent, network, Random())
+        await checker.wait_for_nodes(wait_s)
         return await checker.check_cluster(sample_count)
 
 

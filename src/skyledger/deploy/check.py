@@ -16,12 +16,14 @@ from skyledger.net.certificates import find_certificate_problem
 from skyledger.net.rpc import Network, RpcError
 from skyledger.net.tls import get_site_directory
 from skyledger.protocol.deployment import DESCRIBE_NODE, MEASURE_LINK, LinkMeasurement, NodeDescription
+from skyledger.system.clock import get_time
 from skyledger.system.version import compute_build_id
 
 MAX_CONCURRENT_NODES = 256
 NODE_TIMEOUT_S = 5.0
 LINK_TIMEOUT_S = 60.0
 TIMED_CALL_INTERVAL_S = 0.002  # Spaces the calls, so that a round trip includes no queueing in this process.
+WAIT_INTERVAL_S = 1.0
 MIN_FREE_BYTES = 10**9
 MAX_CLOCK_OFFSET_S = 5.0
 
@@ -66,6 +68,16 @@ class ClusterChecker:
         self._limit = asyncio.Semaphore(MAX_CONCURRENT_NODES)
         self._subjects: defaultdict[str, list[str]] = defaultdict(list)  # By problem.
         self._find_certificate_problem = functools.cache(find_certificate_problem)
+
+    async def wait_for_nodes(self, timeout_s: float) -> None:
+        """Return once every node answers without a problem, or after `timeout_s`."""
+        deadline = get_time() + timeout_s
+        while get_time() < deadline:
+            await asyncio.gather(*map(self._check_node, self._cluster.nodes.values()))
+            if not self._subjects:
+                return
+            self._subjects.clear()
+            await asyncio.sleep(WAIT_INTERVAL_S)
 
     async def check_cluster(self, sample_count: int) -> CheckReport:
         """Measure `sample_count` links inside each site, and in each direction between two sites."""
