@@ -22,7 +22,7 @@ from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
-from skyledger.system.errors import SkyledgerError
+from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
 from skyledger.testbed.tasks import open_background_tasks
 from tests.history.checker.release import hash_tree
 from tests.history.operations import RacingOperator
@@ -58,7 +58,7 @@ class Observer:
             for operation, interval_s in (
                 (self._client.get_records, RECORDS_INTERVAL_S),
                 (lambda: self._client.submit_campaign(self._campaign, self._plan), SUBMIT_INTERVAL_S),
-                (lambda: publish_release(self._client), PUBLISH_INTERVAL_S),
+                (self._publish_release, PUBLISH_INTERVAL_S),
                 (self._read_release, EXPORT_INTERVAL_S),
             ):
                 tasks.create_task(_repeat_operation(operation, interval_s))
@@ -66,6 +66,13 @@ class Observer:
     async def _poll_status(self) -> None:
         if (await self._client.get_status(timeout_s=STATUS_TIMEOUT_S)).campaign:
             self._has_campaign.set()
+
+    async def _publish_release(self) -> None:
+        try:
+            await publish_release(self._client)
+        except ReleaseRefusedError as error:
+            if error.is_permanent:
+                self._recorder.append_event("permanent_refusal", reasons=error.reasons)
 
     async def _read_release(self) -> None:
         started_at, root_digest, message = time.monotonic(), None, None

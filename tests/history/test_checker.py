@@ -128,7 +128,12 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "different export": lambda example: example.export.update(tree_digest="other"),
         "partial export": lambda example: example.failed_export.update(tree_digest="partial"),
     },
-    "check_refusals": {"false permanent refusal": edit_reply("early check", is_permanent=True)},
+    "check_refusals": {
+        "false permanent refusal": edit_reply("early check", is_permanent=True),
+        "refusal reaches the operator": lambda example: example.add_event(
+            "lyra", "permanent_refusal", reasons=["published as root"]
+        ),
+    },
     "check_command_outcomes": {
         "applied twice": append_action("command pause"),
         "never sent": append_action("command other"),

@@ -48,6 +48,17 @@ async def test_an_operator_reads_each_acknowledged_command(cluster: SimulatedClu
         assert (await operator.get_status()).sites[LYRA].drain
 
 
+@simulate_cluster(pipeline={"job_seconds": 0.01})
+async def test_publishers_with_different_audit_logs_return_one_release(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(COPY_TIMEOUT_S)
+    with delay_ledger_copy(NORTHMOOR, 4 * COPY_TIMEOUT_S):
+        await cluster.operators[LYRA].commit_action(CAMPAIGN, Pause())
+        release = await publish_release(cluster.operators[LYRA])
+        assert await publish_release(cluster.operators[NORTHMOOR]) == release
+
+
 @simulate_cluster()
 async def test_cancel_needs_confirmation_for_a_campaign_that_the_site_lacks(
     cluster: SimulatedCluster,

@@ -86,6 +86,7 @@ class History:
         """`events` are ordered by tick within each machine, and so are all lists here."""
         self.calls: defaultdict[str, list[Call]] = defaultdict(list)  # By method.
         self.exports = [event for event in events if event.kind == "export"]
+        self.permanent_refusals = [event for event in events if event.kind == "permanent_refusal"]
         self.site_sizes = {event.site: event.data for event in events if event.kind == "header"}
         self.faults = _collect_faults(events)
         pending: dict[tuple[str, int], Call] = {}

@@ -49,10 +49,18 @@ def check_exports(history: History, release: Release) -> Iterator[str]:
             yield f"{event.process} exported files {digest} at tick {event.tick}; expected {expected_digest}"
 
 
-def check_refusals(history: History, _release: Release) -> Iterator[str]:
-    """The campaign was published without intervention, so no refusal can have been permanent."""
+def check_refusals(history: History, release: Release) -> Iterator[str]:
+    """The campaign was published without intervention, so no refusal can have been permanent.
+
+    The ledger does refuse a second root digest, but `publish_release` must then return the first.
+    """
+    for event in history.permanent_refusals:
+        yield f"{event.process} was refused permanently at tick {event.tick}: {event.data['reasons']}"
     for call, reply in history.list_replies("release.publish"):
-        if reply["is_permanent"]:
+        is_superseded = call.request.data["release"] not in (None, release.root_digest) and all(
+            release.root_digest in reason for reason in reply["reasons"]
+        )
+        if reply["is_permanent"] and not is_superseded:
             yield f"{call} was refused permanently: {reply['reasons']}"
     for call in history.calls["campaign.submit"]:
         if call.error and call.error.data["code"] == "invalid":

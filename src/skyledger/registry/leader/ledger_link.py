@@ -47,9 +47,9 @@ class LedgerLink:
         return decision
 
     async def commit_operator_command(self, command: Command) -> Decision:
-        """Succeed only once the site's copy has `command`, which the operator's next query must see."""
+        """Return only once the site's copy has the decision, which the operator's next query must see."""
         decision = await self.propose_command(command)
-        if not (decision.refusal or await self._wait_for_copy(decision.sequence, PROPOSAL_TIMEOUT_S)):
+        if not await self._wait_for_copy(decision.sequence, PROPOSAL_TIMEOUT_S) and not decision.refusal:
             message = f"the ledger committed the command, but site {self._context.site} has not received it"
             raise RpcError(ErrorCode.UNAVAILABLE, message)
         return decision
