@@ -1,4 +1,18 @@
+import gc
+import os
+
 import pytest
+
+GC_THRESHOLD = 50_000
+
+# Set before numpy is imported: its idle BLAS threads spin on the cores of the other pytest workers.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+def pytest_collection_finish():
+    """With the default settings, a simulation spends a fifth of its time in the garbage collector."""
+    gc.freeze()
+    gc.set_threshold(GC_THRESHOLD)
 
 
 @pytest.fixture(scope="session", autouse=True)
