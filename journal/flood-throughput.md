@@ -63,18 +63,41 @@ runs above. In the last seven runs, stores used 260 to 310 CPU-seconds instead o
 jobs were accepted until the image stage ended, so that the disk held about 23 GB instead of 15 GB. Those runs are the first with pinning and
 with the transfer window of `d310eba`. One unpinned run behaved the same, which points to the window. It was not bisected.
 
-## The registry's falling rate
+## Stalled acceptance
 
-Over 200M rows the rate fell from 2.00M rows/s in the first tenth to 1.25M in the last, for a mean of 1.50M. I guessed at the
-checkpoint planner, which visited every unaccepted block every 20 ms, and made its interval proportional to their number.
-That gave 2.01M, 1.51M and a mean of 1.77M. The first run also had page release off, so the gain is not isolated, and most of the
-decline remains. Site reports, compaction and the unaccepted limit also visit every block or entry, and are the next suspects.
+A trace of every handoff reply showed the cause. On busy hosts the median reply takes 0.3 to 0.5 s in the first 15 s, with nearly
+idle links. The window took that for a queue and stayed near 1 MB. Handoffs were then slow, which also keeps the frontier window
+small. Little was accepted, so little was deleted, and the disk fell to 420 MB/s with two thirds of the cores idle.
 
-## Several Raft groups against offloading
+These runs skip export and verification. Steal is in parentheses as above. The two groups ran on different hosts.
 
-Neither was built. In `flood.toml` one process is not the limit: the busiest registry node uses 18 to 19 CPU-seconds in 42 to 53 s.
-With all 24 workers at one site, all nine registry nodes together use 1.4 to 1.7 cores.
+| Variant | Makespan, s | Peak disk, GB |
+| --- | --- | --- |
+| Unchanged | 49.6, 43.7 | 23.2, 20.7 |
+| No page release | 59.4 (first run), 39.5 | 17.8, 21.6 |
+| No page release, and the sender's service time subtracted from latencies | 36.5 | 18.8 |
+| The target latency from before `d310eba` | 37.4 | 18.6 |
+| Second group: that target for small windows only (kept) | 57.6 (164), 36.7 | 22.6, 19.7 |
+| The same, with a minimum frontier window of 30 MB instead of 4 MB | 44.2 (158, first run), 44.4 (107), 35.8 | 16.8, 18.3, 15.3 |
+| The same, with the default garbage collection threshold | 44.3 | 19.2 |
 
-It is the limit in `benchmarks.registry`, where the leader uses 0.98 cores at 1.77M rows/s and followers 0.42. That is 354,000
-jobs/s at one site. Reports of 4,096 jobs, which is nearer to what busy workers send, reach 4.5M rows/s without sealing.
-[Sending rows around the leader](row-replication.md) was the only offload measured.
+I had suspected slow reads at the sender, but its median service time was only about 30 ms. The old target costs retransmissions on
+real links, so the chosen one equals it at 1 MB and is unchanged at 16 MiB. A fixed 30 MB is 15 s of a 16 Mbit/s link, so the frontier
+window is now at least what the link delivered in the last 2 s. `edge.toml` took 73.1, 73.6 and 86.5 s with that rule, and 73.0,
+73.5 and 88.3 s without, alternately on a shared machine.
+
+The final, verified runs took 47.4 (190), 52.3 and 50.5 s, against 81.4 (281, first run), 48.5 and 56.1 (112) for the baseline.
+Peak disk use fell to 16 to 19 GB, but the makespan did not. The 52.3 s run had little steal, and its progress slowed from 22 s on,
+as when the disk is throttled. Disk rates were not recorded there, and the final frontier rule was not timed by itself.
+
+## Tunings that had shown no gain
+
+| Tuning | Measured by itself | Decision |
+| --- | --- | --- |
+| Page release | No gain on a warm machine, where it adds 500 MB/s of reads. First runs on fresh machines took 44 to 51 s with it and 59 to 71 s without, at different commits | Kept, on that weak evidence |
+| Garbage collection threshold | Workers used 55, 52 and 54 CPU-seconds with it, and 58, 54 and 56 without | Kept |
+| Lease reserve of 2 s instead of 0.5 s | 799 to 912 speculative slot-seconds instead of 2,455 to 3,459, beside 489,000 useful ones | Kept |
+
+The last two ran alternately with 4 s jobs on three workers of 5,000 slots, and all three leaders killed once. Neither changed the makespan.
+
+[The leader's CPU](leader-cpu.md) covers the registry by itself.

@@ -42,4 +42,5 @@ were TLS and SHA-256, which runs once for each of the two copies. Files of 20 kB
 because each is copied inside the site by its own request.
 
 Real TCP later changed the target latency, its floor, the rate estimate and the use of connections: see
-[separate machines](separate-machines.md#handoff).
+[separate machines](separate-machines.md#handoff). Busy hosts then raised the target of small windows: see
+[flood throughput](flood-throughput.md#stalled-acceptance).
