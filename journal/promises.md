@@ -1,0 +1,91 @@
+# Every promise, and how it is checked
+
+Pauses, drains, fences, exclusions and pipeline updates were added after the [first history checks](history-checks.md)
+and the runs on [separate machines](separate-machines.md). This round lists all promises, and races those commands with
+the faults. *History* names a module of `tests/history/checker`, which sees only clients' calls on real processes and the
+exported release. *Simulation* means invariants on the nodes' state under random faults. Other paths are scripted tests.
+
+| Promise | Checked by | This round |
+| --- | --- | --- |
+| P1: a done job survives any minority crash | History `durability`, `counts`; simulation | Held |
+| P2: one accepted result, none from a revoked epoch, and readers see only that one | History `versions`; simulation | Held |
+| P3: a cut-off site works, is shown as stale, and no view overcounts | History `isolation`, `counts`; simulation | Held |
+| P4: a release is whole or refused; an export is complete or absent | History `publication`; simulation; `history/test_commands.py` | Held, but see finding 4 |
+| Accepted counts never fall, and accepted files are at two sites | History `counts`; simulation | Held |
+| Any site, or all three, resume unaided after a power loss; a reboot beyond the budget waits | Every history run must publish; `history/test_commands.py` | Held |
+| `pause` and `pause --local` stop leases until `resume` | History `control` | Held |
+| A drain revokes no done job, and `drained` means safe to switch off | History `durability`, `control`; the simulation also checks the copies | Held |
+| A drain repeats no running job | `simulation/test_operations.py`, without faults | Held |
+| A fenced site keeps its accepted results, and runs nothing until `site resume` | History `control`, `versions`; simulation | Held, allowing 2 s after the site learns of it |
+| An exclusion holds in later epochs, keeps its reason, and never changes a done job | History `control`, `durability` | Held |
+| `jobs retry` gives exhausted jobs new attempts, and ignores the others | `simulation/test_triage.py`. History runs retry only jobs that are not exhausted | Held |
+| Only the current pipeline version gets jobs, and each result names the one that ran | History `control` | Held, but see finding 3 |
+| The audit log has each command once, in one order at all sites and in the release | History `audit`; simulation | Findings 1 and 5 |
+| Commands are safe to repeat | History: repeated submissions, publications, exports and resent actions | Finding 4 |
+| `cancel` needs confirmation, deletes only that campaign's files, and prevents its release | Simulation; `simulation/test_operations.py`; by hand, below | Finding 2 |
+| An earlier release stays intact | `simulation/test_operations.py`; by hand, below | Held |
+| No block moves to a site outside its `readable_at` | Simulation; `plan/test_readability.py` | Held |
+| `verify` and `release verify` detect damage, and tell it from unreachable stores | `release/test_verify.py`, `simulation/test_verification.py`. Every history run must verify | Held |
+| `trace`, `jobs get` and `release serve` work with a site down | `simulation/test_tracing.py`, `simulation/test_catalog_server.py`, `release/test_serve.py` | Held |
+| `cluster up` forms a cluster in any order, and a wiped machine stays blank | `deploy/test_formation.py`; by hand, below | Held |
+| `cluster replace-node` moves a node without restarting the others | `cli/test_deployment.py` | Held |
+| Link caps bound each direction, also through a relay | `handoff/test_caps.py`, `net/test_caps.py` | Held |
+| A certificate limits its holder to a site and role; workers run only allowed pipelines | `net/test_guards.py`, `pipeline/test_loader.py`, `worker/test_versions.py` | Held |
+
+## Decisions
+
+- **Command ids.** Each command has a unique reason, which reaches the audit log and the manifests. The product needs no hook.
+- **What a site knew.** A command reaches other sites later, so its reply does not bound their leases. The observers'
+  reads do: a poll is judged against every prefix of the audit log between the site's previous read and its next one.
+- **Versions.** Each version writes an output of another size, so a result with the wrong label is visible in its manifest.
+
+## Findings
+
+The first four have one cause: a command trusted its site's copy of the ledger, which may be behind. Each is fixed, and its
+test in `tests/simulation/test_stale_commands.py` fails without the fix. Reading the code found 1 to 3; no random run did.
+
+1. `submit`, `release publish` and every action succeeded after 2 s even if the site's copy lacked them. The next query
+   could then show the previous campaign, and `site drain` could claim that somebody had resumed the site.
+2. `cancel` without `--campaign` or `--yes`, at a site that knew no campaign yet, cancelled one that had just been submitted.
+3. `pipeline update` at a cut-off site succeeded with "already runs" for a version that the ledger had replaced.
+4. A command between two concurrent publication attempts gives them different root digests (seeds 218, 232 and 238).
+   The ledger refuses the second, whose client then returns the first. At a site that was behind, it reported a refusal
+   instead. The checker now allows that one reply, and rejects every permanent refusal that reaches the operator.
+5. For the same reason, `operations.json` lacks commands that commit during the publishing attempt. Every block is
+   accepted by then, so they affect no result. The manual promised all entries before publication, and is corrected.
+
+Two defects were in the tests. The observers resubmitted a plan without the code digest, which the ledger refused. The
+manifest reader accepted any number of fields after an input's digest; it compared the same values, and now requires
+exactly seven again.
+
+Reading `node/formation.py`, the drain and the exclusions found no unsafe race. A fence or drain withholds blocks only at the
+leader's next ownership review, so a few more leases can start. That costs work after a fence, and time during a drain.
+
+## Does the checker detect faults?
+
+Each of the ten new checks rejects at least one planted violation in `test_checker.py`. A copy of the real registry with
+four defects ran seeds 201 and 202, and both runs still published and passed `verify`:
+
+| Defect | Reported by |
+| --- | --- |
+| Pauses are ignored | `check_pauses`, `check_local_pauses` |
+| Excluded jobs stay runnable | `check_exclusion_leases` |
+| Workers of any pipeline version get jobs | `check_pipeline_versions`, in one of the two runs |
+| A drain gives away started blocks | `check_revocation_causes` |
+
+## Runs
+
+| Run | Result |
+| --- | --- |
+| Simulation, seeds 100,000 to 101,599, at `dd00dc2` | All passed. 272 had a drain, 175 an operator's fence, 157 a pause, 100 a cancellation, 87 an exclusion and 79 a pipeline update |
+| Histories, seeds 203 to 239 | 34 passed, and three showed finding 4. 272 faults, 763,263 acknowledged jobs, 64 drains, 68 fences, 94 pauses, 95 updates, 97 retries and 210 exclusions, which bound 1,250 jobs in later epochs. 14 commands got no answer, and 2 of those took effect |
+
+One longer run used the layout of 15 machines on loopback, `cluster up` and 86,210 jobs. One server per site was killed, one
+of them was wiped and started blank, and then a whole site was killed. It passed the checker with 106 actions in its audit log.
+A second campaign was then cancelled through the CLI while a site was down. 30 s after that site returned, only its plan
+remained in the stores, and the first release verified, traced and exported the same bytes.
+
+## Not covered
+
+Histories have one campaign, no exhausted job, no `readable_at` and no link cap. They issue commands through the client
+library, not the CLI. The commands have not yet raced with faults on separate machines.
