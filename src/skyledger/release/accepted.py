@@ -8,8 +8,8 @@ from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import Release
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
-from skyledger.release.pipelining import run_pipelined
 from skyledger.store.client import StoreClient
+from skyledger.system.concurrency import run_pipelined
 from skyledger.system.errors import SkyledgerError
 
 BATCH_BYTES = 16 << 20

@@ -27,12 +27,12 @@ from skyledger.release.accepted import (
 from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.layout import PublishedOutput, ReleaseSummary
 from skyledger.release.operations import Operations
-from skyledger.release.pipelining import run_pipelined
 from skyledger.release.sources import read_outputs
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
+from skyledger.system.concurrency import run_pipelined
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import InputError, SkyledgerError
 

@@ -16,7 +16,7 @@ from skyledger.release.accepted import hash_release, list_accepted_blocks
 from skyledger.release.leaf_index import index_catalog
 from skyledger.release.operations import build_operations
 from skyledger.release.ownership import build_ownership
-from skyledger.release.pipelining import gather_pair
+from skyledger.system.concurrency import gather_pair
 from skyledger.system.errors import ReleaseRefusedError
 
 

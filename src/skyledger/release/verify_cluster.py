@@ -21,8 +21,8 @@ from skyledger.release.audit.release import (
     parse_root_digest,
 )
 from skyledger.release.fanout import StoreTask, run_store_tasks
-from skyledger.release.pipelining import gather_pair
 from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_pair
 
 # Keepalives detect a dead store, and a slow one gets a speculative copy, so this is only a bound.
 AUDIT_TIMEOUT_S = 6 * 3600.0

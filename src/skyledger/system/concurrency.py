@@ -1,12 +1,16 @@
 """Runs coroutines concurrently, without the exception groups of `asyncio.TaskGroup`."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from itertools import chain, islice
 from typing import Any, TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
+OtherT = TypeVar("OtherT")
+
+PIPELINE_DEPTH = 12
 
 
 async def gather_results(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
@@ -33,3 +37,32 @@ async def process_items(
             await process(item)
 
     await gather_results(map(process_from, islice(remaining, limit)))
+
+
+async def run_pipelined(
+    coroutines: Iterator[Coroutine[Any, Any, ResultT]], handle_result: Callable[[ResultT], object]
+) -> None:
+    """Run up to `PIPELINE_DEPTH` coroutines at once, and handle their results in order.
+
+    An error cancels the others, and is raised unwrapped.
+    """
+    tasks: deque[asyncio.Task[ResultT]] = deque()
+    try:
+        for coroutine in coroutines:
+            tasks.append(asyncio.create_task(coroutine))
+            if len(tasks) == PIPELINE_DEPTH:
+                handle_result(await tasks.popleft())
+        while tasks:
+            handle_result(await tasks.popleft())
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def gather_pair(
+    first: Coroutine[Any, Any, ResultT], second: Coroutine[Any, Any, OtherT]
+) -> tuple[ResultT, OtherT]:
+    """`gather_results` for two results of different types."""
+    results: list[Any] = await gather_results([first, second])
+    return results[0], results[1]

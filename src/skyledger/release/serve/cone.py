@@ -13,10 +13,10 @@ from skyledger.formats.columns import convert_to_arrow
 from skyledger.plan.arrays import IntArray, sort_unique
 from skyledger.plan.healpix import compute_cell_side
 from skyledger.plan.search import compute_separations, find_cone_cells
-from skyledger.release.pipelining import run_pipelined
 from skyledger.release.serve.catalog import Catalog
 from skyledger.release.serve.leaves import LeafReader, RowGroup
 from skyledger.release.serve.votable import REQUIRED_FIELDS, encode_table
+from skyledger.system.concurrency import run_pipelined
 from skyledger.system.errors import InputError
 
 MAX_RADIUS_PATCH_SIDES = 16  # Such a cone reads about 900 leaves.

@@ -21,10 +21,10 @@ from skyledger.protocol.trace import (
     RowSelection,
     SelectedRows,
 )
-from skyledger.release.pipelining import run_pipelined
 from skyledger.release.trace.geometry import iterate_patch_inputs, list_overlapped_patches
 from skyledger.release.trace.model import Impact, Trace, TracedImage, TracedPatch, describe_record
 from skyledger.store.concurrency import split_batches
+from skyledger.system.concurrency import run_pipelined
 from skyledger.system.errors import InputError
 
 ItemT = TypeVar("ItemT")
