@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
 from skyledger.protocol.control import Cancel, DrainSite, FenceSite, ResumeSite
 from skyledger.protocol.operator import PREVIEW_FENCE
 from skyledger.protocol.records import MoveReason
@@ -85,3 +86,17 @@ async def test_a_cancellation_deletes_only_that_campaigns_files(cluster: Simulat
     assert remaining == [cluster.monitor.ledger.facts["dr2"].spec.plan]
     assert await publish_release(operator, CAMPAIGN) == first_release
     check_accepted_manifests(files, cluster.monitor.ledger.facts[CAMPAIGN], cluster.plan)
+
+
+@simulate_cluster(store_count=2)
+async def test_a_cancelled_campaigns_plan_gets_its_missing_copy(cluster: SimulatedCluster) -> None:
+    disk = cluster.list_hosts(NORTHMOOR, Role.STORE)[0].disk
+    await asyncio.sleep(5)  # The first audit of the stores would also copy the plan.
+    disk.set_full()
+    await cluster.submit_campaign()
+    await cluster.operators[LYRA].commit_action(CAMPAIGN, Cancel())
+    await cluster.submit_campaign("dr2")
+    await asyncio.sleep(2)
+    disk.set_full(False)
+    cluster.destroy_site(WESTHAVEN)
+    await cluster.finish_campaign()

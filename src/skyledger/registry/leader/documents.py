@@ -11,9 +11,9 @@ class DocumentFetcher:
     def __init__(self, context: LeaderContext, holder: Holder) -> None:
         self._context = context
         self._holder = holder
-        self._held_releases: set[str] = set()
+        self._held_campaigns: set[str] = set()
         context.start_task(repeat_step, self._fetch_plan, context.watch_entries(LedgerDelta))
-        context.start_task(repeat_step, self._fetch_release_documents)
+        context.start_task(repeat_step, self._fetch_closed_campaigns)
 
     async def _fetch_plan(self) -> None:
         campaign = self._context.machine.latest_campaign
@@ -22,10 +22,10 @@ class DocumentFetcher:
             if availability == Availability.HELD:
                 await self._context.commit_entry(PlanHeld(campaign.name))
 
-    async def _fetch_release_documents(self) -> None:
+    async def _fetch_closed_campaigns(self) -> None:
         """The ledger lists no holders of documents, so every site holds them all."""
         for campaign in list(self._context.machine.ledger.campaigns.values()):
-            if campaign.header.release and campaign.name not in self._held_releases:
+            if campaign.is_closed and campaign.name not in self._held_campaigns:
                 results = await self._holder.hold_documents(campaign.list_documents())
                 if max(results) == Availability.HELD:
-                    self._held_releases.add(campaign.name)
+                    self._held_campaigns.add(campaign.name)
