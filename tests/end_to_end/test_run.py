@@ -74,13 +74,12 @@ def test_function_pipeline_beside_the_scenario_is_published(tmp_path):
 
 
 def test_failing_jobs_refuse_the_release_with_every_reason(tmp_path):
-    arguments = write_inputs(
-        tmp_path, "if job.detector in (3, 150): raise ValueError(f'bad bias {job.detector}')"
-    )
+    causes = {3: "bad bias", 150: "bad flat"}  # Messages that differ only in numbers count as one cause.
+    arguments = write_inputs(tmp_path, f"if cause := {causes}.get(job.detector): raise ValueError(cause)")
     result = run_command(*arguments, expected_exit_code=3)
     report = read_report(tmp_path / "output")
     assert not report["published"] and report["failed_job_count"] == 8
-    for cause in ("bad bias 3", "bad bias 150"):
+    for cause in causes.values():
         assert cause in result.stderr
         assert any(cause in reason for reason in report["refusal_reasons"])
     assert not (tmp_path / "output/release").exists()
