@@ -11,7 +11,7 @@ exported release. *Simulation* means invariants on the nodes' state under random
 | P2: one accepted result, none from a revoked epoch, and readers see only that one | History `versions`; simulation | Held |
 | P3: a cut-off site works, is shown as stale, and no view overcounts | History `isolation`, `counts`; simulation | Held |
 | P4: a release is whole or refused; an export is complete or absent | History `publication`; simulation; `history/test_commands.py` | Held, but see finding 4 |
-| Accepted counts never fall, and accepted files are at two sites | History `counts`; simulation | Held |
+| Accepted counts never fall, and accepted files are at two sites | History `counts`; simulation | Held, but see finding 6 |
 | Any site, or all three, resume unaided after a power loss; a reboot beyond the budget waits | Every history run must publish; `history/test_commands.py` | Held |
 | `pause` and `pause --local` stop leases until `resume` | History `control` | Held |
 | A drain revokes no done job, and `drained` means safe to switch off | History `durability`, `control`; the simulation also checks the copies | Held |
@@ -53,6 +53,8 @@ test in `tests/simulation/test_stale_commands.py` fails without the fix. Reading
    instead. The checker now allows that one reply, and rejects every permanent refusal that reaches the operator.
 5. For the same reason, `operations.json` lacks commands that commit during the publishing attempt. Every block is
    accepted by then, so they affect no result. The manual promised all entries before publication, and is corrected.
+6. A site with a full disk stopped fetching a cancelled campaign's plan at the next submission. After another site was
+   destroyed, only one site had both copies (simulation seed 102,893). Fixed, with a test in `simulation/test_operations.py`.
 
 Two defects were in the tests. The observers resubmitted a plan without the code digest, which the ledger refused. The
 manifest reader accepted any number of fields after an input's digest; it compared the same values, and now requires
@@ -79,6 +81,9 @@ four defects ran seeds 201 and 202, and both runs still published and passed `ve
 | --- | --- |
 | Simulation, seeds 100,000 to 101,599, at `dd00dc2` | All passed. 272 had a drain, 175 an operator's fence, 157 a pause, 100 a cancellation, 87 an exclusion and 79 a pipeline update |
 | Histories, seeds 203 to 239 | 34 passed, and three showed finding 4. 272 faults, 763,263 acknowledged jobs, 64 drains, 68 fences, 94 pauses, 95 updates, 97 retries and 210 exclusions, which bound 1,250 jobs in later epochs. 14 commands got no answer, and 2 of those took effect |
+| Simulation, seeds 102,000 to 103,199, at `f31bcc0` | 1,199 passed, and one showed finding 6 |
+| Histories, seeds 240 to 266, at `bf11dc9` | All passed. 199 faults, 559,290 acknowledged jobs, 36 drains, 32 fences, 76 pauses, 55 updates, 72 retries and 115 exclusions. 16 commands got no answer, and 4 of those took effect |
+| Simulation, seeds 104,000 to 104,299, at `190ebb8` | All passed, as does seed 102,893 |
 
 One longer run used the layout of 15 machines on loopback, `cluster up` and 86,210 jobs. One server per site was killed, one
 of them was wiped and started blank, and then a whole site was killed. It passed the checker with 106 actions in its audit log.
