@@ -84,6 +84,7 @@ four defects ran seeds 201 and 202, and both runs still published and passed `ve
 | Simulation, seeds 102,000 to 103,199, at `f31bcc0` | 1,199 passed, and one showed finding 6 |
 | Histories, seeds 240 to 266, at `bf11dc9` | All passed. 199 faults, 559,290 acknowledged jobs, 36 drains, 32 fences, 76 pauses, 55 updates, 72 retries and 115 exclusions. 16 commands got no answer, and 4 of those took effect |
 | Simulation, seeds 104,000 to 104,299, at `190ebb8` | All passed, as does seed 102,893 |
+| Histories on [15 machines](separate-machines.md#operators-commands-under-faults), seeds 1 and 2, at `1c3faa4` | Both passed. The commands raced with power losses, a wiped disk, a partition and packet loss |
 
 One longer run used the layout of 15 machines on loopback, `cluster up` and 86,210 jobs. One server per site was killed, one
 of them was wiped and started blank, and then a whole site was killed. It passed the checker with 106 actions in its audit log.
@@ -93,4 +94,4 @@ remained in the stores, and the first release verified, traced and exported the 
 ## Not covered
 
 Histories have one campaign, no exhausted job, no `readable_at` and no link cap. They issue commands through the client
-library, not the CLI. The commands have not yet raced with faults on separate machines.
+library, not the CLI. On separate machines, no poll provably fell inside a campaign-wide pause.

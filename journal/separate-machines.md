@@ -27,6 +27,27 @@ history pipeline on 1,200 slots, and the third used the synthetic pipeline on 6,
 - With one registry machine kept down after a site's reboot, `status` named it: `waits for lyra-registry-2`.
 - Under packet loss, acceptance lagged: 10% accepted at 30% done. The handoff measurements below show a likely cause.
 
+## Operators' commands under faults
+
+Two runs at `1c3faa4`, on the same layout with BBR, each with 86,210 jobs of the history pipeline on 600 slots. `fence_after_s`
+was 15. Throughout, an operator at each site paused, drained, fenced, excluded, retried and updated the pipeline at random.
+
+| Seconds | Fault |
+| --- | --- |
+| 14 to 38 | Power loss of one server per site, one of them with its disk wiped |
+| 65 to 97 | Power loss of all of Northmoor |
+| 125 to 165 | Lyra cut off |
+| 180 to 232 | 3% packet loss and 30 ms of jitter on all three links |
+
+| Seed | Published after | Jobs acknowledged | Results refused | Statuses (stale) | Drains | Operators' fences | Exclusions | Retries | Updates | Pauses; local pauses |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | 241 s | 101,842 | 15,632 | 6,719 (377) | 3 | 5 | 46 | 30 | 17 | 2; 4 |
+| 2 | 242 s | 102,526 | 16,316 | 7,557 (389) | 2 | 5 | 56 | 26 | 16 | 2; 6 |
+
+Both passed `release verify`, `skyledger verify` of the export, and the history checker, with no violation. In each, two commands
+got no answer and took no effect. Only the wiped node logged warnings, which said that it was starting blank. Neither history
+has a poll that provably fell inside a campaign-wide pause, so these runs did not test that such a pause stops leases.
+
 ## Handoff
 
 300 x 20 MB from three 4-core machines to three 6-core machines, one store each, MTU 9,000. The 1 Gbit/s cap is shared
@@ -74,6 +95,22 @@ and the single-machine tests cover it.
 On one 8-core machine with the emulator, the chosen variant gave 97.4%, and 92.2% with resets. At 16 Mbit/s it gave
 98.1% and 91.0%. `scenarios/edge.toml` took 85.3 s, against 89.1 and 80.9 s for the original. The three campaigns above
 predate this change.
+
+### At `1c3faa4`
+
+The window's target latency changed in `0720f84`, so the CUBIC runs were repeated on new AMD EPYC machines of the same sizes,
+alternately without and with resets. Registries ran too, so that `transfers` could report the stores' counters.
+[Storage](../docs/storage.md#measurements) has every run.
+
+- Without resets the median is 89.1% of the cap, which misses the 90% target. Plain TCP's median on the same link was 90.0%.
+  The worst run, 83.6%, had no more retransmissions than the others; its cause was not found.
+- With resets all three runs meet both targets, the worst with 75.5% of the cap. Their extra bytes are under 4%, against 5.7%
+  in the one earlier run. The machines differ, so that does not show a gain from the change.
+- The stores' `repeated_bytes` is under 0.1%, because it counts only complete replies. A reset also discards replies in flight
+  and in socket buffers, so the bytes that the senders wrote are the better measure of what was sent twice.
+- TCP retransmitted 5,800 to 7,000 segments per run without resets, 13,300 to 17,200 with them, and 3,400 to 5,300 for plain TCP.
+
+BBR was not measured again.
 
 ## Other findings
 
