@@ -34,8 +34,8 @@ In both, border blocks run first.
 | false | 74.6 s | 0.1 s |
 
 No difference: with jobs of 0.2 s a block seals about as soon as its first pack is written. It stays on, because with
-jobs of minutes a link would otherwise idle until the first block seals; that case was not measured. Fetching only when a
-reader's turn comes was not built.
+jobs of minutes a link would otherwise idle until the first block seals; that case was not measured. Fetching only when the
+reader's site has no runnable job was [built later](ablations.md#pushing-borders-early-against-fetching-on-demand), and is much slower.
 
 The `true` run then took 20.7 s to publish instead of 2 s. A connection reset failed one confirmation request, and the
 third site was asked to fetch all those blocks. Such requests are now repeated.

@@ -1,7 +1,7 @@
 # Keeping 100,000 slots busy
 
 All runs are of `outage.toml` or `storm.toml` on a shared 32-core virtual machine; ideal is 596.5 s. The final figures
-are in `docs/benchmarks.md`.
+are in `docs/benchmarks.md`, and [ablations](ablations.md) has each change's own gain on smaller scenarios.
 
 ## Where the first version lost its time
 
@@ -55,7 +55,7 @@ that exist. In the next run the release followed the last full wave of jobs by a
 | No donation unless the gain exceeds the link's current delay | Kept. On `edge.toml` a move of 2,785 jobs had added 30 MB, or 15 s, to the busiest link |
 | Blocks are withheld from workers while the donation commits | Kept. A benchmark had seen 2,765 jobs start at both sites |
 
-Those three were not timed by themselves. With them and pinning, `outage.toml` took 641.6 s (0.9297), and the sites ran
+Those three were timed by themselves only [later](ablations.md#rules-of-rebalancing). With them and pinning, `outage.toml` took 641.6 s (0.9297), and the sites ran
 out of image jobs 4.5 s apart. Counting running jobs as half done, and making up the last fraction of a shard with border
 blocks, gave 639.7 s. Each is one run, so the 1.9 s may be chance: the sites were still about 3 s apart.
 
