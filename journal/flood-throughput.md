@@ -17,25 +17,27 @@ Runs are on an otherwise idle 32-core machine. They vary more than most changes 
 
 ## Rooflines
 
-CPU is from the bare pool, in µs per job of the campaign, unless noted. Time is that on 32 cores, or on the named resource.
+CPU is from the bare pool, in µs per job of the campaign, unless noted. Time at the limit is calculated from the cost, on 32 cores
+or on the named resource. The pool's costs and the system's seconds are medians of three runs at `1c3faa4`. Shares of samples,
+sealing's cost and the byte counts are from the earlier runs below.
 
 | Stage | Cost | Time at the limit | In the system |
 | --- | --- | --- | --- |
-| Planning | Projects every image once | Not derived | 0.6 s, and 1.4 s to submit |
-| Leasing | 1,184 blocks; expanding them costs 4.2 µs | 1.5 s | About 13% of worker samples; several workers expand each block |
-| Pipeline | 4.2 µs for images, 15.3 µs for patches | 7.0 s | 31% of worker samples |
-| Hashing | 4.8 µs, mostly call overhead | 1.7 s | 14% of worker samples, input checks included |
-| Pack replication | 4.3 GB, twice | 5.7 s at 1.5 GB/s | |
+| Planning | 0.029 µs | 0.3 s on one core | 0.7 s, and 1.4 s to submit |
+| Leasing | 1,184 blocks; expanding them costs 3.2 µs | 1.2 s | About 13% of worker samples; several workers expand each block |
+| Pipeline | 4.4 µs for images, 13.8 µs for patches | 6.5 s | 31% of worker samples |
+| Hashing | 5.4 µs, mostly call overhead | 1.9 s | 14% of worker samples, input checks included |
+| Pack replication | 4.3 GB, twice | 5.7 s at 1.5 GB/s | Not timed alone; stores use 235 CPU-seconds for all their work, or 7.3 s |
 | Row replication | 2.3 GB, three times | 4.6 s at 1.5 GB/s | The busiest leader uses 0.4 cores |
 | Sealing | 0.74 µs (measured alone); 1.9 GB, twice | 2.5 s at 1.5 GB/s | 5% of store samples |
-| Reading a patch's inputs | 0.2 µs, unverified | 0.1 s | Verification has 4% of worker samples |
-| Handoff | 2.2 GB, written twice; about 0.5 GB on the busiest link | 4 s at 1 Gbit/s | The busiest emulator uses 0.15 cores |
-| Catalog writing | 4.8 µs, or 0.8 ms per leaf | 1.7 s | 7% of worker samples |
-| Export | 2.1 GB, of which about a third crosses two links | About 3 s | 19 s, in one process; not optimised |
-| `verify` | Hashes 2.1 GB and expands every shard | About 1.5 s | 4.1 s |
+| Reading a patch's inputs | 0.19 µs, unverified | 0.1 s | Verification has 4% of worker samples |
+| Handoff | 2.2 GB, written twice; about 0.5 GB on the busiest link | 4 s at 1 Gbit/s | The busiest emulator uses 0.11 cores |
+| Catalog writing | 5.6 µs, or 1.0 ms per leaf | 2.0 s | 7% of worker samples |
+| Export | 2.1 GB, of which about a third crosses two links | About 3 s, an estimate | 18.8 s, in one process; not optimised |
+| `verify` | Hashes 2.1 GB and expands every shard | About 1.5 s, an estimate | 5.1 s |
 
-Two totals rule out 28 s. The disk needs about 32 s for 23 GB. The nodes use 900 CPU-seconds where the pool uses 370, which is
-28 s of all cores, besides 4.5 s of submission and publication. A faster pipeline would lower the ratio, since the pool gains more.
+Two totals rule out 28 s. The disk needs about 32 s for 23 GB. The nodes use 800 CPU-seconds where the pool uses 380, which is
+25 s of all cores, besides 4 s of planning, submission and publication. A faster pipeline would lower the ratio, since the pool gains more.
 
 The profiles are py-spy samples at a quarter of the size, on a busy machine. A store has no peak: 22% of its samples are in the
 event loop and socket reads, 23% in thread hand-overs, 13% in fsync, 8% in file reads and writes, and 7% in TLS.
@@ -58,7 +60,7 @@ Each figure is one run. Steal, in CPU-seconds, is in parentheses where it exceed
 | Pinning each worker to a core | 38.3, 55.6 | 47.5, 49.3 (144) | Up to 14% less worker CPU, but no shorter. Kept for [slot utilisation](slot-utilisation.md) |
 | `map` instead of a comprehension in `hash_ranges` | 0.64 µs per value | 0.66 µs | Rejected |
 
-The final comparison is in [baseline.md](baseline.md): a median of 44.9 s against 47.8 s. That is worse than the 38 s of the best
+The comparison after these changes is in [baseline.md](baseline.md): a median of 44.9 s against 47.8 s. That is worse than the 38 s of the best
 runs above. In the last seven runs, stores used 260 to 310 CPU-seconds instead of about 220, and in six of them under a third of the
 jobs were accepted until the image stage ended, so that the disk held about 23 GB instead of 15 GB. Those runs are the first with pinning and
 with the transfer window of `d310eba`. One unpinned run behaved the same, which points to the window. It was not bisected.
@@ -86,9 +88,12 @@ real links, so the chosen one equals it at 1 MB and is unchanged at 16 MiB. A fi
 window is now at least what the link delivered in the last 2 s. `edge.toml` took 73.1, 73.6 and 86.5 s with that rule, and 73.0,
 73.5 and 88.3 s without, alternately on a shared machine.
 
-The final, verified runs took 47.4 (190), 52.3 and 50.5 s, against 81.4 (281, first run), 48.5 and 56.1 (112) for the baseline.
+Verified runs with that rule took 47.4 (190), 52.3 and 50.5 s, against 81.4 (281, first run), 48.5 and 56.1 (112) for the baseline.
 Peak disk use fell to 16 to 19 GB, but the makespan did not. The 52.3 s run had little steal, and its progress slowed from 22 s on,
 as when the disk is throttled. Disk rates were not recorded there, and the final frontier rule was not timed by itself.
+
+At `1c3faa4`, runs took 44.5, 49.3 and 38.8 s, against 65.2 (first run), 46.7 and 45.7 s for the baseline. Runs of `edge.toml`
+lay between them, which may have let the disk return to its higher rate.
 
 ## Tunings that had shown no gain
 
