@@ -106,3 +106,8 @@ lay between them, which may have let the disk return to its higher rate.
 The last two ran alternately with 4 s jobs on three workers of 5,000 slots, and all three leaders killed once. Neither changed the makespan.
 
 [The leader's CPU](leader-cpu.md) covers the registry by itself.
+
+## Rubin's first year
+
+`rubin-year-one.toml` took 124 s and 39.4 GB of disk before the changes for 1,000 machines and for operators, and 140.5 s and
+42 GB at `1c3faa4`. Each is one run, and the difference was not investigated.

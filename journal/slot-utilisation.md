@@ -61,6 +61,7 @@ blocks, gave 639.7 s. Each is one run, so the 1.9 s may be chance: the sites wer
 
 ## What remains
 
-Without a fault the run takes 629.1 s, and 0.95 needs 627.9 s. Planning took 3.0 s of it beside other work (1.1 to 1.5 s in
+On an idle machine the run without a fault took 624.7 s at `b61a9c5` and 626.1 s at `1c3faa4`; 0.95 needs 627.9 s.
+At `017da8b`, beside other work, it took 629.1 s. Planning took 3.0 s of it beside other work (1.1 to 1.5 s in
 the other runs) and submission 1.4 s. About 20 s go to the tail of the two stages, and 3.2 s to publication, which took 1.9 s before it reread the release. Not tried: refining the
 first split with border blocks, reading patch manifests before the last acceptance, and accepting sealed images early.
