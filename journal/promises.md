@@ -84,6 +84,8 @@ four defects ran seeds 201 and 202, and both runs still published and passed `ve
 | Simulation, seeds 102,000 to 103,199, at `f31bcc0` | 1,199 passed, and one showed finding 6 |
 | Histories, seeds 240 to 266, at `bf11dc9` | All passed. 199 faults, 559,290 acknowledged jobs, 36 drains, 32 fences, 76 pauses, 55 updates, 72 retries and 115 exclusions. 16 commands got no answer, and 4 of those took effect |
 | Simulation, seeds 104,000 to 104,299, at `190ebb8` | All passed, as does seed 102,893 |
+| Simulation, seeds 0 to 3,999, at `1c3faa4`, after the last fix | All passed |
+| Histories, seeds 0 to 49, at `1c3faa4` | All passed. 366 faults, 1,061,532 acknowledged jobs, 75 drains, 66 fences, 80 pauses, 131 updates, 126 retries and 286 exclusions |
 | Histories on [15 machines](separate-machines.md#operators-commands-under-faults), seeds 1 and 2, at `1c3faa4` | Both passed. The commands raced with power losses, a wiped disk, a partition and packet loss |
 
 One longer run used the layout of 15 machines on loopback, `cluster up` and 86,210 jobs. One server per site was killed, one
