@@ -1,5 +1,7 @@
 """When to add the route through the third site to a slow direct link."""
 
+from skyledger.system.backoff import Backoff
+
 MEASUREMENT_S = 4.0
 MEASUREMENT_LIFETIME_S = 15.0
 MIN_BACKLOG_S = 10.0
@@ -18,7 +20,7 @@ class DetourPolicy:
         self._detour_bytes = 0
         self._compared_at = 0.0
         self._retry_at = 0.0
-        self._retry_delay_s = MIN_RETRY_DELAY_S
+        self._backoff = Backoff(MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S)
         self._rejected_rate = 0.0  # Of the detour, in bytes per second, when it was last disabled.
 
     def record_reply(self, reply_bytes: int, *, is_detour: bool) -> None:
@@ -47,7 +49,7 @@ class DetourPolicy:
             is_due = now >= self._retry_at or self._rejected_rate > 2 * MIN_SPEEDUP * direct_rate
             self.is_enabled = is_due and backlog_bytes > MIN_BACKLOG_S * direct_rate
         elif detour_rate > MIN_SPEEDUP * direct_rate:
-            self._retry_delay_s = MIN_RETRY_DELAY_S
+            self._backoff.reset_delay()
         else:
             self.disable_detour(now, detour_rate)
 
@@ -55,5 +57,4 @@ class DetourPolicy:
         if self.is_enabled:
             self.is_enabled = False
             self._rejected_rate = detour_rate
-            self._retry_at = now + self._retry_delay_s
-            self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
+            self._retry_at = now + self._backoff.record_failure()

@@ -12,6 +12,7 @@ from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, REPORT_WORK, ReportRequest
+from skyledger.system.backoff import Backoff
 from skyledger.worker.completions import CompletionBuffer, FailedJobs, build_failures
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.leases import LeaseState, LeaseTable
@@ -165,7 +166,7 @@ class Outbox:
 
         There is no limit on attempts, since results may have taken hours. MAX_UNREPORTED_BYTES bounds them.
         """
-        faults, delay_s = self._context.faults, MIN_RETRY_DELAY_S
+        faults, backoff = self._context.faults, Backoff(MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S)
         try:
             while True:
                 try:
@@ -175,11 +176,11 @@ class Outbox:
                     if error.code not in (*RETRYABLE_CODES, ErrorCode.INTERNAL):
                         self._record_refusal(description, error)
                         return False
+                    delay_s = backoff.record_failure()
                     if delay_s == MIN_RETRY_DELAY_S:
                         logger.warning("%s failed, and is retried until it succeeds: %s", description, error)
                     faults.record_delivery_failure(call, f"{description} fails: {error}")
                 await asyncio.sleep(delay_s)
-                delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
         finally:
             faults.end_delivery(call)
 
