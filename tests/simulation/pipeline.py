@@ -39,6 +39,7 @@ class PipelineBehavior:
     failing_jobs: dict[JobKey, str] = field(default_factory=dict)  # Every attempt raises the message.
     first_start_delays_s: dict[JobKey, float] = field(default_factory=dict)
     on_start: Callable[[JobKey], None] = lambda key: None
+    build_columns: Callable[[PatchJob], dict[str, object]] = lambda job: {}  # Added to each catalog.
     start_counts: Counter[JobKey] = field(default_factory=Counter)
 
     async def run_attempt(self, key: JobKey, attempt: int) -> bytes:
@@ -72,5 +73,5 @@ async def stack_patch(job: PatchJob) -> dict[str, bytes | pa.Table]:
         (image.exposure_id, image.detector, hashlib.sha256(image.read("image")).digest())
         for image in job.inputs
     ]
-    catalog = pa.table({"ra": [job.ra], "dec": [job.dec], "token": [token]})
+    catalog = pa.table({"ra": [job.ra], "dec": [job.dec], "token": [token], **behavior.build_columns(job)})
     return {"coadd": msgspec.msgpack.encode(inputs), "catalog": catalog, "weights": token}

@@ -46,6 +46,7 @@ from skyledger.protocol.work import (
     ReportRequest,
     Verdict,
 )
+from skyledger.registry.schemas import ProvisionalSchemas
 from skyledger.store.client import StoreClient
 from skyledger.store.locations import LocationServer
 from skyledger.system.clock import wait_for_event
@@ -91,6 +92,7 @@ class FakeSite:
         self.put_state = FileState.HELD
         self.polls: list[PollRequest] = []
         self.reads: list[FileRanges] = []
+        self._schemas = ProvisionalSchemas()
         self.completions: list[Completion] = []
         self.failures: list[Failure] = []
         self.cancelled_slot_seconds = 0.0
@@ -221,10 +223,13 @@ class FakeSite:
             job_count, is_patch_block = graph.job_counts[item.block], graph.is_patch_block(item.block)
             validate_completion(item, job_count, self.plan.pipeline, is_patch_block)
             assert all(pack in self.files for pack in item.packs), "R2: reported before it was stored"
-        self.completions += request.completions
+        refusals = [self._schemas.admit_completion(item, None) for item in request.completions]
+        self.completions += [
+            item for item, refusal in zip(request.completions, refusals, strict=True) if not refusal
+        ]
         self.failures += request.failures
         self.cancelled_slot_seconds += request.cancelled_slot_seconds
-        return ReportReply([Verdict(False, BitMap().serialize()) for _ in request.completions])
+        return ReportReply([refusal or Verdict(False, BitMap().serialize()) for refusal in refusals])
 
     def _put_piece(self, piece: Piece) -> FileState:
         if self.put_state is FileState.HELD:

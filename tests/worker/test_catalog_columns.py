@@ -31,24 +31,20 @@ def run_patches(create_site):
         site.pipeline = replace(site.pipeline, patch=patch)
         run_simulation(run_campaign())
         assert next(remaining, None) is None
-        return list(site.get_failure_messages().values())
+        return site
 
     return run
 
 
-def test_declared_columns_unify_order_and_types(run_patches, caplog):
+def test_declared_columns_unify_order_and_types(run_patches):
     catalogs = [
         {"flux": [1.5], "flags": [[1, 2]]},
         {"flags": [[]], "flux": [2]},
         {"flux": [None], "flags": [None]},
     ]
-    assert not run_patches(catalogs, COLUMNS)
-    assert "different catalog schemas" not in caplog.text
-
-
-def test_undeclared_conflict_is_logged_once(run_patches, caplog):
-    assert not run_patches([{"flux": [1.5]}, {"flux": [2]}, {"flux": ["high"]}])
-    assert caplog.text.count("different catalog schemas") == 1
+    site = run_patches(catalogs, COLUMNS)
+    assert not site.failures
+    assert len({schema_id for item in site.completions for schema_id in item.catalog_schema_ids}) == 1
 
 
 @pytest.mark.parametrize(
@@ -61,7 +57,7 @@ def test_undeclared_conflict_is_logged_once(run_patches, caplog):
     ],
 )
 def test_catalog_that_would_conflict_fails_its_attempt(run_patches, catalog, catalog_columns, expected):
-    (message,) = run_patches([catalog], catalog_columns)
+    (message,) = run_patches([catalog], catalog_columns).get_failure_messages().values()
     assert expected in message
 
 

@@ -96,7 +96,7 @@ def list_moves(campaign: Campaign) -> list[Move]:
         job_counts: Counter[str] = Counter()
         for record in event.blocks:
             # A move also raises the epochs of the readers that stay with the previous owner (R7).
-            if record.owner != event.previous_owner or event.reason == MoveReason.LOSS:
+            if record.owner != event.previous_owner or event.reason in (MoveReason.LOSS, MoveReason.SCHEMA):
                 job_counts[record.owner] += campaign.graph.job_counts[record.block]
         moves.append(Move(event.time, event.reason, event.previous_owner, dict(job_counts)))
     return moves

@@ -34,10 +34,10 @@ class Leaf(NamedTuple):
 
 def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     """Encode the rows of `table` that lie inside `patch`. Raises `ValueError` for an invalid table."""
-    names = table.schema.names
-    _validate_names(names)
     if not table.num_rows:
         return Leaf(b"", 0, 0)
+    names = table.schema.names
+    _validate_names(names)
     ra, dec = read_degrees(table, "ra"), read_degrees(table, "dec")
     if np.abs(dec).max() > 90:
         row = np.abs(dec).argmax()
@@ -46,7 +46,6 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     rows = np.flatnonzero(cells >> 2 * (INDEX_ORDER - order) == patch)
     if not len(rows):
         return Leaf(b"", 0, 0)
-    _validate_types(table.schema)
     rows = rows[_argsort_stably(cells[rows])]
     first_id = int(patch) * OBJECTS_PER_PATCH
     added = (cells[rows], np.arange(first_id, first_id + len(rows)), np.full(len(rows), patch, np.int64))
@@ -58,6 +57,11 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
         return Leaf(_write_parquet(leaf, metadata), len(rows), schema_id)
     except pa.ArrowNotImplementedError as error:
         raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
+
+
+def rewrite_leaf(leaf: pa.Table) -> bytes:
+    """Encode a table that was read from a leaf, and so is sorted and has the added columns."""
+    return _write_parquet(leaf, _encode_column_metadata(leaf.schema))
 
 
 def read_leaf_schema(contents: Buffer) -> pa.Schema:
@@ -89,16 +93,6 @@ def _validate_names(names: list[str]) -> None:
             raise ValueError(f"catalog column name {name!r} is reserved")
     if len(set(names)) != len(names):
         raise ValueError(f"catalog column names {names} contain a duplicate")
-
-
-def _validate_types(schema: pa.Schema) -> None:
-    """Arrow infers the null type from missing values. It would conflict with other leaves at publication."""
-    for field in schema:
-        if pa.types.is_null(getattr(field.type, "value_type", field.type)):
-            raise ValueError(
-                f"catalog column {field.name!r} has no value from which to infer its type; "
-                "state the type in the table or in pipeline.patch.catalog_columns"
-            )
 
 
 def read_degrees(table: pa.Table, name: str) -> NDArray[np.float64]:

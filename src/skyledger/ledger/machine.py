@@ -14,6 +14,7 @@ from skyledger.protocol.ledger import (
     Checkpoint,
     CreateCampaign,
     Decision,
+    FixCatalogSchema,
     LedgerDelta,
     Proposal,
     Publish,
@@ -69,6 +70,8 @@ class LedgerMachine:
                 self._create_campaign(proposal, command)
             case Checkpoint():
                 self._accept_checkpoint(proposal.site, command)
+            case FixCatalogSchema(name, schema):
+                self._get_campaign(name).fix_catalog_schema(schema, self.ledger.sequence)
             case AddHolder():
                 self._add_holder(proposal.site, command)
             case Reassign():

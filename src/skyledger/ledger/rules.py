@@ -33,6 +33,7 @@ def select_acceptable_blocks(
 def is_acceptable(campaign: Campaign, site: str, checkpoint: CheckpointBlocks, block: int) -> bool:
     return (
         is_current(campaign, site, checkpoint[block])
+        and has_final_schema(campaign, checkpoint[block])
         and is_closed_upstream(campaign, checkpoint, block)
         and is_held_elsewhere(campaign, site, checkpoint, block)
     )
@@ -47,6 +48,12 @@ def is_current(campaign: Campaign, site: str, item: CheckpointBlock) -> bool:
         and (campaign.name, record.owner, record.epoch) == (manifest.campaign, site, manifest.epoch)
         and record.seal in (None, item.seal)
     )
+
+
+def has_final_schema(campaign: Campaign, item: CheckpointBlock) -> bool:
+    """R5: the block's leaves have the campaign's catalog schema."""
+    schema = campaign.catalog_schema
+    return item.provisional_schema_id in (None, schema.schema_id if schema else None)
 
 
 def is_closed_upstream(campaign: Campaign, checkpoint: CheckpointBlocks, block: int) -> bool:

@@ -12,7 +12,7 @@ from skyledger.protocol import control
 from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.ledger import CampaignDelta, CampaignHeader, LedgerDelta, SiteModes
-from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
+from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, MoveReason, OwnershipEvent
 from skyledger.protocol.sites import SiteReport
 
 
@@ -47,6 +47,7 @@ class Campaign:
         self.is_cancelled = False
         self.pipeline = spec.pipeline  # The version for jobs that are not yet done.
         self.pipelines = [spec.pipeline]
+        self.catalog_schema: CatalogSchema | None = None
         self.exclusions: dict[int, list[tuple[BitMap, str]]] = {}  # By block: disjoint jobs, and the reason.
         self.totals: defaultdict[str, SiteTotals] = defaultdict(SiteTotals)
         self.unaccepted_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # By owner.
@@ -57,6 +58,7 @@ class Campaign:
         self.catalog_row_count = 0
         self.work_sequence = sequence  # Of the last change that may have made a job runnable.
         self._creation_sequence = sequence
+        self._schema_sequence = 0
         self._block_sequences: dict[int, int] = {}  # In ascending order of sequence.
         self._history_sequences: list[int] = []
         self._action_sequences: list[int] = []
@@ -132,6 +134,11 @@ class Campaign:
         self.records[record.block] = record
         self._block_sequences[record.block] = sequence
 
+    def fix_catalog_schema(self, schema: CatalogSchema, sequence: int) -> None:
+        if self.catalog_schema is None:
+            self.catalog_schema = schema
+            self._schema_sequence = self.work_sequence = sequence
+
     def append_event(self, event: OwnershipEvent, sequence: int) -> None:
         self.history.append(event)
         self._history_sequences.append(sequence)
@@ -168,10 +175,13 @@ class Campaign:
             history=self.history[history_offset:],
             actions_offset=actions_offset,
             actions=self.actions[actions_offset:],
+            catalog_schema=self.catalog_schema if self._schema_sequence > base_sequence else None,
         )
 
     def apply_delta(self, delta: CampaignDelta, sequence: int) -> None:
         self.header = delta.header
+        if delta.catalog_schema:
+            self.fix_catalog_schema(delta.catalog_schema, sequence)
         for record in delta.blocks:
             self.put_record(record, sequence)
         for event in delta.history[len(self.history) - delta.history_offset :]:

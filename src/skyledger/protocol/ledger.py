@@ -4,7 +4,14 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.control import AuditRecord, CommitAction
 from skyledger.protocol.files import Message, Seal
-from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent, Release
+from skyledger.protocol.records import (
+    BlockRecord,
+    CampaignSpec,
+    CatalogSchema,
+    MoveReason,
+    OwnershipEvent,
+    Release,
+)
 
 
 class Receipt(Message, frozen=True, tag="receipt"):
@@ -23,11 +30,19 @@ class CreateCampaign(Message, frozen=True, tag="create"):
 class CheckpointBlock(Message, frozen=True):
     seal: Seal
     receipt: Receipt
+    provisional_schema_id: int | None = None  # Of leaves that were done before the site knew the schema.
 
 
 class Checkpoint(Message, frozen=True, tag="checkpoint"):
     campaign: str
     blocks: list[CheckpointBlock]
+
+
+class FixCatalogSchema(Message, frozen=True, tag="schema"):
+    """Every accepted leaf will have this schema. The first proposal wins."""
+
+    campaign: str
+    schema: CatalogSchema
 
 
 class AddHolder(Message, frozen=True, tag="hold"):
@@ -60,7 +75,9 @@ class Publish(Message, frozen=True, tag="publish"):
     operator: str = ""
 
 
-Command = CreateCampaign | Checkpoint | AddHolder | Reassign | Rejoin | Publish | CommitAction
+Command = (
+    CreateCampaign | Checkpoint | AddHolder | Reassign | Rejoin | Publish | CommitAction | FixCatalogSchema
+)
 
 
 class Proposal(Message, frozen=True):
@@ -94,6 +111,7 @@ class CampaignDelta(Message, frozen=True):
     history: list[OwnershipEvent]
     actions_offset: int
     actions: list[AuditRecord]
+    catalog_schema: CatalogSchema | None = None  # Set if the receiver may not have it.
 
 
 class SiteModes(Message, frozen=True):

@@ -7,6 +7,8 @@ from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileRef, Message, Seal
 
+MAX_CATALOG_SCHEMA_BYTES = 2 << 20
+
 
 class CampaignSpec(Message, frozen=True):
     """The immutable part of a campaign."""
@@ -18,6 +20,11 @@ class CampaignSpec(Message, frozen=True):
     policy: Policy
     shares: dict[str, float]
     submitted_by: str = ""
+
+
+class CatalogSchema(Message, frozen=True):
+    schema_id: int  # See `skyledger.formats.catalog.Leaf`.
+    columns: bytes  # In Arrow's IPC format. Only workers decode it.
 
 
 class BlockRecord(Message, frozen=True):
@@ -34,6 +41,7 @@ class MoveReason(enum.StrEnum):
     DRAIN = "drain"  # Likewise, because its operator drained it.
     STALL = "stall"  # The owner had no workers, or too few stores, for a long time.
     LOSS = "loss"  # Every copy of an unaccepted pack was lost.
+    SCHEMA = "schema"  # The blocks were started with a catalog schema that has been superseded.
 
 
 class OwnershipEvent(Message, frozen=True):

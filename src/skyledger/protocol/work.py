@@ -4,6 +4,7 @@ from skyledger.config.cluster import Role
 from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message
+from skyledger.protocol.records import CatalogSchema
 
 MAX_COMPLETION_JOBS = 16384
 MAX_FAILURE_MESSAGE_LENGTH = 2000
@@ -72,6 +73,8 @@ class Completion(Message, frozen=True, tag="completion"):
     slot_seconds: float
     packs: list[FileRef]  # Already stored (R2).
     rows: memoryview  # See `skyledger.formats.rows`. Decoding does not copy a view.
+    catalog_schema_ids: tuple[int, ...] = ()  # The distinct ids of its leaves, if the catalog is published.
+    candidate_schema: CatalogSchema | None = None  # One of them, in case the block has no schema yet.
 
 
 class Failure(Message, frozen=True, tag="failure"):
@@ -101,6 +104,10 @@ class Verdict(Message, frozen=True):
 
     is_revoked: bool
     duplicate_jobs: bytes  # An earlier outcome won (R3), possibly from a retry of the same report.
+    # With `is_revoked`: only the leaves were refused. Report the jobs again with `expected_schema`.
+    has_schema_conflict: bool = False
+    expected_schema: CatalogSchema | None = None  # None if the block still needs a `candidate_schema`.
+    is_schema_final: bool = False  # The ledger has fixed it, so a `candidate_schema` would be ignored.
 
 
 class ReportReply(Message, frozen=True):

@@ -11,11 +11,12 @@ from skyledger.protocol.control import Action, LedgerEvent, RetryJobs, SitePause
 from skyledger.protocol.files import FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.operator import SlotUsage
-from skyledger.protocol.records import BlockRecord
+from skyledger.protocol.records import BlockRecord, CatalogSchema
 from skyledger.protocol.work import Completion, Failure, Verdict
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
+from skyledger.registry.schemas import ProvisionalSchemas
 
 MAX_SITE_PAUSES = 1000
 
@@ -33,6 +34,7 @@ class SiteFacts(msgspec.Struct, array_like=True):
     # Slot-seconds per job in the latest completion of the image stage, and of the patch stage.
     job_seconds: list[float | None] = msgspec.field(default_factory=lambda: [None, None])
     site_pauses: list[SitePause] = []  # The latest, for the audit log.
+    schemas: ProvisionalSchemas = msgspec.field(default_factory=ProvisionalSchemas)
 
 
 class SiteCampaign:
@@ -139,6 +141,14 @@ class SiteCampaign:
             return self.is_ready_to_seal(block)
         return self.graph.is_patch_block(block) or bool(self.list_reader_sites(block))
 
+    def find_sealed_schema(self) -> CatalogSchema | None:
+        """Return the provisional schema of a sealed block, on which all its leaves therefore agree."""
+        schemas = self.facts.schemas
+        return next(map(schemas.get_schema, filter(self.get_local_seal, schemas.blocks)), None)
+
+    def list_stale_schema_blocks(self) -> list[int]:
+        return self.facts.schemas.list_stale_blocks(self.ledger.catalog_schema)
+
     def list_donations(self) -> list[Move]:
         """Return the moves that the site has committed to, and that the ledger has yet to make."""
         return [
@@ -176,7 +186,9 @@ class SiteCampaign:
         if not (self.is_assigned(block, completion.epoch) and has_current_inputs):
             usage.redone += completion.slot_seconds
             return Verdict(is_revoked=True, duplicate_jobs=serialize_jobs(BitMap()))
-        progress = self._open_block(block)
+        progress, final_schema = self._open_block(block), self.ledger.catalog_schema
+        if refusal := self.facts.schemas.admit_completion(completion, final_schema):
+            return refusal
         previous_seconds, previous_count = progress.slot_seconds, len(progress.done)
         duplicates = progress.record_completion(completion, location)
         useful_seconds = progress.slot_seconds - previous_seconds
@@ -184,7 +196,11 @@ class SiteCampaign:
             self.facts.job_seconds[self.graph.is_patch_block(block)] = useful_seconds / job_count
         usage.useful += useful_seconds
         usage.speculative += max(0.0, completion.slot_seconds - useful_seconds)
-        return Verdict(is_revoked=False, duplicate_jobs=serialize_jobs(duplicates))
+        return Verdict(
+            is_revoked=False,
+            duplicate_jobs=serialize_jobs(duplicates),
+            is_schema_final=final_schema is not None,
+        )
 
     def record_failure(self, failure: Failure) -> None:
         self.facts.slot_seconds.redone += failure.slot_seconds
@@ -201,8 +217,10 @@ class SiteCampaign:
                     if progress := self.progress.get(item.block):
                         progress.reset_attempts(BitMap.deserialize(item.jobs))
             case UpdatePipeline():
-                for progress in self.progress.values():
-                    progress.reset_attempts(progress.find_failed_jobs())
+                for block, progress in self.progress.items():
+                    if failed_jobs := progress.find_failed_jobs():
+                        progress.reset_attempts(failed_jobs)
+                        self.facts.schemas.record_pipeline_update(block)
 
     def record_site_pause(self, pause: SitePause) -> None:
         if pause not in (pauses := self.facts.site_pauses):
@@ -243,7 +261,8 @@ class SiteCampaign:
                 self.facts.slot_seconds.redone += progress.slot_seconds
         elif record.seal is not None:
             self.progress.pop(record.block, None)
-        if self.facts.failures.groups and record.block not in self.progress:
+        if record.block not in self.progress:
+            self.facts.schemas.remove_block(record.block)
             self.facts.failures.remove_block(record.block)
 
     def _open_block(self, block: int) -> BlockProgress:

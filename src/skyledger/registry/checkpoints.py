@@ -115,8 +115,10 @@ class CheckpointPlanner:
         self._receipts = {seal: self._receipts[seal] for seal in seals if seal in self._receipts}
         if self._failures:
             self._failures = {seal: self._failures[seal] for seal in seals if seal in self._failures}
+        get_schema_id = self.campaign.facts.schemas.get_schema_id
         candidates = {
-            seal.manifest.block: CheckpointBlock(seal, item) for seal, item in self._receipts.items()
+            seal.manifest.block: CheckpointBlock(seal, item, get_schema_id(seal.manifest.block))
+            for seal, item in self._receipts.items()
         }
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)
 

@@ -10,7 +10,7 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.codec import check_block, decode_jobs
 from skyledger.protocol.jobs import MAX_QUERY_BLOCKS, JobQuery
 from skyledger.protocol.operator import SubmitRequest
-from skyledger.protocol.records import CampaignSpec
+from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES, CampaignSpec
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, Completion, Failure, PollRequest
 
 
@@ -33,6 +33,7 @@ def validate_outcome(outcome: Completion | Failure, spec: CampaignSpec) -> None:
         _check_seconds(outcome.slot_seconds)
         if isinstance(outcome, Completion):
             validate_completion(outcome, graph.job_counts[block], spec.pipeline, graph.is_patch_block(block))
+            _check_candidate_schema(outcome)
         elif len(decode_jobs(graph, block, outcome.jobs)) != len(outcome.job_labels):
             raise ValueError(f"job_labels has {len(outcome.job_labels)} items; expected one for each job")
         elif outcome.attempt < 1 or len(outcome.message) > MAX_FAILURE_MESSAGE_LENGTH:
@@ -69,6 +70,11 @@ def decode_job_query(query: JobQuery, graph: BlockGraph) -> dict[int, BitMap]:
         return {item.block: decode_jobs(graph, item.block, item.jobs) for item in query.jobs}
     except ValueError as error:
         raise RpcError(ErrorCode.INVALID, f"invalid job query: {error}") from error
+
+
+def _check_candidate_schema(completion: Completion) -> None:
+    if (schema := completion.candidate_schema) and (size := len(schema.columns)) > MAX_CATALOG_SCHEMA_BYTES:
+        raise ValueError(f"candidate_schema has {size} bytes; the limit is {MAX_CATALOG_SCHEMA_BYTES}")
 
 
 def _check_seconds(slot_seconds: float) -> None:

@@ -45,7 +45,6 @@ class CampaignRunner:
         self._table = LeaseTable()
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
-        self._patches_by_schema_id: dict[int, int] = {}  # The first two schemas, with one patch each.
         self._preparer = LeasePreparer(plan, context.site, context.stores)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, name, self._table)
@@ -102,8 +101,6 @@ class CampaignRunner:
         self._outbox.add_results(lease, results, job_seconds)
         if success_count := len(results.indexes) - len(results.failures) - len(results.exclusions):
             self._durations.add_jobs(lease.grant.block, job_seconds + JOB_OVERHEAD_S, success_count)
-        if results.leaves:
-            self._compare_schemas(lease, results)
         self._announce_progress(lease)
 
     def enqueue_jobs(self, group: JobGroup, *, is_first: bool) -> None:
@@ -125,19 +122,6 @@ class CampaignRunner:
         if pipeline is self._versions.pipeline:
             self._versions.reload_pipeline(pipeline.spec)
             self._return_unstarted_jobs()
-
-    def _compare_schemas(self, lease: LeaseState, results: Results) -> None:
-        """Only log a conflict: a worker cannot tell which of the two schemas is the intended one."""
-        patches = self._patches_by_schema_id
-        for row, (row_count, schema_id) in results.leaves.items():
-            if row_count and len(patches) < 2 and schema_id not in patches:
-                patches[schema_id] = lease.provenance["patch"].item(results.indexes[row])
-                if len(patches) == 2:
-                    logger.error(
-                        "patches %d and %d have different catalog schemas, for which the release may be "
-                        "refused; see pipeline.patch.catalog_columns",
-                        *patches.values(),
-                    )
 
     def _return_unstarted_jobs(self) -> None:
         for lease, task in self._preparations.items():

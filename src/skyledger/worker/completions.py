@@ -9,20 +9,24 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.columns import build_binary_array, convert_to_arrow
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.work import Completion, Failure
 from skyledger.system.disk import Buffer
 from skyledger.worker.leases import LeaseState, encode_jobs
 from skyledger.worker.results import ByteColumn, Results
+from skyledger.worker.schemas import convert_results, declare_schemas
 
 _ROW_OVERHEAD_BYTES = 256  # So that jobs with empty outputs also count towards the limits in bytes.
 
 
-class _Part(NamedTuple):
+class TimedResults(NamedTuple):
     results: Results
+    job_seconds: float
     finished_at: float  # Unix seconds.
 
 
@@ -44,7 +48,7 @@ class CompletionBuffer:
         self.row_count = 0
         self.byte_count = 0
         self._slot_seconds = 0.0
-        self._parts: defaultdict[LeaseState, list[_Part]] = defaultdict(list)
+        self._parts: defaultdict[LeaseState, list[TimedResults]] = defaultdict(list)
 
     def add_results(self, lease: LeaseState, results: Results, job_seconds: float, finished_at: float) -> int:
         """Return the number of bytes added."""
@@ -52,7 +56,7 @@ class CompletionBuffer:
         byte_count = row_count * _ROW_OVERHEAD_BYTES + sum(
             [len(data) for data, _ in results.outputs.values()]
         )
-        self._parts[lease].append(_Part(results, finished_at))
+        self._parts[lease].append(TimedResults(results, job_seconds, finished_at))
         self.row_count += row_count
         self.byte_count += byte_count
         self._slot_seconds += job_seconds * (row_count - len(results.failures))
@@ -65,11 +69,19 @@ class CompletionBuffer:
             for lease, parts in self._parts.items()
         ]
 
+    def convert_leaves(self, schema: CatalogSchema | None) -> list[tuple[LeaseState, TimedResults]]:
+        """Return the results to report again after the registry has refused their catalog schemas."""
+        return [
+            (lease, part._replace(results=convert_results(lease, part.results, schema)))
+            for lease, parts in self._parts.items()
+            for part in parts
+        ]
+
     def build_completion(
-        self, campaign: str, worker: str, home: int | None
+        self, campaign: str, worker: str, home: int | None, *, is_schema_final: bool = False
     ) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
         lease = next(iter(self._parts))
-        return build_completion(
+        completion, packs = build_completion(
             self._merge_outcomes(),
             campaign=campaign,
             block=lease.grant.block,
@@ -80,6 +92,10 @@ class CompletionBuffer:
             pipeline=lease.pipeline,
             home=home,
         )
+        if "patch" in lease.provenance and CATALOG_OUTPUT in lease.pipeline.patch.publish:
+            parts = [part.results for part in chain.from_iterable(self._parts.values())]
+            completion = declare_schemas(completion, parts, with_candidate=not is_schema_final)
+        return completion, packs
 
     def _merge_outcomes(self) -> Outcomes:
         parts = list(chain.from_iterable(self._parts.values()))

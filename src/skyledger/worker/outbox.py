@@ -11,7 +11,7 @@ from functools import partial
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.store import FIRST_BULK_LANE
-from skyledger.protocol.work import MAX_COMPLETION_JOBS, REPORT_WORK, ReportRequest
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, REPORT_WORK, ReportRequest, Verdict
 from skyledger.system.backoff import Backoff
 from skyledger.worker.completions import CompletionBuffer, FailedJobs, build_failures
 from skyledger.worker.context import WorkerContext
@@ -48,6 +48,7 @@ class Outbox:
         self._has_unsuccessful_work = asyncio.Event()
         self._unreported_bytes = 0
         self._unreported_job_count = 0
+        self._is_schema_final = False
         self.has_capacity = asyncio.Event()
         self.has_capacity.set()
         self._capacity_lock = asyncio.Lock()
@@ -59,7 +60,10 @@ class Outbox:
             await self.has_capacity.wait()
             yield
 
-    def add_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
+    def add_results(
+        self, lease: LeaseState, results: Results, job_seconds: float, finished_at: float | None = None
+    ) -> None:
+        """`finished_at` is in Unix seconds, and defaults to now."""
         if results.failures:
             for item in build_failures(self._campaign, self._context.worker_id, lease, results, job_seconds):
                 self._failures.append(item)
@@ -72,7 +76,9 @@ class Outbox:
         if buffer.row_count + len(results.indexes) > MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
             buffer = self._open_buffer(key)
-        self._add_backlog(len(results.indexes), buffer.add_results(lease, results, job_seconds, time.time()))
+        self._add_backlog(
+            len(results.indexes), buffer.add_results(lease, results, job_seconds, finished_at or time.time())
+        )
         if buffer.byte_count >= FLUSH_BYTES or buffer.row_count == MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
 
@@ -119,14 +125,23 @@ class Outbox:
             self._campaign,
             self._context.worker_id,
             self._context.home,
+            is_schema_final=self._is_schema_final,
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
+        verdicts: list[Verdict] = []
         if await self._retry_call(
             f"storing packs of {subject}", partial(self._context.stores.put_files, packs)
         ):
-            await self._send_report(subject, ReportRequest([completion], [], 0.0))
-        for lease, indexes in buffer.list_jobs():
-            self._leases.release_jobs(lease, indexes)
+            verdicts = await self._send_report(subject, ReportRequest([completion], [], 0.0))
+        self._is_schema_final = any(verdict.is_schema_final for verdict in verdicts)
+        if verdicts and verdicts[0].has_schema_conflict:
+            # The expected schema changes at most twice, to the block's and to the ledger's.
+            for lease, part in await asyncio.to_thread(buffer.convert_leaves, verdicts[0].expected_schema):
+                self.add_results(lease, *part)
+            self.flush_block(completion.block)
+        else:
+            for lease, indexes in buffer.list_jobs():
+                self._leases.release_jobs(lease, indexes)
         self._add_backlog(-buffer.row_count, -buffer.byte_count)
 
     async def _report_failures(self) -> None:
@@ -148,18 +163,22 @@ class Outbox:
             # The leader retries a failed job once a poll no longer lists it.
             self._context.poll_timer.request_poll()
 
-    async def _send_report(self, subject: str, request: ReportRequest) -> None:
-        leader = self._context.leader
-        await self._retry_call(
-            f"reporting {subject}",
-            lambda: leader.call(
+    async def _send_report(self, subject: str, request: ReportRequest) -> list[Verdict]:
+        """Return no verdicts if the report is refused permanently."""
+        verdicts: list[Verdict] = []
+
+        async def call_leader() -> None:
+            reply = await self._context.leader.call(
                 REPORT_WORK,
                 request,
                 timeout_s=LEADER_TIMEOUT_S,
                 call_timeout_s=REPORT_TIMEOUT_S,
                 lane=FIRST_BULK_LANE,
-            ),
-        )
+            )
+            verdicts.extend(reply.verdicts)
+
+        await self._retry_call(f"reporting {subject}", call_leader)
+        return verdicts
 
     async def _retry_call(self, description: str, call: Callable[[], Awaitable[object]]) -> bool:
         """Return True once `call` succeeds, or False if it is refused permanently.

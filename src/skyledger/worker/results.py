@@ -129,7 +129,7 @@ class ResultConverter:
                     )
                 except (ValueError, pa.ArrowException) as error:
                     results.add_error(row, OutputError(f"output {name!r}: {error}"))
-        return ByteColumn(b"".join(values), _encode_sizes(list(map(len, values))))
+        return join_values(values)
 
     def _is_catalog(self, name: str) -> bool:
         return name == CATALOG_OUTPUT and isinstance(self.batch, PatchBatch)
@@ -142,6 +142,10 @@ class ResultConverter:
         leaf = encode_leaf(table, self.batch.patch.item(results.indexes[row]), self.batch.order)
         results.leaves[row] = (leaf.row_count, leaf.schema_id)
         return leaf.contents
+
+
+def join_values(values: Sequence[bytes]) -> ByteColumn:
+    return ByteColumn(b"".join(values), _encode_sizes(list(map(len, values))))
 
 
 def parse_batch_result(returned: Any, is_pending: BoolArray) -> tuple[BatchResult, IntArray]:

@@ -105,6 +105,12 @@ class RegistryChecker:
             view.records[completion.block],
         )
         is_owned = (record.owner, record.epoch) == (site, completion.epoch)
+        if verdict.has_schema_conflict:
+            expected_ids = (verdict.expected_schema.schema_id,) if verdict.expected_schema else ()
+            check_rule(
+                "P3", completion.catalog_schema_ids != expected_ids, "%s refused the schema of %s", site, key
+            )
+            return
         if verdict.is_revoked:
             self.entry_counts["revoked completion"] += 1
             check_rule("P3", not is_owned or key in self._donations, "%s refused its own block %s", site, key)

@@ -21,6 +21,7 @@ from skyledger.registry.leader.reassignment import Reassigner
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.reporting import Reporter
+from skyledger.registry.leader.schemas import SchemaProposer
 from skyledger.registry.leader.sealing import Sealer
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.registry.leader.tracing import RowRouter
@@ -44,6 +45,7 @@ class Duties:
         self.publisher = Publisher(context, link, peers, holder, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)
         Sealer(context)
+        SchemaProposer(context, link)
         self.row_router = RowRouter(context, peers)
         BorderPusher(context, peers)
         checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)

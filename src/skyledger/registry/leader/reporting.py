@@ -111,5 +111,6 @@ class Reporter:
             or scheduler.queue.has_jobs
             or any(not lease.is_cancelled for lease in self._dispatcher.leases)
             or any(map(campaign.awaits_checkpoint, campaign.progress))
+            or campaign.list_stale_schema_blocks()
             or not set(self._receiver.list_missing_inputs()).issubset(self._holder.lost_manifests)
         )

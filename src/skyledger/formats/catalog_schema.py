@@ -1,0 +1,77 @@
+"""Converts a finished leaf to the schema of other leaves, if that changes no value."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from skyledger.formats.catalog import get_column_metadata, read_leaf_schema, rewrite_leaf
+from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES
+
+MAX_LISTED_COLUMNS = 20
+
+
+def extract_schema(leaf: bytes) -> bytes:
+    """Return the schema in Arrow's IPC format. Raises `ValueError` if other leaves could not adopt it."""
+    schema = read_leaf_schema(leaf)
+    for field in schema:
+        if _has_null_type(field.type):
+            raise ValueError(
+                f"column {field.name!r} has no value from which to infer its type; state the type in the "
+                "table or in pipeline.patch.catalog_columns, or retry once other patches are accepted"
+            )
+    encoded = bytes(schema.serialize())
+    if len(encoded) > MAX_CATALOG_SCHEMA_BYTES:
+        raise ValueError(f"the schema has {len(encoded)} bytes; the limit is {MAX_CATALOG_SCHEMA_BYTES}")
+    return encoded
+
+
+def convert_leaf(leaf: bytes, encoded_schema: bytes) -> bytes:
+    """Return `leaf` with a schema from `extract_schema`. A `ValueError` names the columns that differ."""
+    expected, actual = pa.ipc.read_schema(pa.py_buffer(encoded_schema)), read_leaf_schema(leaf)
+    table = pq.ParquetFile(pa.BufferReader(leaf), pre_buffer=False).read(use_threads=False)
+    errors = [f"column {name!r} is unexpected" for name in actual.names if expected.get_field_index(name) < 0]
+    columns = []
+    for field in expected:
+        try:
+            if (index := actual.get_field_index(field.name)) < 0:
+                raise ValueError("is missing")
+            columns.append(_convert_column(table.column(index), actual.field(index), field))
+        except ValueError as error:
+            errors.append(f"column {field.name!r} {error}")
+    if len(errors) > MAX_LISTED_COLUMNS:
+        errors[MAX_LISTED_COLUMNS:] = [f"{len(errors) - MAX_LISTED_COLUMNS} more columns differ"]
+    if errors:
+        raise ValueError("; ".join(errors))
+    return rewrite_leaf(pa.Table.from_arrays(columns, schema=expected))
+
+
+def _convert_column(column: pa.ChunkedArray, actual: pa.Field, expected: pa.Field) -> pa.ChunkedArray:
+    if column.null_count == len(column):
+        return pa.chunked_array([pa.nulls(len(column), expected.type)])
+    unit, expected_unit = (get_column_metadata(field).get("unit") for field in (actual, expected))
+    if unit != expected_unit:
+        raise ValueError(f"has unit {unit!r}, expected {expected_unit!r}")
+    message = f"has type {actual.type}, expected {expected.type}"
+    if not _is_exact_cast(actual.type, expected.type):
+        raise ValueError(message)
+    try:
+        return column.cast(expected.type)
+    except pa.ArrowException as error:
+        raise ValueError(message) from error
+
+
+def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:
+    """Return whether Arrow's cast keeps every value or raises. It would round floats and parse strings."""
+    types = pa.types
+    if source == target or types.is_null(source):
+        return True
+    if types.is_list(source) and types.is_list(target):
+        return _is_exact_cast(source.value_type, target.value_type)
+    if types.is_floating(source) and types.is_floating(target):
+        return bool(source.bit_width < target.bit_width)
+    is_checked = types.is_integer(target) or target in (pa.float32(), pa.float64())
+    return is_checked and bool(types.is_integer(source) or types.is_floating(source))
+
+
+def _has_null_type(column_type: pa.DataType) -> bool:
+    children = (column_type.field(index).type for index in range(column_type.num_fields))
+    return pa.types.is_null(column_type) or any(map(_has_null_type, children))

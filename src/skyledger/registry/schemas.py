@@ -1,0 +1,68 @@
+"""The catalog schemas of the patch blocks that a site started before the ledger had fixed one.
+
+Each block takes the schema of its first leaf, which needs no other site. Only a sealed block's schema is
+proposed to the ledger, so an atypical first leaf fails the jobs of its own block and fixes nothing.
+"""
+
+import msgspec
+from pyroaring import BitMap
+
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.records import CatalogSchema
+from skyledger.protocol.work import Completion, Verdict
+
+
+class BlockSchema(msgspec.Struct, array_like=True):
+    schema_id: int
+    has_conflict: bool = False  # A leaf with another schema was refused.
+    is_outdated: bool = False  # The pipeline was updated while the conflict was unresolved.
+
+
+class ProvisionalSchemas(msgspec.Struct, array_like=True):
+    blocks: dict[int, BlockSchema] = {}
+    schemas: dict[int, CatalogSchema] = {}  # By id, because many blocks share one large schema.
+
+    def get_schema_id(self, block: int) -> int | None:
+        return self.blocks[block].schema_id if block in self.blocks else None
+
+    def get_schema(self, block: int) -> CatalogSchema | None:
+        return self.schemas[self.blocks[block].schema_id] if block in self.blocks else None
+
+    def list_stale_blocks(self, final_schema: CatalogSchema | None) -> list[int]:
+        """Return the blocks that must be redone under a new epoch."""
+        return [
+            block
+            for block, item in self.blocks.items()
+            if (item.schema_id != final_schema.schema_id if final_schema else item.is_outdated)
+        ]
+
+    def admit_completion(self, completion: Completion, final_schema: CatalogSchema | None) -> Verdict | None:
+        """Return a refusal unless every leaf has the ledger's schema or, before there is one, the block's."""
+        if not completion.catalog_schema_ids:
+            return None
+        block = completion.block
+        expected = final_schema or self.get_schema(block)
+        if expected is None and (expected := completion.candidate_schema):
+            self.blocks[block] = BlockSchema(expected.schema_id)
+            self.schemas.setdefault(expected.schema_id, expected)
+        if expected and completion.catalog_schema_ids == (expected.schema_id,):
+            return None
+        if block in self.blocks:
+            self.blocks[block].has_conflict = True
+        return Verdict(
+            is_revoked=True,
+            duplicate_jobs=serialize_jobs(BitMap()),
+            has_schema_conflict=True,
+            expected_schema=expected,
+            is_schema_final=final_schema is not None,
+        )
+
+    def record_pipeline_update(self, block: int) -> None:
+        """`block` has failed jobs. After a conflict, its done jobs may be those with the wrong schema."""
+        if item := self.blocks.get(block):
+            item.is_outdated = item.has_conflict
+
+    def remove_block(self, block: int) -> None:
+        item = self.blocks.pop(block, None)
+        if item and all(other.schema_id != item.schema_id for other in self.blocks.values()):
+            del self.schemas[item.schema_id]

@@ -1,0 +1,85 @@
+"""Tells the registry which catalog schemas a completion has, and converts the leaves that it refuses."""
+
+import contextlib
+import itertools
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.formats.catalog_schema import convert_leaf, extract_schema
+from skyledger.protocol.records import CatalogSchema
+from skyledger.protocol.work import Completion
+from skyledger.worker.failures import OutputError
+from skyledger.worker.leases import LeaseState
+from skyledger.worker.results import ByteColumn, Results, join_values
+
+
+def declare_schemas(completion: Completion, parts: Sequence[Results], *, with_candidate: bool) -> Completion:
+    leaf_counts = Counter(schema_id for results in parts for _, schema_id in _iterate_leaves(results))
+    schema_ids = tuple(schema_id for schema_id, _ in leaf_counts.most_common())
+    candidate = _select_candidate(parts, schema_ids) if with_candidate else None
+    return replace(completion, catalog_schema_ids=schema_ids, candidate_schema=candidate)
+
+
+def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema | None) -> Results:
+    """Return the rows that had not failed. Each leaf now has `schema`, or else its job fails.
+
+    Without a `schema`, the jobs fail whose leaves cannot provide one.
+    """
+    results = _remove_failures(refused)
+    leaves = _split_values(results.outputs[CATALOG_OUTPUT])
+    for row, schema_id in list(_iterate_leaves(results)):
+        try:
+            if schema is None:
+                extract_schema(leaves[row])
+            elif schema_id != schema.schema_id:
+                leaves[row] = convert_leaf(leaves[row], schema.columns)
+                results.leaves[row] = (results.leaves[row][0], schema.schema_id)
+        except (ValueError, pa.ArrowException) as error:
+            patch = lease.provenance["patch"][results.indexes[row]]
+            problem = "differs from earlier patches" if schema else "cannot define the schema"
+            results.add_error(row, OutputError(f"the catalog of patch {patch} {problem}: {error}"))
+    results.outputs[CATALOG_OUTPUT] = join_values(leaves)
+    return results
+
+
+def _iterate_leaves(results: Results) -> Iterator[tuple[int, int]]:
+    """Yield the row and schema id of each successful job that has a leaf."""
+    for row, (row_count, schema_id) in results.leaves.items():
+        if row_count and row not in results.failures:
+            yield row, schema_id
+
+
+def _select_candidate(parts: Sequence[Results], schema_ids: Sequence[int]) -> CatalogSchema | None:
+    """Return the first of `schema_ids` that other leaves can adopt."""
+    samples: dict[int, bytes] = {}
+    for results in parts:
+        leaves = _split_values(results.outputs[CATALOG_OUTPUT])
+        samples.update((schema_id, leaves[row]) for row, schema_id in _iterate_leaves(results))
+    for schema_id in schema_ids:
+        with contextlib.suppress(ValueError):
+            return CatalogSchema(schema_id, extract_schema(samples[schema_id]))
+    return None
+
+
+def _remove_failures(results: Results) -> Results:
+    rows = [row for row in range(len(results.indexes)) if row not in results.failures]
+    selected = Results(results.indexes[rows])
+    for name, column in results.outputs.items():
+        values = _split_values(column)
+        selected.outputs[name] = join_values([values[row] for row in rows])
+    for index, row in enumerate(rows):
+        if row in results.exclusions:
+            selected.exclusions[index] = results.exclusions[row]
+        if row in results.leaves:
+            selected.leaves[index] = results.leaves[row]
+    return selected
+
+
+def _split_values(column: ByteColumn) -> list[bytes]:
+    offsets = [0, *np.frombuffer(column.sizes, np.int64).cumsum().tolist()]
+    return [column.data[start:end] for start, end in itertools.pairwise(offsets)]

@@ -1,0 +1,65 @@
+"""A leaf adopts another leaf's schema only if no value changes."""
+
+import re
+
+import pyarrow as pa
+import pytest
+
+from skyledger.formats.catalog import encode_leaf
+from skyledger.formats.catalog_schema import convert_leaf, extract_schema
+from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES
+
+
+def build_leaf(columns, metadata=None):
+    """`metadata` applies to each of `columns`."""
+    table = pa.table({"ra": [45.0], "dec": [45.0]})
+    for name, values in columns.items():
+        array = pa.array(values)
+        table = table.append_column(pa.field(name, array.type, metadata=metadata), array)
+    return encode_leaf(table, 0, 0).contents
+
+
+@pytest.mark.parametrize(
+    ("actual", "expected"),
+    [
+        ({"a": [1], "b": ["x"]}, {"b": ["x"], "a": [1.0]}),
+        ({"a": [2.0]}, {"a": [2]}),
+        ({"a": pa.array([1.5], pa.float32())}, {"a": [1.5]}),
+        ({"a": [None]}, {"a": pa.array([None], pa.struct({"b": pa.string()}))}),
+        ({"a": [[]]}, {"a": pa.array([[]], pa.list_(pa.int16()))}),
+        ({"a": [[1, 2]]}, {"a": pa.array([[1.0, 2.0]], pa.list_(pa.float32(), 2))}),
+        ({"a": pa.array(["x"]).dictionary_encode()}, {"a": pa.array(["x"], pa.large_string())}),
+    ],
+)
+def test_converted_leaf_equals_one_written_with_the_schema(actual, expected):
+    expected_leaf = build_leaf(expected, {"description": "kept"})
+    assert convert_leaf(build_leaf(actual), extract_schema(expected_leaf)) == expected_leaf
+
+
+@pytest.mark.parametrize(
+    ("actual", "expected", "metadata", "message"),
+    [
+        ({"a": [1]}, {"b": [1]}, {}, "column 'a' is unexpected; column 'b' is missing"),
+        ({"a": [1.5]}, {"a": [1]}, {}, "column 'a' has type double, expected int64"),
+        ({"a": [float("nan")]}, {"a": [1]}, {}, "has type double"),
+        ({"a": [2**53 + 1]}, {"a": [1.0]}, {}, "has type int64"),
+        ({"a": [0.1]}, {"a": pa.array([1], pa.float32())}, {}, "has type double, expected float"),
+        ({"a": ["1"]}, {"a": [1]}, {}, "has type string"),
+        ({"a": [1]}, {"a": [1]}, {"unit": "nJy"}, "has unit None, expected 'nJy'"),
+        ({f"a{index}": [1] for index in range(25)}, {}, {}, "; 5 more columns differ"),
+    ],
+)
+def test_inexact_conversion_names_the_columns(actual, expected, metadata, message):
+    with pytest.raises(ValueError, match=re.escape(message)):
+        convert_leaf(build_leaf(actual), extract_schema(build_leaf(expected, metadata)))
+
+
+@pytest.mark.parametrize("value", [None, [], {"b": [None]}])
+def test_untyped_column_defines_no_schema(value):
+    with pytest.raises(ValueError, match="column 'a' has no value from which to infer its type"):
+        extract_schema(build_leaf({"a": [value]}))
+
+
+def test_oversized_schema_is_refused():
+    with pytest.raises(ValueError, match=f"the limit is {MAX_CATALOG_SCHEMA_BYTES}"):
+        extract_schema(build_leaf({"a": [1]}, {"description": "x" * MAX_CATALOG_SCHEMA_BYTES}))

@@ -1,0 +1,91 @@
+"""Patches with different catalog schemas end in one release, without `catalog_columns`."""
+
+from msgspec.structs import replace
+
+from skyledger.client import triage
+from skyledger.client.jobs import JobsClient
+from skyledger.config.campaign import Policy
+from skyledger.pipeline import PatchJob
+from skyledger.protocol.control import UpdatePipeline
+from skyledger.protocol.records import MoveReason
+from skyledger.registry.campaign import SiteCampaign
+from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
+from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign, wait_until_blocked
+from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN
+
+
+def get_site_campaign(cluster: SimulatedCluster, site: str) -> SiteCampaign:
+    leader = cluster.find_leader(site)
+    assert leader
+    return cluster.monitor.machines[leader.name].campaigns[CAMPAIGN]
+
+
+async def update_pipeline(cluster: SimulatedCluster) -> None:
+    action = UpdatePipeline(replace(cluster.plan.pipeline, version="corrected"))
+    await cluster.operators[LYRA].commit_action(None, action, "")
+
+
+async def list_causes(cluster: SimulatedCluster) -> list[str]:
+    client = await JobsClient.connect(cluster.operators[LYRA], None)
+    return [item.cause for item in triage.summarize_failures(await client.list_failures())]
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.5, "failure_rate": 0.1, "exclusion_rate": 0.1})
+async def test_later_catalogs_are_converted_or_fail_until_an_update(cluster: SimulatedCluster) -> None:
+    def build_convertible_columns(job: PatchJob) -> dict[str, object]:
+        return {"flag": [None if job.patch % 2 else True], "flux": [job.patch]}
+
+    cluster.pipeline.build_columns = lambda job: {"flux": [1.5], "flag": [True]}
+    await cluster.submit_campaign()
+    await cluster.operators[NORTHMOOR].set_site_pause(is_paused=True)
+    await cluster.wait_until(
+        lambda: get_site_campaign(cluster, LYRA).ledger.catalog_schema, "a schema is fixed"
+    )
+    cluster.pipeline.build_columns = lambda job: {"flux": ["high"]}
+    await cluster.operators[NORTHMOOR].set_site_pause(is_paused=False)
+    await wait_until_blocked(cluster)
+    assert await list_causes(cluster) == [
+        "OutputError: the catalog of patch <n> differs from earlier patches: "
+        "column 'flux' has type string, expected double; column 'flag' is missing"
+    ]
+    cluster.pipeline.build_columns = build_convertible_columns
+    await update_pipeline(cluster)
+    await cluster.finish_campaign()
+
+
+@simulate_cluster(policy=Policy(fence_after_s=3600), shares=(25, 25, 50), pipeline={"job_seconds": 0.1})
+async def test_isolated_site_works_on_and_redoes_blocks_of_another_schema(cluster: SimulatedCluster) -> None:
+    async def set_site_pauses(*sites: str, is_paused: bool) -> None:
+        for site in sites:
+            await cluster.operators[site].set_site_pause(is_paused=is_paused)
+
+    cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)
+    cluster.pipeline.build_columns = lambda job: {"flux": [1]}
+    await start_campaign(cluster, done_job_count=1)
+    await set_site_pauses(LYRA, WESTHAVEN, is_paused=True)
+    await cluster.wait_until(lambda: get_site_campaign(cluster, NORTHMOOR).facts.has_plan, "it has the plan")
+    cluster.isolate_site(NORTHMOOR)
+    await cluster.wait_until(get_site_campaign(cluster, NORTHMOOR).find_sealed_schema, "a shard is sealed")
+    await set_site_pauses(NORTHMOOR, is_paused=True)
+    cluster.pipeline.build_columns = lambda job: {"flux": [1.5]}
+    await set_site_pauses(LYRA, WESTHAVEN, is_paused=False)
+    await cluster.wait_until(
+        lambda: get_site_campaign(cluster, LYRA).ledger.catalog_schema, "a schema is fixed"
+    )
+    cluster.pipeline.build_columns = lambda job: {"flux": [1]}
+    cluster.heal_site(NORTHMOOR)
+    await set_site_pauses(NORTHMOOR, is_paused=False)
+    await cluster.finish_campaign()
+    assert MoveReason.SCHEMA in list_move_reasons(cluster)
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_update_replaces_schemas_on_which_no_shard_agreed(cluster: SimulatedCluster) -> None:
+    cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)
+    cluster.pipeline.build_columns = lambda job: {f"flux_{job.patch}": [1.5]}
+    await cluster.submit_campaign()
+    await wait_until_blocked(cluster)
+    assert all(get_site_campaign(cluster, site).ledger.catalog_schema is None for site in SITES)
+    cluster.pipeline.build_columns = lambda job: {"flux": [1.5]}
+    await update_pipeline(cluster)
+    await cluster.finish_campaign()
