@@ -118,12 +118,14 @@ def check_only_a_sites_own_file_allows_a_pipeline(centers):
 def check_replacement_starts_blank(centers, supervisor_pid):
     name, address = "westhaven-registry-1", centers.reserve_address("127.0.0.4")
     arguments = ["cluster", "replace-node", name, "--address", address]
-    assert "--decommissioned" in centers.run("westhaven", *arguments)["error"]
+    assert "still answers" in centers.run("westhaven", "cluster", "replace-node", name)["error"]
     assert "still answers" in centers.run("westhaven", *arguments, "--decommissioned")["error"]
     os.kill(supervisor_pid, signal.SIGKILL)
     assert_session_ends(supervisor_pid)
+    old_cluster_text = (centers.directory / "westhaven/cluster.toml").read_text()
     for site in HOSTS:
-        assert centers.run(site, *arguments, "--decommissioned")["is_changed"]
+        assert centers.run(site, *arguments)["is_changed"]
+    assert not centers.run("lyra", *arguments)["is_changed"]
     ignore_data = shutil.ignore_patterns("data")
     shutil.copytree(centers.directory / "westhaven", centers.directory / "spare", ignore=ignore_data)
     centers.start_machine("spare", "127.0.0.4")
@@ -131,3 +133,6 @@ def check_replacement_starts_blank(centers, supervisor_pid):
     # The ledger's leader has not restarted, and replicates the campaign to the new address.
     ledger_directory = centers.directory / "spare/data" / name / "ledger"
     wait_until(lambda: any(b"centers" in path.read_bytes() for path in ledger_directory.glob("*.segment")))
+    # A copy of the file that lacks this replacement does not repeat its incarnation.
+    (centers.directory / "westhaven/cluster.toml").write_text(old_cluster_text)
+    assert centers.run("westhaven", "cluster", "replace-node", name)["incarnation"] == 2

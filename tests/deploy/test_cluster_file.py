@@ -5,7 +5,7 @@ import pytest
 
 from skyledger.config.cluster import load_cluster
 from skyledger.deploy.assignment import list_commands, select_hosts
-from skyledger.deploy.replacement import write_address
+from skyledger.deploy.replacement import write_replacement
 from skyledger.system.errors import InputError
 
 SITE = """
@@ -72,6 +72,8 @@ def test_ambiguous_or_unknown_host_name_is_bad_input(cluster_path, monkeypatch, 
         ("[08-11,20]", "[a-f]", "sites.a.stores[1]: expected"),
         ("gpu.a", "gpu.a:80", "sites.a.workers[1].hosts: expected a host name"),
         ("slots = 8", "slots = 0", "sites.a.workers[1].slots"),
+        ("[sites.a]", "incarnations.a-store-6 = 1\n[sites.a]", "incarnations: unknown node 'a-store-6'"),
+        ("[sites.a]", "incarnations.a-store-0 = 32768\n[sites.a]", "32767"),
     ],
 )
 def test_invalid_entry_is_named(cluster_path, old, new, expected):
@@ -83,7 +85,9 @@ def test_invalid_entry_is_named(cluster_path, old, new, expected):
 @pytest.mark.parametrize("index", range(6))
 def test_replacement_changes_one_address_and_keeps_comments(cluster_path, index):
     cluster, name = load_cluster(cluster_path), f"b-store-{index}"
-    write_address(cluster_path, cluster.nodes[name], "spare:1")
+    for incarnation in (1, 2):
+        write_replacement(cluster_path, load_cluster(cluster_path).nodes[name], "spare:1", incarnation)
+        assert load_cluster(cluster_path).incarnations == {name: incarnation}
     expected = {node.name: node.address for node in cluster.nodes.values()} | {name: "spare:1"}
     assert {node.name: node.address for node in load_cluster(cluster_path).nodes.values()} == expected
     assert cluster_path.read_text().count("# A comment.") == 3

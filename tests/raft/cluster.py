@@ -14,10 +14,12 @@ from skyledger.raft.frames import read_payloads
 from skyledger.raft.leader import Leader
 from skyledger.raft.log import Location, Payload
 from skyledger.raft.messages import Message, TermRejection
+from skyledger.raft.nonces import build_nonce
 from skyledger.raft.quorum import Membership, Status
 from skyledger.raft.settings import Limits, Timing
 from skyledger.raft.state import NodeState, Write
 from skyledger.raft.storage import LogStorage, initialize_group
+from skyledger.system.errors import NodeReplacedError
 from tests.raft.disk import CrashingDisk
 
 GROUP = "group"
@@ -32,13 +34,15 @@ class SafetyError(Exception):
 
 
 class Node:
-    def __init__(self, number: int, membership: Membership, random: Random) -> None:
+    def __init__(self, number: int, membership: Membership, random: Random, incarnation: int = 0) -> None:
         self.number = number
+        self.incarnation = incarnation
         self.disk, self.runtime_disk = CrashingDisk(), CrashingDisk()
         self.is_running = False
         self._membership = membership
         self._random = random
-        initialize_group(self.disk, GROUP)
+        if incarnation == 0:
+            initialize_group(self.disk, GROUP)
         self.start_process()
 
     @property
@@ -47,13 +51,16 @@ class Node:
 
     def start_process(self) -> None:
         self.storage = LogStorage(self.disk, self.runtime_disk, GROUP, TINY_LIMITS.segment_bytes)
-        recovered = self.storage.recover_state(self._random.getrandbits(63))
+        recovered = self.storage.recover_state(build_nonce(self.incarnation, self._random.getrandbits(63)))
         self.state = NodeState(str(self.number), self._membership, TIMING, TINY_LIMITS, recovered)
         self.core = RaftCore(self.state, self._random)
         self.write: Write | None = None
         self.applied_index, self.digest = 0, b""
         self.reads: list[tuple[Leader, int, bool]] = []  # Role, sequence, and whether the read is stale.
         self.is_running = True
+
+    def create_replacement(self) -> "Node":
+        return Node(self.number, self._membership, self._random, self.incarnation + 1)
 
     def lose_power(self) -> None:
         self.is_running = False
@@ -159,7 +166,10 @@ class Cluster:
                 node.core.handle_message(message)
             except InvariantError as error:
                 raise SafetyError(str(error)) from error
-            self.process_output(node)
+            except NodeReplacedError:
+                node.is_running = False
+            else:
+                self.process_output(node)
 
     def start_read(self, node: Node) -> None:
         """A read is linearizable if its index covers every entry committed before it started."""

@@ -123,6 +123,44 @@ def _damage_site(cluster: ScriptedCluster, damage_node: Callable[[int], None]) -
     cluster.run_term(6, range(3, 9))
 
 
+def resume_replaced_machine(cluster: ScriptedCluster) -> None:
+    """Node 0 commits with the replacement of node 2, then the old machine votes for node 1."""
+    cluster.nodes[2] = _replace_machine(cluster)
+    cluster.run_term(1, {1, 2})
+
+
+def forget_replacement(cluster: ScriptedCluster) -> None:
+    """As `resume_replaced_machine`, after node 1 has compacted its log and restarted."""
+    cluster.nodes[2], node = _replace_machine(cluster), cluster.nodes[1]
+    node.compact_log(node.applied_index, node.digest)
+    cluster.exchange_messages(())
+    node.start_process()
+    cluster.run_term(1, {1, 2})
+
+
+def reboot_replaced_machine(cluster: ScriptedCluster) -> None:
+    """The old machine of node 2 boots with the new cluster file, and node 1 makes it a second voter."""
+    old_machine = _replace_machine(cluster)
+    replacement, cluster.nodes[2] = cluster.nodes[2], old_machine
+    old_machine.incarnation = replacement.incarnation
+    cluster.reboot_node(2)
+    cluster.run_replication(0, {0, 1})
+    cluster.run_term(1, {0, 1, 2})
+    cluster.run_replication(1, {1, 2})
+    cluster.nodes[2] = replacement
+    cluster.run_term(0, {0, 2})
+
+
+def _replace_machine(cluster: ScriptedCluster) -> Node:
+    """Return the old machine of node 2. Its replacement becomes a voter, and never reaches node 1."""
+    old_machine = cluster.nodes[2]
+    cluster.nodes[2] = old_machine.create_replacement()
+    for group in ({0, 2}, {0, 1}, {0, 2}, {0, 2}):
+        cluster.run_replication(0, group)
+    assert cluster.nodes[2].is_voter
+    return old_machine
+
+
 def tear_all_logs(cluster: ScriptedCluster) -> None:
     for node in cluster.nodes:
         inode = node.disk.inodes[list_segments(node)[-1]]

@@ -5,13 +5,14 @@ from dataclasses import dataclass
 import msgspec
 import pytest
 
-from skyledger.raft import recovery
+from skyledger.raft import recovery, storage
 from skyledger.raft.core import RaftCore
 from skyledger.raft.directory import GroupDirectory
 from skyledger.raft.election import Election
 from skyledger.raft.leader import Leader, Peer
 from skyledger.raft.log import Log
 from skyledger.raft.quorum import Membership, Status
+from skyledger.raft.state import NodeState
 from skyledger.raft.storage import LogStorage, initialize_group
 from tests.raft import counterexamples as scripts
 from tests.raft.cluster import GROUP, SafetyError, ScriptedCluster
@@ -78,6 +79,10 @@ def initialize_implicitly(self, new_nonce):
     return recover_state(self, new_nonce)
 
 
+def keep_configured_incarnation(incarnation, new_nonce):
+    return new_nonce
+
+
 def return_true(*arguments):
     return True
 
@@ -117,6 +122,11 @@ MUTATIONS = [
     Mutation("R12.5", recovery, "is_final_frame", return_false, "3", scripts.tear_all_logs, "stalled"),
     Mutation("R12.5", GroupDirectory, "set_blank", return_false, "3x3", scripts.corrupt_site),
     Mutation("R12.6", LogStorage, "recover_state", initialize_implicitly, "3x3", scripts.wipe_site),
+    Mutation("R12.6", RaftCore, "_is_sender_replaced", return_false, "3", scripts.resume_replaced_machine),
+    Mutation("R12.6", NodeState, "record_replacements", return_false, "3", scripts.forget_replacement),
+    Mutation(
+        "R12.6", storage, "build_nonce", keep_configured_incarnation, "3", scripts.reboot_replaced_machine
+    ),
     Mutation("R12.7", LogStorage, "_is_disk_current", return_true, "3", scripts.forget_entry),
 ]
 

@@ -15,38 +15,41 @@ from skyledger.cli.common import (
 )
 from skyledger.config.cluster import load_cluster
 from skyledger.config.hosts import split_address
-from skyledger.deploy.replacement import check_node_is_down, validate_replacement, write_address
+from skyledger.deploy.replacement import (
+    check_node_is_down,
+    choose_incarnation,
+    validate_replacement,
+    write_replacement,
+)
 from skyledger.node.reloading import RELOAD_INTERVAL_S
-from skyledger.system.errors import InputError
 
 
 def replace_node(
     name: Annotated[str, typer.Argument(metavar="NODE", help="A registry node or store: SITE-ROLE-INDEX.")],
-    address: Annotated[str, typer.Option(help="HOST:PORT of the replacement.")],
-    is_decommissioned: Annotated[
-        bool, typer.Option("--decommissioned", help="Confirm that the old machine can never run NODE again.")
-    ] = False,
+    address: Annotated[
+        str | None, typer.Option(help="HOST:PORT of the replacement, if it differs from the old machine's.")
+    ] = None,
+    _is_decommissioned: Annotated[bool, typer.Option("--decommissioned", help="Has no effect.")] = False,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Give a node's name to a new machine, which starts blank and catches up."""
+    """Give a node's name to a new machine. Once that has started, the cluster rejects the old one."""
     cluster = load_cluster(cluster_path)
     validate_replacement(cluster, name, address)
-    node, (host, port) = cluster.nodes[name], split_address(address)
-    if not is_decommissioned:
-        raise InputError(
-            f"two machines that run as {name} can lose data; make sure that {node.host} can never run it "
-            "again, then pass --decommissioned"
-        )
+    node, incarnation = cluster.nodes[name], cluster.get_incarnation(name)
+    is_repeated = address is not None and split_address(address) == (node.host, node.port) and incarnation > 0
+    address = address or node.address
+    host, _ = split_address(address)
 
-    async def check_old_machine() -> None:
+    async def prepare_replacement() -> int:
         async with open_operator_network(cluster, cluster_path.parent, site) as network:
             await check_node_is_down(network, node)
+            return await choose_incarnation(network, cluster, name)
 
-    if is_changed := (host, port) != (node.host, node.port):
-        run_coroutine(check_old_machine())
-        write_address(cluster_path, node, address)
+    if not is_repeated:
+        incarnation = run_coroutine(prepare_replacement())
+        write_replacement(cluster_path, node, address, incarnation)
     steps = [
         f"Copy {cluster_path} to every machine; a site that keeps its own copy repeats this command. "
         f"Running processes apply it within {RELOAD_INTERVAL_S:g} s, without a restart.",
@@ -55,8 +58,13 @@ def replace_node(
         "Run `skyledger cluster check`, which names the nodes that still have the old address.",
     ]
     if as_json:
-        print_json({"name": name, "address": address, "is_changed": is_changed, "next_steps": steps})
+        replacement = {"name": name, "address": address, "incarnation": incarnation}
+        print_json(replacement | {"is_changed": not is_repeated, "next_steps": steps})
         return
-    print(f"{name} is {'now' if is_changed else 'already'} at {address} in {cluster_path}. Next:")
+    description = f"incarnation {incarnation} at {address} in {cluster_path}"
+    if is_repeated:
+        print(f"{name} is already {description}. To replace it again at that address, omit --address. Next:")
+    else:
+        print(f"{name} is now {description}. Next:")
     for number, step in enumerate(steps, 1):
         print(f"  {number}. {step}")

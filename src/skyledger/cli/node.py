@@ -28,7 +28,7 @@ from skyledger.net.transport import open_network
 from skyledger.node.diagnostics import Diagnostics
 from skyledger.node.reloading import watch_cluster_file
 from skyledger.system.disk import LocalDisk
-from skyledger.system.errors import InputError
+from skyledger.system.errors import InputError, SkyledgerError, find_first_error
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_process
 
@@ -187,6 +187,9 @@ def _serve_node(
             watcher = asyncio.create_task(watch_cluster_file(cluster, cluster_path))
             try:
                 await run_node(network)
+            except* SkyledgerError as errors:
+                error = find_first_error(errors)
+                raise error from error.__cause__
             finally:
                 watcher.cancel()
 

@@ -18,8 +18,10 @@ from skyledger.system.errors import InputError
 SITE_COUNT = 3
 REGISTRY_NODE_COUNTS = (3, 5)
 MIN_PACK_COPIES = 2
+MAX_INCARNATION = (1 << 15) - 1  # It must fit in a Raft nonce.
 
 LinkCap = Annotated[float, msgspec.Meta(ge=1, le=1e9)]  # Mbit/s
+Incarnation = Annotated[int, msgspec.Meta(ge=0, le=MAX_INCARNATION)]
 
 
 class Role(enum.StrEnum):
@@ -86,6 +88,7 @@ class Node(msgspec.Struct, frozen=True):
 class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     sites: dict[str, SiteConfig]
     proxies: tuple[ProxyConfig, ...] = ()
+    incarnations: dict[str, Incarnation] = {}  # By node name. `cluster replace-node` raises them (R12.6).
 
     @cached_property
     def nodes(self) -> dict[str, Node]:
@@ -105,6 +108,9 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
         hosts += [host for site in self.sites.values() for group in site.workers for host in group.host_names]
         hosts += [site.dashboard.host for site in self.sites.values() if site.dashboard]
         return list(dict.fromkeys(hosts))
+
+    def get_incarnation(self, name: str) -> int:
+        return self.incarnations.get(name, 0)
 
     def get_pack_copies(self, site: str) -> int:
         config = self.sites[site]
@@ -139,6 +145,8 @@ def load_cluster(path: str | Path) -> ClusterConfig:
         _validate_sites(cluster)
         _validate_node_addresses(cluster)
         _validate_proxies(cluster)
+        if unknown_names := cluster.incarnations.keys() - cluster.nodes.keys():
+            raise ValueError(f"incarnations: unknown node {min(unknown_names)!r}")
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
     return cluster

@@ -1,22 +1,25 @@
 """Moves a node's name to a replacement machine (R12.6)."""
 
+import asyncio
 from pathlib import Path
 from typing import Any
 
 import tomlkit
 
-from skyledger.config.cluster import ClusterConfig, Node, Role
+from skyledger.config.cluster import MAX_INCARNATION, ClusterConfig, Node, Role
 from skyledger.config.hosts import expand_ranges, replace_in_range, split_address, validate_address
 from skyledger.net.rpc import ErrorCode, Network, RpcError
-from skyledger.protocol.deployment import DESCRIBE_NODE
+from skyledger.protocol.deployment import DESCRIBE_NODE, GET_INCARNATION
 from skyledger.system.errors import InputError, SkyledgerError
 
 PROBE_TIMEOUT_S = 5.0
 
 
-def validate_replacement(cluster: ClusterConfig, name: str, address: str) -> None:
+def validate_replacement(cluster: ClusterConfig, name: str, address: str | None) -> None:
     if name not in cluster.nodes:
         raise InputError(f"the cluster file has no node {name!r}; its first is {next(iter(cluster.nodes))!r}")
+    if address is None:
+        return
     try:
         validate_address("--address", address)
     except ValueError as error:
@@ -27,19 +30,49 @@ def validate_replacement(cluster: ClusterConfig, name: str, address: str) -> Non
 
 
 async def check_node_is_down(network: Network, node: Node) -> None:
-    """This catches a wrong name. It cannot prove that the machine stays down."""
+    """This catches a wrong name. Safety does not depend on the machine staying down."""
     try:
         await network.call(node.name, DESCRIBE_NODE, None, timeout_s=PROBE_TIMEOUT_S)
     except RpcError as error:
         if error.code == ErrorCode.UNREACHABLE:
             return
-    raise SkyledgerError(f"{node.name} still answers at {node.address}; stop that machine permanently first")
+    raise SkyledgerError(f"{node.name} still answers at {node.address}; stop it first")
 
 
-def write_address(cluster_path: Path, node: Node, address: str) -> None:
+async def choose_incarnation(network: Network, cluster: ClusterConfig, name: str) -> int:
+    """Ask the registry nodes too, because this copy of the file may lack an earlier replacement."""
+
+    async def fetch_incarnation(peer: str) -> int:
+        try:
+            return await network.call(peer, GET_INCARNATION, name, timeout_s=PROBE_TIMEOUT_S)
+        except RpcError:
+            return 0
+
+    peers = [peer for site in cluster.sites for peer in cluster.list_nodes(site, Role.REGISTRY)]
+    incarnations = await asyncio.gather(*(fetch_incarnation(peer) for peer in peers if peer != name))
+    incarnation = max(cluster.get_incarnation(name), *incarnations) + 1
+    if incarnation > MAX_INCARNATION:
+        raise InputError(f"incarnations.{name}: {incarnation} exceeds the limit of {MAX_INCARNATION}")
+    return incarnation
+
+
+def write_replacement(cluster_path: Path, node: Node, address: str, incarnation: int) -> None:
     """Edit the cluster file atomically, and keep its comments and the other nodes' indexes."""
     path = cluster_path.resolve()
     document: Any = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
+    if address != node.address:
+        _set_address(document, node, address)
+    document.setdefault("incarnations", {})[node.name] = incarnation
+    temporary_path = path.with_name(f"{path.name}.new")
+    try:
+        temporary_path.write_text(tomlkit.dumps(document), encoding="utf-8")
+        temporary_path.chmod(path.stat().st_mode)
+        temporary_path.replace(path)
+    except OSError as error:
+        raise SkyledgerError(f"cannot write {cluster_path}: {error.strerror}") from error
+
+
+def _set_address(document: Any, node: Node, address: str) -> None:
     key = "registry" if node.role == Role.REGISTRY else "stores"
     patterns = document["sites"][node.site][key]
     offset = int(node.name.rpartition("-")[2])
@@ -49,10 +82,3 @@ def write_address(cluster_path: Path, node: Node, address: str) -> None:
     patterns[index], *following_patterns = replace_in_range(str(patterns[index]), offset, address)
     for pattern in reversed(following_patterns):
         patterns.insert(index + 1, pattern)
-    temporary_path = path.with_name(f"{path.name}.new")
-    try:
-        temporary_path.write_text(tomlkit.dumps(document), encoding="utf-8")
-        temporary_path.chmod(path.stat().st_mode)
-        temporary_path.replace(path)
-    except OSError as error:
-        raise SkyledgerError(f"cannot write {cluster_path}: {error.strerror}") from error

@@ -9,6 +9,7 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.ledger.server import LedgerServer
 from skyledger.net.rpc import Identity, Network
+from skyledger.protocol.deployment import GET_INCARNATION
 from skyledger.protocol.operator import GET_NODE_STATUS, GroupStatus, NodeStatus
 from skyledger.raft.group import RaftGroup, RestartRequiredError, Timing, initialize_group
 from skyledger.registry.compaction import run_compaction
@@ -55,6 +56,7 @@ class RegistryNode:
             "disk": disk,
             "runtime_disk": runtime_disk,
             "random": random,
+            "incarnation": cluster.get_incarnation(name),
         }
         self.registry, self.ledger = RegistryMachine(site), LedgerMachine()
         self.registry_group = RaftGroup(
@@ -78,6 +80,7 @@ class RegistryNode:
         )
         self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
         network.register_handler(GET_NODE_STATUS, self._get_status)
+        network.register_handler(GET_INCARNATION, self._get_incarnation)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -87,6 +90,9 @@ class RegistryNode:
 
     async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:
         return NodeStatus(_describe_group(self.registry_group), _describe_group(self.ledger_group))
+
+    async def _get_incarnation(self, _caller: Identity, node: str) -> int:
+        return max(group.get_known_incarnation(node) for group in (self.registry_group, self.ledger_group))
 
 
 def _describe_group(group: RaftGroup[Any]) -> GroupStatus:

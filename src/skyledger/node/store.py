@@ -10,7 +10,7 @@ from skyledger.handoff.coordinator import HoldCoordinator
 from skyledger.handoff.fetcher import Fetcher
 from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
-from skyledger.net.rpc import Network, RpcError
+from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.storage import SEND_HEARTBEAT, StoreHeartbeat, compute_heartbeat_interval
 from skyledger.protocol.store import CACHE_DOCUMENT, HOLD_BLOCKS, HOLD_FILES, READ_LOCATIONS, SEAL_BLOCK
 from skyledger.protocol.trace import EXTRACT_ROWS
@@ -67,11 +67,13 @@ async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: D
         tasks.create_task(releases.evict_idle_plans())
         leader = LeaderClient(network, cluster.list_nodes(network.identity.site, Role.REGISTRY))
         interval_s = compute_heartbeat_interval(len(cluster.sites[network.identity.site].stores))
-        await _send_heartbeats(name, interval_s, leader, inventory, receiver, fetcher, cleaner)
+        incarnation = cluster.get_incarnation(name)
+        await _send_heartbeats(name, incarnation, interval_s, leader, inventory, receiver, fetcher, cleaner)
 
 
 async def _send_heartbeats(
     name: str,
+    incarnation: int,
     interval_s: float,
     leader: LeaderClient,
     inventory: Inventory,
@@ -87,10 +89,13 @@ async def _send_heartbeats(
             is_writable=receiver.is_writable,
             refused_file_count=inventory.refused_file_count,
             links={site: link.get_counters() for site, link in fetcher.links.items()},
+            incarnation=incarnation,
         )
         try:
             update = await leader.call(SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S)
         except RpcError as error:
+            if error.code == ErrorCode.REVOKED:
+                raise
             logger.debug("the heartbeat failed: %s", error)
         else:
             cleaner.apply_update(update)

@@ -39,6 +39,8 @@ DESCRIBE_NODE: Method[None, NodeDescription] = Method(
 # The request names the store from which the called store reads padding.
 MEASURE_LINK = Method("measure_link", str, LinkMeasurement, _OPERATORS, _OPERATORS)
 READ_PADDING = Method("read_padding", int, bytes, _STORES, _STORES)
+# The highest incarnation of the named registry node that the called one has seen.
+GET_INCARNATION = Method("get_incarnation", str, int, _OPERATORS, _OPERATORS)
 GET_FORMATION_STATE: Method[None, FormationState] = Method(
     "get_formation_state", NoneType, FormationState, (Role.REGISTRY,), (Role.REGISTRY,)
 )

@@ -87,6 +87,7 @@ class StoreHeartbeat(Message, frozen=True):
     is_writable: bool
     refused_file_count: int  # Files of revoked epochs, since the store started.
     links: dict[str, LinkCounters]
+    incarnation: int = 0  # The leader answers REVOKED once it has heard a higher one.
 
 
 class Retention(Message, frozen=True):

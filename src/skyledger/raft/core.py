@@ -18,14 +18,17 @@ from skyledger.raft.log import Payload, Snapshot, StoredPayloads
 from skyledger.raft.messages import (
     CandidacyNotice,
     FollowerReply,
+    IncarnationRejection,
     LeaderRequest,
     Message,
     TermRejection,
     VoteReply,
     VoteRequest,
 )
+from skyledger.raft.nonces import get_incarnation
 from skyledger.raft.quorum import Status
 from skyledger.raft.state import HardState, NodeState, Write
+from skyledger.system.errors import NodeReplacedError
 
 MAX_WRITE_DURATION = 20  # For a leader, in units of `Timing.election_timeout_s`.
 
@@ -69,6 +72,12 @@ class RaftCore:
     def handle_message(self, message: Message) -> None:
         state = self.state
         if not self._has_valid_echo(message):
+            return
+        if isinstance(message.body, IncarnationRejection):
+            raise NodeReplacedError(state.node, message.body.incarnation)
+        if self._is_sender_replaced(message):
+            rejection = IncarnationRejection(state.get_known_incarnation(message.sender))
+            state.send_reply(message.sender, message.nonce, rejection)
             return
         if message.term > state.term:
             self._enter_term(message.term)
@@ -143,6 +152,11 @@ class RaftCore:
     def _has_valid_echo(self, message: Message) -> bool:
         """R12.1: a reply to an earlier nonce answers a request that this node may have forgotten."""
         return message.echo in (None, self.state.nonce)
+
+    def _is_sender_replaced(self, message: Message) -> bool:
+        """R12.6: two machines with one name could complete two disjoint quorums."""
+        known_nonce = self.state.known_nonces.get(message.sender, 0)
+        return message.nonce != known_nonce and get_incarnation(message.nonce) < get_incarnation(known_nonce)
 
     def _can_promote(self) -> bool:
         """R12.4: an entry with this nonce was committed after the start, so it follows all earlier ones."""

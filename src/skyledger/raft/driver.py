@@ -14,12 +14,14 @@ from skyledger.raft.errors import CorruptionError, InvariantError, RestartRequir
 from skyledger.raft.frames import read_payloads
 from skyledger.raft.log import Location, Payload
 from skyledger.raft.messages import WIRE_VERSION, Message
+from skyledger.raft.nonces import build_nonce
 from skyledger.raft.quorum import Membership
 from skyledger.raft.replication import Transfer
 from skyledger.raft.settings import Limits, Timing
 from skyledger.raft.state import NodeState, RecoveredState
 from skyledger.raft.storage import LogStorage
 from skyledger.system.disk import Disk, is_disk_full
+from skyledger.system.errors import NodeReplacedError
 
 logger = logging.getLogger(__name__)
 
@@ -44,11 +46,13 @@ class Driver:
         disk: Disk,
         runtime_disk: Disk,
         random: Random,
+        incarnation: int,
     ) -> None:
         self._name = name
         self._network = network
         self._disk = disk
         self._random = random
+        self._incarnation = incarnation
         self._create_state = partial(NodeState, node, membership, timing, limits)
         self._storage = LogStorage(disk, runtime_disk, name, limits.segment_bytes)
         self.core = RaftCore(self._create_state(RecoveredState(nonce=0)), random)  # Empty until recovery.
@@ -118,13 +122,13 @@ class Driver:
         elif not self._is_paused:
             try:
                 self.core.handle_message(message)
-            except InvariantError as error:
+            except (InvariantError, NodeReplacedError) as error:
                 self._failure = error
             self.notify_change()
 
     async def _run_tasks(self, services: Sequence[Service]) -> None:
         try:
-            nonce = self._random.getrandbits(63)
+            nonce = build_nonce(self._incarnation, self._random.getrandbits(63))
             recovered = await self._call_storage(partial(self._storage.recover_state, nonce))
             self.core = RaftCore(self._create_state(recovered), self._random)
             logger.info(

@@ -52,6 +52,8 @@ class Follower:
         for (term, nonces), data in zip(request.entries, payloads, strict=True):
             index += 1
             if not log.has_entry(index, term):
+                if nonces is not None:
+                    self._state.record_replacements(nonces)
                 if index <= log.last_index:
                     self._check_uncommitted(index)
                     log.truncate_after(index - 1)
@@ -85,6 +87,7 @@ class Follower:
     def _install_snapshot(self, snapshot: Snapshot) -> None:
         state = self._state
         self._check_uncommitted(snapshot.index)
+        state.record_replacements(snapshot.nonces)
         state.log.truncate_after(state.commit_index)
         state.log.set_snapshot(snapshot)
         state.commit_index = snapshot.index

@@ -51,6 +51,7 @@ class RaftGroup(Generic[ResultT]):
         runtime_disk: Disk,
         random: Random,
         limits: Limits = DEFAULT_LIMITS,
+        incarnation: int = 0,
     ) -> None:
         """`random` draws the nonce of R12, so it must not repeat its sequence after a restart."""
         self.applied_index = 0
@@ -58,8 +59,9 @@ class RaftGroup(Generic[ResultT]):
         self._node = node
         self._state_machine = state_machine
         self._limits = limits
-        membership = Membership(sites)
-        self._driver = Driver(name, node, membership, timing, limits, network, disk, runtime_disk, random)
+        self._driver = Driver(
+            name, node, Membership(sites), timing, limits, network, disk, runtime_disk, random, incarnation
+        )
         self._proposals: dict[tuple[int, int], asyncio.Future[ResultT]] = {}  # By term and index.
 
     async def run(self) -> None:
@@ -98,6 +100,9 @@ class RaftGroup(Generic[ResultT]):
     def list_awaited_nodes(self) -> list[str]:
         """Return the silent nodes whose absence prevents an election."""
         return self._driver.core.list_awaited_nodes()
+
+    def get_known_incarnation(self, node: str) -> int:
+        return self._driver.core.state.get_known_incarnation(node)
 
     async def wait_for_leadership(self) -> int:
         await self._driver.wait_until(lambda: self.is_leader)

@@ -76,9 +76,16 @@ class TermRejection(_Body, frozen=True):
     """The request's term is lower than this message's."""
 
 
+class IncarnationRejection(_Body, frozen=True):
+    """The target has been replaced by a machine with this incarnation (R12.6)."""
+
+    incarnation: int
+
+
 LeaderRequest = Heartbeat | Append | SnapshotChunk
 FollowerReply = Ack | AppendRejection | ChunkReply
-Body = VoteRequest | VoteReply | CandidacyNotice | LeaderRequest | FollowerReply | TermRejection
+Rejection = TermRejection | IncarnationRejection
+Body = VoteRequest | VoteReply | CandidacyNotice | LeaderRequest | FollowerReply | Rejection
 
 
 class Message(msgspec.Struct, array_like=True):

@@ -4,8 +4,10 @@ import msgspec
 
 from skyledger.raft.log import Entry, Log, LogUpdate, Snapshot
 from skyledger.raft.messages import Body, Message, Nonces
+from skyledger.raft.nonces import get_incarnation
 from skyledger.raft.quorum import Membership, Status
 from skyledger.raft.settings import Limits, Timing
+from skyledger.system.errors import NodeReplacedError
 
 
 class HardState(msgspec.Struct, frozen=True, array_like=True):
@@ -48,6 +50,7 @@ class NodeState:
         self.commit_index = recovered.commit_index
         self.log = Log(recovered.snapshot, recovered.entries, limits.cache_bytes)
         self.known_nonces: Nonces = {node: self.nonce}
+        self.record_replacements(self.log.collect_nonces(self.log.last_index))
         self.clock_s = 0.0  # Advances by ticks, so a stall of this process is not counted as peers' silence.
         # A message supersedes an unsent one of its type to the same target, which bounds the outbox.
         self.outbox: dict[tuple[str, type], Message] = {}
@@ -59,6 +62,17 @@ class NodeState:
     @property
     def is_hard_state_durable(self) -> bool:
         return self.hard_state == self.durable_hard_state
+
+    def get_known_incarnation(self, node: str) -> int:
+        return get_incarnation(self.known_nonces.get(node, 0))
+
+    def record_replacements(self, nonces: Nonces) -> None:
+        """R12.6: call before `nonces` enter the log. The replacement itself may never reach this node."""
+        for node, nonce in nonces.items():
+            if (incarnation := get_incarnation(nonce)) > self.get_known_incarnation(node):
+                if node == self.node:
+                    raise NodeReplacedError(node, incarnation)
+                self.known_nonces[node] = nonce
 
     def build_message(self, target: str, body: Body, echo: int | None = None) -> Message:
         return Message(self.node, target, self.term, self.nonce, self.status, echo, body)

@@ -17,6 +17,7 @@ from skyledger.raft.directory import (
 from skyledger.raft.errors import CorruptionError
 from skyledger.raft.frames import Frame, RecordT, open_required_file, read_frame, write_frame
 from skyledger.raft.log import Payload, Snapshot, StoredPayloads
+from skyledger.raft.nonces import build_nonce, get_incarnation
 from skyledger.raft.quorum import Status
 from skyledger.raft.recovery import recover_log
 from skyledger.raft.state import HardState, RecoveredState, Write
@@ -76,6 +77,9 @@ class LogStorage:
                 for frame in frames:
                     self._track_frame(frame)
             self._snapshot_index = log.snapshot.index
+            # R12.6: a used directory keeps its incarnation, even if its machine gets a newer cluster file.
+            if last_nonce := log.last_frame.record.nonce:
+                new_nonce = build_nonce(get_incarnation(last_nonce), new_nonce)
             nonce, status = new_nonce, Status.BLANK if self._is_blank else Status.RECOVERING
             runtime = self._read_runtime_record()
             if runtime is not None and self._is_disk_current(runtime, log.last_frame):

@@ -26,6 +26,16 @@ class ReleaseRefusedError(SkyledgerError):
         self.is_permanent = is_permanent
 
 
+class NodeReplacedError(SkyledgerError):
+    """Another machine has taken over this process's node name (R12.6)."""
+
+    def __init__(self, node: str, incarnation: int) -> None:
+        super().__init__(
+            f"{node} was replaced by incarnation {incarnation}; to run it on this machine instead, "
+            f"set incarnations.{node} above {incarnation} in the cluster file and empty its data directory"
+        )
+
+
 def find_first_error(error: BaseException) -> BaseException:
     """Return the failure that ended a task group, however deeply the groups are nested."""
     while isinstance(error, BaseExceptionGroup):

@@ -11,6 +11,7 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.storage import RetentionUpdate, StoreHeartbeat, compute_heartbeat_interval
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
+from skyledger.system.errors import NodeReplacedError
 
 MAX_HEARTBEAT_DELAY_S = 2.5
 # A store that restarts within this time costs no extra copies.
@@ -32,6 +33,9 @@ class StoreMonitor:
             raise RpcError(
                 ErrorCode.INVALID, f"{heartbeat.store} is not a store of site {self._context.site}"
             )
+        previous = self._heartbeats.get(heartbeat.store, heartbeat)
+        if heartbeat.incarnation < previous.incarnation:
+            raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, previous.incarnation)))
         self._heard_at[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
         return self._get_update(heartbeat.ledger_sequence, self._context.machine.ledger.sequence)
