@@ -226,6 +226,9 @@ def run_cluster(
         return cluster.hosts[name].create_node(*arguments, **options)
 
     replacements = SMALL_CONSTANTS | {
+        # Child processes cannot run in virtual time.
+        "skyledger.worker.leases.LOSSES_TO_ISOLATE_LEASE": float("inf"),
+        "skyledger.worker.leases.LOSSES_TO_ISOLATE_WORKER": float("inf"),
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.node.registry.RaftGroup": partial(RaftGroup, limits=RAFT_LIMITS),
         "skyledger.worker.preparation.PlanExpander": lambda _: build_shared_expander(cluster.plan),

@@ -147,4 +147,4 @@ async def test_a_job_that_crashes_its_worker_runs_out_of_attempts(cluster: Simul
     # The job may be leased once more before its failure commits.
     assert cluster.pipeline.start_counts[1, 0] in (LOSSES_PER_ATTEMPT, LOSSES_PER_ATTEMPT + 1)
     (problem,) = (await cluster.operators[LYRA].get_status()).problems
-    assert "workers were lost" in problem and "timeout_s" in problem
+    assert "workers were lost" in problem and "in a child process" in problem

@@ -127,6 +127,24 @@ def test_corruption_permits_one_restart(tmp_path):
     asyncio.run(run_test())
 
 
+def test_worker_is_restarted_until_it_keeps_crashing_without_progress(tmp_path, monkeypatch):
+    async def crash_worker(node: LocalNode, progress: float) -> None:
+        node.process.send_signal(signal.SIGTERM)
+        await wait_until(node.process.has_crashed)
+        node.supervise_worker(progress)
+
+    async def run_test():
+        async with open_node(tmp_path) as node:
+            for progress in (0.1, 0.2):
+                await crash_worker(node, progress)
+                await wait_for_write(node)
+            with pytest.raises(SkyledgerError, match="exited with code -15"):
+                await crash_worker(node, 0.2)
+
+    monkeypatch.setattr("skyledger.testbed.nodes.MAX_CRASHES_WITHOUT_PROGRESS", 2)
+    asyncio.run(run_test())
+
+
 def test_corruption_inverts_one_byte_of_each_file(tmp_path):
     (tmp_path / "packs").mkdir()
     (tmp_path / "packs/pack").write_bytes(bytes(100))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import faulthandler
 import logging
 import os
 import signal
@@ -115,6 +116,7 @@ def serve_worker(
         pin_process(core)
     if home_store is not None:
         os.nice(WORKER_NICENESS)
+    faulthandler.enable()  # The log then shows where a pipeline function crashed.
     from skyledger.worker.service import run_worker
 
     cluster = load_cluster(cluster_path)

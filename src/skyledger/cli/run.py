@@ -53,7 +53,8 @@ def run_scenario_file(
 ) -> None:
     """Start three sites on this machine, run a scenario with its faults, and export the release."""
     scenario = load_scenario(scenario_path)
-    options = TestbedOptions(keep_data=keep_data, serve_dashboards=dashboard)
+    has_user_code = scenario.campaign.pipeline.synthetic is None
+    options = TestbedOptions(keep_data=keep_data, serve_dashboards=dashboard, restart_workers=has_user_code)
     _check_pipeline(scenario)
     with open_progress_display() as display:
         run = run_scenario(scenario, output_directory, options, display.show_status)

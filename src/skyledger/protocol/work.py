@@ -9,6 +9,9 @@ from skyledger.protocol.records import CatalogSchema
 MAX_COMPLETION_JOBS = 16384
 MAX_FAILURE_MESSAGE_LENGTH = 2000
 POLL_INTERVAL_S = 1.0  # A worker polls at least this often, and the leader holds a poll at most this long.
+# Thresholds of `Lease.loss_count`. One loss is usually a preemption, which says nothing about the jobs.
+LOSSES_TO_ISOLATE_LEASE = 2  # Its jobs run in child processes, where a crash fails only one of them.
+LOSSES_TO_ISOLATE_WORKER = 3  # So do the worker's other jobs, since one of those may have caused the loss.
 
 
 class Lease(Message, frozen=True):
@@ -20,6 +23,7 @@ class Lease(Message, frozen=True):
     inputs: list[FileRef]  # Manifests of `graph.inputs[block]`, in that order (R4).
     is_urgent: bool  # Start it before other queued leases.
     exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
+    loss_count: int = 0  # The most workers that were lost while holding one of these jobs.
 
 
 class HeldLease(Message, frozen=True):

@@ -37,6 +37,7 @@ LOCAL_LINK_MBIT_S = 100_000
 class TestbedOptions:
     keep_data: bool = False
     serve_dashboards: bool = False
+    restart_workers: bool = False  # Otherwise a worker that exits by itself fails the run.
     worker_command: Sequence[str] = SKYLEDGER_COMMAND  # "node worker --cluster ..." is appended.
     wrap_network: Callable[[Network], Network] | None = None  # Wraps each operator's, to observe its calls.
 
@@ -45,7 +46,9 @@ DEFAULT_OPTIONS = TestbedOptions()
 
 
 class Testbed:
-    def __init__(self, scenario: Scenario, paths: OutputPaths, cluster: ClusterConfig) -> None:
+    def __init__(
+        self, scenario: Scenario, paths: OutputPaths, cluster: ClusterConfig, restart_workers: bool = False
+    ) -> None:
         self.scenario = scenario
         self.paths = paths
         self.cluster = cluster
@@ -53,15 +56,23 @@ class Testbed:
         self.links: list[Link] = []
         self.operators: dict[str, OperatorClient] = {}  # By site.
         self.peak_disk_bytes = 0
+        self._restart_workers = restart_workers
 
     def list_nodes(self, site: str, role: Role | None = None) -> list[LocalNode]:
         return [node for node in self.nodes if node.site == site and role in (None, node.role)]
 
-    async def supervise_processes(self) -> None:
-        """Run until a process exits unexpectedly, then raise an error with the end of its log."""
+    async def supervise_processes(self, get_progress: Callable[[], float | None]) -> None:
+        """Run until a process exits unexpectedly, then raise an error with the end of its log.
+
+        `get_progress` returns the share of jobs done, or None before the submission.
+        """
         while True:
+            progress = get_progress()
             for node in self.nodes:
-                node.supervise_process()
+                if node.role == Role.WORKER and self._restart_workers and progress is not None:
+                    node.supervise_worker(progress)
+                else:
+                    node.supervise_process()
             for link in self.links:
                 link.process.check_exit()
             await asyncio.sleep(SUPERVISION_INTERVAL_S)
@@ -96,7 +107,7 @@ async def open_testbed(
         initialize_cluster(paths.cluster_file)
         (paths.cluster / SEED_DIRECTORY).rename(paths.data)  # A fault may hit before all nodes have started.
 
-        testbed = Testbed(scenario, paths, cluster)
+        testbed = Testbed(scenario, paths, cluster, options.restart_workers)
         group = await stack.enter_async_context(open_process_group(paths.logs))
         for proxy in cluster.proxies:
             is_local = proxy.sites[0] == proxy.sites[1]

@@ -16,6 +16,8 @@ from skyledger.testbed.tasks import run_uninterrupted
 
 logger = logging.getLogger(__name__)
 
+MAX_CRASHES_WITHOUT_PROGRESS = 50  # Ends a run in which a worker keeps exiting and no job succeeds.
+
 
 class Effect(enum.Enum):
     DOWN = enum.auto()
@@ -40,6 +42,8 @@ class LocalNode:
         self._disk_lock = asyncio.Lock()
         self._is_copying_disk = False
         self._is_corrupted = False
+        self._crash_count = 0
+        self._progress_at_crash = 0.0
 
     @property
     def is_responsive(self) -> bool:
@@ -64,6 +68,18 @@ class LocalNode:
             self.process.check_exit()
         logger.info("restarting %s, which stopped on its corrupt disk", self.name)
         self._is_corrupted = False
+        self._restart_process()
+
+    def supervise_worker(self, progress: float) -> None:
+        """Restart a worker that a job may have crashed. `progress` is the share of jobs done."""
+        if not self.process.has_crashed() or Effect.DOWN in self.effects:
+            return
+        self._crash_count = self._crash_count + 1 if progress == self._progress_at_crash else 1
+        self._progress_at_crash = progress
+        if self._crash_count >= MAX_CRASHES_WITHOUT_PROGRESS:
+            self.process.check_exit()
+        exit_code, log_path = self.process.poll_exit_code(), self.process.log_path
+        logger.warning("restarting %s, which exited with code %s; see %s", self.name, exit_code, log_path)
         self._restart_process()
 
     def delete_runtime_directory(self) -> None:

@@ -87,7 +87,7 @@ class ScenarioRun:
     async def execute_phases(self) -> None:
         try:
             async with open_background_tasks() as start_task:
-                start_task(self._testbed.supervise_processes())
+                start_task(self._testbed.supervise_processes(self._get_progress))
                 start_task(self._testbed.track_disk_usage())
                 start_task(self.monitor.run())
                 await self._wait_until_ready()
@@ -115,6 +115,9 @@ class ScenarioRun:
         self.report.record_resources(self._testbed)
         self.report.faults = self._injector.records
         self.report.write_json(self._testbed.paths.report)
+
+    def _get_progress(self) -> float | None:
+        return self.monitor.progress if self.report.submitted_at else None
 
     async def _wait_until_ready(self) -> None:
         logger.info("starting %d nodes at %s", len(self._testbed.nodes), ", ".join(self._scenario.sites))

@@ -30,25 +30,27 @@ _MUTABLE_BUFFERS = (bytearray, memoryview, pa.Buffer)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
-class JobGroup:
-    """Runnable jobs of one lease."""
+class StageJobs:
+    """The jobs at `indexes` of `batch`."""
 
-    lease: LeaseState
-    pipeline: Pipeline
-    batch: ImageBatch | PatchBatch  # The whole lease.
+    stage: Stage
+    batch: ImageBatch | PatchBatch
     indexes: IntArray
 
     @property
-    def stage(self) -> Stage:
-        return self.pipeline.stages[self.batch.stage_name]
-
-    @property
     def is_generator(self) -> bool:
-        stage = self.stage
-        return isinstance(stage, FunctionStage) and stage.style is CallStyle.ASYNC_GENERATOR
+        return isinstance(self.stage, FunctionStage) and self.stage.style is CallStyle.ASYNC_GENERATOR
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class JobGroup(StageJobs):
+    """Runnable jobs of one lease. `batch` is the whole lease."""
+
+    lease: LeaseState
+    pipeline: Pipeline
 
     def select_jobs(self, indexes: IntArray) -> "JobGroup":
-        return JobGroup(self.lease, self.pipeline, self.batch, indexes)
+        return JobGroup(self.stage, self.batch, indexes, self.lease, self.pipeline)
 
 
 ResultsCallback = Callable[["Call", Results], None]
@@ -59,7 +61,7 @@ class Call(ABC):
 
     is_cancellable = True
 
-    def __init__(self, group: JobGroup, on_results: ResultsCallback) -> None:
+    def __init__(self, group: StageJobs, on_results: ResultsCallback) -> None:
         self.group = group
         self.is_generator = group.is_generator
         self.slot_count = len(group.indexes) if self.is_generator else 1  # Those that it still holds.
@@ -94,7 +96,7 @@ class Call(ABC):
 class FunctionCall(Call):
     """Calls a function in the worker's own process."""
 
-    def __init__(self, group: JobGroup, executor: Executor, on_results: ResultsCallback) -> None:
+    def __init__(self, group: StageJobs, executor: Executor, on_results: ResultsCallback) -> None:
         super().__init__(group, on_results)
         assert isinstance(group.stage, FunctionStage)
         self.is_cancellable = group.stage.style is not CallStyle.SYNC

@@ -151,7 +151,8 @@ class CampaignRunner:
             if lease.grant.exclusion_reason is not None:
                 self._exclude_jobs(lease, batch, lease.grant.exclusion_reason)
             elif pipeline is not None:
-                self.enqueue_jobs(JobGroup(lease, pipeline, batch, np.arange(len(batch))), is_first=False)
+                stage, indexes = pipeline.stages[batch.stage_name], np.arange(len(batch))
+                self.enqueue_jobs(JobGroup(stage, batch, indexes, lease, pipeline), is_first=False)
 
     def _exclude_jobs(self, lease: LeaseState, batch: ImageBatch | PatchBatch, reason: str) -> None:
         converter = ResultConverter(batch, lease.pipeline.stages[batch.stage_name])

@@ -14,7 +14,13 @@ from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import hash_manifests
-from skyledger.protocol.work import DurationSample, HeldLease, Lease
+from skyledger.protocol.work import (
+    LOSSES_TO_ISOLATE_LEASE,
+    LOSSES_TO_ISOLATE_WORKER,
+    DurationSample,
+    HeldLease,
+    Lease,
+)
 
 # Durations within 19% of each other share a sample, which is enough for the leader's percentiles.
 _BUCKETS_PER_OCTAVE = 4
@@ -43,6 +49,7 @@ class LeaseState:
         self.unfinished_count = len(self.jobs)
         self.unreported_count = 0
         self.is_cancelled = False
+        self.is_isolated = grant.loss_count >= LOSSES_TO_ISOLATE_LEASE  # Its jobs start in child processes.
         # Columns parallel to `jobs`, set when the lease is prepared. They outlive its inputs.
         self.provenance: dict[str, NDArray[Any]] = {}
 
@@ -60,6 +67,7 @@ class LeaseTable:
     def __init__(self) -> None:
         self.leases: dict[int, LeaseState] = {}
         self._unfinished_counts: Counter[int] = Counter()
+        self._isolating_leases: list[LeaseState] = []  # While one is unfinished, every lease is isolated.
 
     def has_unfinished_jobs(self, block: int) -> bool:
         return block in self._unfinished_counts
@@ -75,6 +83,7 @@ class LeaseTable:
     def add_lease(self, grant: Lease, pipeline: PipelineSpec, now: float) -> LeaseState:
         lease = self.leases[grant.lease_id] = LeaseState(grant, pipeline, now)
         self._unfinished_counts[grant.block] += lease.unfinished_count
+        self._update_isolation(lease)
         return lease
 
     def finish_jobs(self, lease: LeaseState, indexes: IntArray) -> None:
@@ -100,6 +109,16 @@ class LeaseTable:
         lease.job_states[lease.job_states == _JobState.UNFINISHED.value] = _JobState.RELEASED.value
         self._subtract_unfinished(lease, lease.unfinished_count)
         self._remove_if_empty(lease)
+
+    def _update_isolation(self, new_lease: LeaseState) -> None:
+        self._isolating_leases = [
+            lease
+            for lease in (*self._isolating_leases, new_lease)
+            if lease.unfinished_count and lease.grant.loss_count >= LOSSES_TO_ISOLATE_WORKER
+        ]
+        if self._isolating_leases:
+            for lease in self.leases.values():
+                lease.is_isolated = True
 
     def _subtract_unfinished(self, lease: LeaseState, job_count: int) -> None:
         lease.unfinished_count -= job_count

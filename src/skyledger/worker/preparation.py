@@ -52,7 +52,7 @@ class LeasePreparer:
             columns: dict[str, InputColumn] = {}
             batch = await asyncio.to_thread(self._describe_patches, lease, inputs, locations, columns)
             if lease.grant.exclusion_reason is None:
-                must_spool = lease.pipeline.patch.runs_in_child
+                must_spool = lease.pipeline.patch.runs_in_child or lease.is_isolated
                 for name, output in locations.outputs.items():
                     columns[name] = await self._fetcher.fetch_column(
                         locations.packs, output, must_spool=must_spool

@@ -195,15 +195,15 @@ class Dispatcher:
             self._must_offer_all = True
 
     async def _review_leases(self) -> None:
-        now, scheduler = get_time(), self.scheduler
+        now = get_time()
         silent = [
             worker for worker in self.leases.workers.values() if now - worker.polled_at > WORKER_TIMEOUT_S
         ]
+        await self._record_losses(silent)  # First, so that a job that this exhausts is not leased again.
+        scheduler = self.scheduler
         for worker in silent:
             self._release_poll(worker.name)
             if scheduler:
-                for failure in scheduler.losses.record_loss(worker):
-                    self._context.start_task(self._context.commit_entry, failure)
                 scheduler.remove_worker(worker, now)
             self.leases.remove_worker(worker)
             self._awaited_workers.discard(worker.name)
@@ -217,6 +217,11 @@ class Dispatcher:
         await asyncio.gather(
             *(self._context.commit_entry(WorkerChange(name, is_present=False)) for name in departed)
         )
+
+    async def _record_losses(self, workers: list[WorkerState]) -> None:
+        if self.scheduler:
+            failures = [item for worker in workers for item in self.scheduler.losses.record_loss(worker)]
+            await asyncio.gather(*map(self._context.commit_entry, failures))
 
     async def _record_waiting_slots(self) -> None:
         if self.scheduler and not self.is_paused and self.scheduler.queue.is_waiting_for_inputs():

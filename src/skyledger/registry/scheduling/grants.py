@@ -10,6 +10,7 @@ from skyledger.protocol.work import Lease
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.health import StageHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable
+from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.sizing import WorkerBudget
 
@@ -24,6 +25,7 @@ class GrantBuilder:
     table: LeaseTable
     lease_ids: Iterator[int]
     health: Sequence[StageHealth]  # Of the image stage and the patch stage.
+    losses: LossCounter
     worker: str
     budget: WorkerBudget
     now: float
@@ -71,6 +73,7 @@ class GrantBuilder:
                     return
                 continue
             attempt, jobs = self.campaign.select_next_attempt(block, self.queue.unleased[block])
+            _, jobs = self.losses.select_most_lost_jobs(block, jobs)
             if not jobs:  # The last attempt failed on a worker that had timed out.
                 self.queue.refresh_block(block)
             elif job_count := self.budget.size_lease(block, len(jobs)):
@@ -103,7 +106,16 @@ class GrantBuilder:
         lease.queue_s, lease.generation = self.budget.queue_s, generation
         self.table.add_lease(lease)
         self.queue.remove_jobs(block, jobs)
-        inputs, is_urgent = self.campaign.get_inputs(block) or [], attempt > 1
         self.leases.append(
-            Lease(lease_id, block, epoch, serialize_jobs(jobs), attempt, inputs, is_urgent, exclusion_reason)
+            Lease(
+                lease_id=lease_id,
+                block=block,
+                epoch=epoch,
+                jobs=serialize_jobs(jobs),
+                attempt=attempt,
+                inputs=self.campaign.get_inputs(block) or [],
+                is_urgent=attempt > 1,
+                exclusion_reason=exclusion_reason,
+                loss_count=self.losses.select_most_lost_jobs(block, jobs)[0],
+            )
         )

@@ -1,30 +1,38 @@
-"""Bounds the retries of a job that crashes its worker, and therefore never reports a failure."""
+"""Counts the workers lost with each job, since a job that crashes its worker reports no failure."""
 
 from pyroaring import BitMap
 
 from skyledger.protocol.codec import serialize_jobs
-from skyledger.protocol.work import Failure
+from skyledger.protocol.work import LOSSES_TO_ISOLATE_WORKER, Failure
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import MAX_EXAMPLES
 from skyledger.registry.scheduling.leases import ActiveLease, WorkerState
 
-# Most losses are preemptions or machine failures, which say nothing about the job.
+# Bounds the retries of a job that ends its worker even from a child process. The first loss after
+# LOSSES_TO_ISOLATE_WORKER uses an attempt, but not each later one, because most are preemptions.
 LOSSES_PER_ATTEMPT = 3
 LOSS_MESSAGE = (
-    f"{LOSSES_PER_ATTEMPT} workers were lost while holding this job; "
-    "if a function crashes them, set its stage's timeout_s to fail only the job that does"
+    f"over {LOSSES_TO_ISOLATE_WORKER} workers were lost while holding this job, even with it "
+    "in a child process; check the workers' memory and time limits"
 )
 
 
 class LossCounter:
     def __init__(self, campaign: SiteCampaign) -> None:
         self._campaign = campaign
-        # By block and epoch. Item `n` has the jobs with `n + 1` losses that have not yet used an attempt.
-        self._levels: dict[tuple[int, int], list[BitMap]] = {}
+        self._jobs: dict[tuple[int, int], dict[int, BitMap]] = {}  # By block and epoch, then by loss count.
+
+    def select_most_lost_jobs(self, block: int, jobs: BitMap) -> tuple[int, BitMap]:
+        """Return the highest loss count among `jobs`, and the jobs that have it."""
+        jobs_by_count = self._jobs.get((block, self._campaign.ledger.records[block].epoch), {})
+        for loss_count in sorted(jobs_by_count, reverse=True):
+            if selected := jobs & jobs_by_count[loss_count]:
+                return loss_count, selected
+        return 0, jobs
 
     def record_loss(self, worker: WorkerState) -> list[Failure]:
-        """Return the failures to commit, for jobs that have now lost LOSSES_PER_ATTEMPT workers."""
-        self._levels = {key: item for key, item in self._levels.items() if self._campaign.is_assigned(*key)}
+        """Return the failures to commit, for jobs whose losses now use an attempt."""
+        self._jobs = {key: item for key, item in self._jobs.items() if self._campaign.is_assigned(*key)}
         failures = []
         for lease in worker.leases.values():
             if self._campaign.is_assigned(lease.block, lease.epoch):
@@ -32,13 +40,19 @@ class LossCounter:
         return failures
 
     def _count_loss(self, lease: ActiveLease) -> BitMap:
-        """Move the unfinished jobs up one level, and return those that leave the last."""
-        key, jobs = (lease.block, lease.epoch), lease.unfinished
-        levels = self._levels.setdefault(key, [BitMap() for _ in range(LOSSES_PER_ATTEMPT - 1)])
-        promoted = jobs - BitMap.union(*levels)
-        for index, level in enumerate(levels):
-            levels[index], promoted = (level - jobs) | promoted, level & jobs
-        return promoted
+        """Add a loss to each unfinished job, and return those for which it uses an attempt."""
+        jobs_by_count = self._jobs.setdefault((lease.block, lease.epoch), {})
+        remaining, failed = lease.unfinished, BitMap()
+        while remaining:
+            previous_count, jobs = self.select_most_lost_jobs(lease.block, remaining)
+            remaining = remaining - jobs
+            if unaffected := jobs_by_count.pop(previous_count, jobs) - jobs:
+                jobs_by_count[previous_count] = unaffected
+            jobs_by_count.setdefault(previous_count + 1, BitMap()).update(jobs)
+            excess_count = previous_count - LOSSES_TO_ISOLATE_WORKER
+            if excess_count >= 0 and excess_count % LOSSES_PER_ATTEMPT == 0:
+                failed |= jobs
+        return failed
 
     def _build_failures(self, lease: ActiveLease, jobs: BitMap) -> list[Failure]:
         campaign, block = self._campaign, lease.block

@@ -125,9 +125,16 @@ class Scheduler:
             or not (self._stragglers or self.queue.can_lease())
         ):
             return []
-        budget = self.compute_budget(worker)
         grant = GrantBuilder(
-            self.campaign, self.queue, self._leases, self._lease_ids, self.health, worker.name, budget, now
+            campaign=self.campaign,
+            queue=self.queue,
+            table=self._leases,
+            lease_ids=self._lease_ids,
+            health=self.health,
+            losses=self.losses,
+            worker=worker.name,
+            budget=self.compute_budget(worker),
+            now=now,
         )
         if self.can_run_jobs(worker):
             grant.add_copies(self._stragglers)

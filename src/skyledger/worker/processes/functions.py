@@ -1,4 +1,4 @@
-"""Calls functions that have a timeout, in child processes that are reused until they crash or time out."""
+"""Calls functions in child processes that are reused until they crash or time out."""
 
 import asyncio
 import os
@@ -8,6 +8,7 @@ import sys
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
+from typing import Any
 
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import FunctionStage
@@ -55,11 +56,11 @@ class _FunctionProcess:
             await _cancel_task(reply_task)
         raise child.build_error(f"{config.function or config.batch_function} {event}", child.log.take_text())
 
-    def read_results(self, log: str) -> Results:
+    def read_reply(self, log: str) -> Results | function_server.SlotsReply:
         """Blocks. Raises the function's `ExcludeJob`, or a `ProcessError` for any other exception."""
         path = self.child.directory / function_server.REPLY_NAME
         with path.open("rb") as file:
-            reply: Results | Exception = pickle.load(file)
+            reply: Results | function_server.SlotsReply | Exception = pickle.load(file)
         path.unlink()
         if isinstance(reply, ProcessError) or (isinstance(reply, Results) and reply.failures):
             reply.log = log
@@ -69,23 +70,29 @@ class _FunctionProcess:
 
 
 class FunctionPool:
-    """Holds at most one process for each slot, because a call replaces an idle process of another stage."""
+    """Holds at most one process per concurrent call, since a call replaces an idle one of another stage."""
 
     def __init__(self) -> None:
         self._idle_processes: list[_FunctionProcess] = []
 
+    @property
+    def has_idle_processes(self) -> bool:
+        return bool(self._idle_processes)
+
     @asynccontextmanager
     async def run_function(
-        self, stage: FunctionStage, batch: ImageBatch | PatchBatch
-    ) -> AsyncIterator[Callable[[], Results]]:
-        """Run `batch` in one call, and yield a blocking function that reads its results."""
+        self, name: str, stage: FunctionStage, request: ImageBatch | PatchBatch | function_server.SlotsRequest
+    ) -> AsyncIterator[Callable[[], Any]]:
+        """Yield a blocking function that reads the reply: `Results` for a batch, or a `SlotsReply`."""
         if (process := await self._take_idle_process(stage)) is None:
             process = await _start_process(stage)
-            await process.send_request((batch.stage_name, stage.config), IMPORT_TIMEOUT_S, "IMPORT_TIMEOUT_S")
-        await process.send_request(batch, stage.config.timeout_s, "timeout_s")
+            await process.send_request(
+                (name, stage.config, os.getcwd()), IMPORT_TIMEOUT_S, "IMPORT_TIMEOUT_S"
+            )
+        await process.send_request(request, stage.config.timeout_s, "timeout_s")
         log = process.child.log.take_text()
         try:
-            yield lambda: process.read_results(log)
+            yield lambda: process.read_reply(log)
         except asyncio.CancelledError:  # A thread may still be reading the reply.
             await process.resources.aclose()
             raise
@@ -93,7 +100,9 @@ class FunctionPool:
             self._idle_processes.append(process)
 
     async def aclose(self) -> None:
-        await asyncio.gather(*(process.resources.aclose() for process in self._idle_processes))
+        """End the idle processes. The pool remains usable."""
+        processes, self._idle_processes = self._idle_processes, []
+        await asyncio.gather(*(process.resources.aclose() for process in processes))
 
     async def _take_idle_process(self, stage: FunctionStage) -> _FunctionProcess | None:
         for process in reversed(self._idle_processes):

@@ -1,0 +1,96 @@
+"""Functions without `timeout_s`, in leases whose jobs were lost with earlier workers."""
+
+import os
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from skyledger.protocol.work import LOSSES_TO_ISOLATE_LEASE, LOSSES_TO_ISOLATE_WORKER
+from tests.worker.site import IMAGE_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
+
+FUNCTIONS = """
+import asyncio, ctypes, os
+from tests.worker.pipelines import calibrate_image, concatenate_inputs as patch, wrap_batch, wrap_generator
+
+def image(job):
+    if job.detector == 1:
+        assert os.getpid() != int(os.environ["WORKER_PID"])
+        ctypes.string_at(0)
+    return calibrate_image(job)
+
+image_batch, image_generator = wrap_batch(image), wrap_generator(image)
+running_count = 0
+
+async def record_process(job):
+    global running_count
+    running_count += 1
+    with open("calls", "a") as file:
+        print(job.detector, os.getpid(), running_count, file=file)
+    await asyncio.sleep(0.06)
+    running_count -= 1
+    return calibrate_image(job)
+"""
+
+
+@pytest.fixture
+def recording_site(install_pipeline, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return install_pipeline(FUNCTIONS, image={"function": f"{PIPELINE_MODULE}:record_process"})
+
+
+def grant_detectors(site, detectors, loss_count):
+    site.grant_lease(IMAGE_BLOCK, map(list_detectors(site).index, detectors), loss_count=loss_count)
+
+
+def read_calls():
+    """Return the detector, the process id and that process's number of running jobs, for each call."""
+    return [tuple(map(int, line.split())) for line in Path("calls").read_text().splitlines()]
+
+
+@pytest.mark.parametrize("batch_function", [None, "image_batch", "image_generator"])
+def test_crash_fails_only_its_own_job(install_pipeline, monkeypatch, batch_function):
+    async def run_lease():
+        async with site.start_worker(1000):
+            grant_detectors(site, [1, 2], LOSSES_TO_ISOLATE_LEASE)
+            await site.wait_until_idle()
+
+    monkeypatch.setenv("WORKER_PID", str(os.getpid()))
+    keys = {"function": None, "batch_function": f"{PIPELINE_MODULE}:{batch_function}"}
+    site = install_pipeline(FUNCTIONS, image=keys if batch_function else {})
+    uvloop.run(run_lease())
+    detectors = list_detectors(site)
+    ((failed_job, message),) = site.get_failure_messages().items()
+    assert detectors[failed_job] == 1 and "killed by signal 11" in message
+    assert site.list_done_jobs() == [detectors.index(2)]
+
+
+def test_slots_share_few_processes_which_exit_afterwards(recording_site, monkeypatch):
+    async def run_lease():
+        async with recording_site.start_worker(40):
+            grant_detectors(recording_site, range(100), LOSSES_TO_ISOLATE_LEASE)
+            await recording_site.wait_until_idle()
+            await wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for _, pid, _ in read_calls()), 20)
+
+    monkeypatch.setattr("skyledger.worker.slots.MIN_ISOLATED_CALL_LIMIT", 2)
+    monkeypatch.setattr("skyledger.worker.slots.count_cores", lambda: 1)
+    uvloop.run(run_lease())
+    _, pids, running_counts = zip(*read_calls(), strict=True)
+    assert (len(recording_site.list_done_jobs()), len(set(pids)), max(running_counts)) == (100, 2, 20)
+
+
+def test_other_leases_are_isolated_only_beside_one_that_was_lost_in_isolation(recording_site):
+    async def run_leases():
+        async with recording_site.start_worker(1):
+            grant_detectors(recording_site, [0], 0)
+            grant_detectors(recording_site, [1], LOSSES_TO_ISOLATE_WORKER)
+            await recording_site.wait_until_idle()
+            grant_detectors(recording_site, [2], LOSSES_TO_ISOLATE_LEASE - 1)
+            await recording_site.wait_until_idle()
+
+    uvloop.run(run_leases())
+    assert {detector: pid == os.getpid() for detector, pid, _ in read_calls()} == {
+        0: False,
+        1: False,
+        2: True,
+    }
