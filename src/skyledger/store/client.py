@@ -75,9 +75,11 @@ class StoreClient:
     async def read_file(self, file: FileRef, sites: Sequence[str] = ()) -> bytes:
         return (await self.read_files([file], sites))[0]
 
-    async def read_files(self, files: Sequence[FileRef], sites: Sequence[str] = ()) -> list[bytes]:
+    async def read_files(
+        self, files: Sequence[FileRef], sites: Sequence[str] = (), first_site: str | None = None
+    ) -> list[bytes]:
         """Read whole files as `read_ranges` does, and check their SHA-256 digests."""
-        buffers = await self.read_ranges([(file, 0, file.size) for file in files], sites)
+        buffers = await self.read_ranges([(file, 0, file.size) for file in files], sites, first_site)
         if sum(file.size for file in files) <= MAX_INLINE_HASH_BYTES:
             return _verify_digests(files, buffers)
         return await asyncio.to_thread(_verify_digests, files, buffers)
@@ -97,13 +99,16 @@ class StoreClient:
         return await self._call_first_store(key, READ_LOCATIONS, request, READ_TIMEOUT_S, FIRST_BULK_LANE)
 
     async def read_ranges(
-        self, ranges: Sequence[tuple[FileRef, int, int]], sites: Sequence[str] = ()
+        self,
+        ranges: Sequence[tuple[FileRef, int, int]],
+        sites: Sequence[str] = (),
+        first_site: str | None = None,
     ) -> list[Buffer]:
-        """Read each (file, offset, size) from this site, or else from `sites`.
+        """Read each (file, offset, size) from `first_site`, or else this site, or else `sites`.
 
         Raises NOT_FOUND if no store has a file, and UNREACHABLE if one that may have it did not answer.
         """
-        return await self._reader.read_ranges(ranges, sites)
+        return await self._reader.read_ranges(ranges, sites, first_site=first_site)
 
     async def hold_files(self, files: Sequence[FileRef], sourcing: Sourcing) -> list[Availability]:
         """Make this site hold the required copies of `files`. Waits as long as transfers progress."""

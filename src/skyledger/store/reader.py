@@ -1,9 +1,10 @@
 """Reads byte ranges from whichever store has a copy."""
 
+import contextlib
 import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import cycle
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
@@ -17,6 +18,7 @@ from skyledger.system.disk import Buffer
 REQUEST_BYTES = 4 << 20
 RANGE_OVERHEAD_BYTES = 16  # Bounds the size of a request for many tiny ranges.
 PIPELINE_DEPTH = 8
+LANE_BYTES = 2 << 20  # One TCP connection carries about 2.5 MB per round trip.
 READ_TIMEOUT_S = 120.0
 MAX_THROTTLED_ATTEMPTS = 3600  # A capped store delays each attempt by a second.
 
@@ -36,16 +38,17 @@ class _Read:
 class RangeReader:
     def __init__(self, peers: StorePeers) -> None:
         self._peers = peers
-        self._remote_lanes = cycle(range(FIRST_BULK_LANE, FIRST_BULK_LANE + PIPELINE_DEPTH))
+        self._pending_bytes: Counter[tuple[str, int]] = Counter()  # By store and lane.
 
     async def read_ranges(
         self,
         ranges: Sequence[tuple[FileRef, int, int]],
         sites: Sequence[str] = (),
         holders: Sequence[str] = (),
+        first_site: str | None = None,
     ) -> list[Buffer]:
-        """Try `holders`, then the likely stores of this site and of `sites`, then all their stores."""
-        sites = list(dict.fromkeys([self._peers.site, *sites]))
+        """Try `holders`, the likely stores of `first_site`, this site and `sites`, then all their stores."""
+        sites = list(dict.fromkeys([first_site or self._peers.site, self._peers.site, *sites]))
         reads = self._plan_reads(ranges, sites, holders)
         await self._try_candidates(reads)
         for batch in split_batches((read for read in reads if read.data is None), MAX_REQUEST_FILES):
@@ -113,14 +116,15 @@ class RangeReader:
     async def _read_batch(self, store: str, batch: list[_Read]) -> bool:
         """Return whether `store` answered."""
         site = self._peers.cluster.nodes[store].site
-        lane = FIRST_BULK_LANE if site == self._peers.site else next(self._remote_lanes)
         request = [read.ranges for read in batch]
+        size = sum(sum(ranges.sizes) for ranges in request)
         if (budget := self._peers.receive_budgets[site]).is_capped:
-            await budget.acquire_credit(sum(sum(ranges.sizes) for ranges in request), timeout_s=math.inf)
+            await budget.acquire_credit(size, timeout_s=math.inf)
         for _ in range(MAX_THROTTLED_ATTEMPTS):
-            reply = await self._peers.call_store(
-                store, READ_RANGES, request, timeout_s=READ_TIMEOUT_S, lane=lane
-            )
+            with self._reserve_lane(store, size, 1 if site == self._peers.site else PIPELINE_DEPTH) as lane:
+                reply = await self._peers.call_store(
+                    store, READ_RANGES, request, timeout_s=READ_TIMEOUT_S, lane=lane
+                )
             if not isinstance(reply, RpcError) or reply.code != ErrorCode.THROTTLED:
                 break
         if isinstance(reply, RpcError):
@@ -129,6 +133,17 @@ class RangeReader:
             if not isinstance(data, FileState):
                 read.data = data
         return True
+
+    @contextlib.contextmanager
+    def _reserve_lane(self, store: str, size: int, lane_count: int) -> Iterator[int]:
+        """Use the first lane within LANE_BYTES, or else the least loaded. A new lane costs a handshake."""
+        lanes = range(FIRST_BULK_LANE, FIRST_BULK_LANE + lane_count)
+        lane = min(lanes, key=lambda lane: max(self._pending_bytes[store, lane] + size, LANE_BYTES))
+        self._pending_bytes[store, lane] += size
+        try:
+            yield lane
+        finally:
+            self._pending_bytes[store, lane] -= size
 
     async def _search_sites(self, reads: list[_Read], sites: Sequence[str]) -> None:
         for read in reads:
