@@ -97,10 +97,10 @@ class FakeStores:
             raise RpcError(ErrorCode.NOT_FOUND, f"no store has {file}")
         return self.files[file]
 
-    async def read_files(self, files, sites=()):
+    async def read_files(self, files, sites=(), first_site=None):
         return [await self.read_file(file, sites) for file in files]
 
-    async def read_ranges(self, ranges, sites=()):
+    async def read_ranges(self, ranges, sites=(), first_site=None):
         return [(await self.read_file(file, sites))[offset : offset + size] for file, offset, size in ranges]
 
 

@@ -21,6 +21,7 @@ from skyledger.protocol.records import BlockRecord, Release
 from skyledger.release import hats
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import CatalogFile
+from skyledger.release.serve.hedging import HedgedReader
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import SkyledgerError
 
@@ -44,6 +45,7 @@ class StoredRelease:
         self.campaign = campaign.name
         self.root_digest = release.root_digest.hex()
         self._client = client
+        self._reader = HedgedReader(client.stores.peers)
         self._records = campaign.records
         self._documents = release.documents
         self._indexes = indexes
@@ -67,13 +69,15 @@ class StoredRelease:
 
     async def _read_index(self, record: BlockRecord) -> _ShardIndex:
         assert record.seal is not None
-        manifest = Manifest(await self._client.stores.read_file(record.seal.manifest, record.holders))
+        read = partial(self._client.stores.read_files, [record.seal.manifest], record.holders)
+        manifest = Manifest((await self._reader.run_read(read, record.holders))[0])
         patches = convert_to_numpy(manifest.read_columns(["patch"])["patch"], np.int64)
         return _ShardIndex(patches, manifest.read_locations([CATALOG_OUTPUT]))
 
     def _open_range(self, file: FileRef, start: int, total_size: int, sites: tuple[str, ...]) -> CatalogFile:
         async def read_range(offset: int, size: int) -> Buffer:
-            return (await self._client.stores.read_ranges([(file, start + offset, size)], sites))[0]
+            read = partial(self._client.stores.read_ranges, [(file, start + offset, size)], sites)
+            return (await self._reader.run_read(read, sites))[0]
 
         return CatalogFile(total_size, read_range)
 

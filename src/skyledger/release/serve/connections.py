@@ -1,0 +1,26 @@
+"""Keeps a connection to each store open, because a remote handshake costs a request two round trips."""
+
+import asyncio
+import contextlib
+
+from skyledger.net.rpc import RpcError
+from skyledger.net.transport import IDLE_TIMEOUT_S
+from skyledger.protocol.store import CHECK_FILES, FIRST_BULK_LANE
+from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
+from skyledger.system.concurrency import gather_results, process_items
+
+PING_INTERVAL_S = IDLE_TIMEOUT_S / 2
+MAX_CONCURRENT_PINGS = 32  # For each site, so that the timeouts of one delay no other.
+
+
+async def maintain_connections(peers: StorePeers) -> None:
+    async def ping_store(store: str) -> None:
+        with contextlib.suppress(RpcError):  # A read from `store` reports the same error.
+            await peers.call_store(store, CHECK_FILES, [], timeout_s=CHECK_TIMEOUT_S, lane=FIRST_BULK_LANE)
+
+    async def ping_site(site: str) -> None:
+        while True:
+            await process_items(ping_store, peers.placements[site].stores, MAX_CONCURRENT_PINGS)
+            await asyncio.sleep(PING_INTERVAL_S)
+
+    await gather_results(map(ping_site, peers.placements))
