@@ -1,9 +1,13 @@
 """A small valid history. Lyra is cut off and fenced, and westhaven redoes its image block 1.
 
 Westhaven's operator pauses, fences, updates the pipeline and excludes the patch job, which finishes first.
+It also retries an exhausted job. An earlier campaign is cancelled.
 """
 
+import contextlib
 import hashlib
+import json
+from collections.abc import Iterator
 from typing import Any
 
 from tests.history.checker.events import Event
@@ -15,8 +19,16 @@ IMAGE_MANIFEST, PATCH_MANIFEST = "11" * 32, "22" * 32
 INPUTS_DIGESTS = [hashlib.sha256(bytes.fromhex(IMAGE_MANIFEST)).hexdigest(), hashlib.sha256().hexdigest()]
 
 
-def build_lease(block: int, epoch: int, exclusion_reason: str | None = None) -> dict[str, Any]:
-    return {"block": block, "epoch": epoch, "jobs": [0], "exclusion_reason": exclusion_reason}
+def build_lease(
+    block: int, epoch: int, exclusion_reason: str | None = None, attempt: int = 1
+) -> dict[str, Any]:
+    return {
+        "block": block,
+        "epoch": epoch,
+        "jobs": [0],
+        "attempt": attempt,
+        "exclusion_reason": exclusion_reason,
+    }
 
 
 class Example:
@@ -28,6 +40,7 @@ class Example:
         self.replies: dict[str, dict[str, Any]] = {}
         self.fault: dict[str, Any] = {"action": "isolate_site", "site": "lyra"}
         self.time_s = 0.0
+        self._process: str | None = None
         self.release = Release(
             root_digest="root",
             tree_digest="tree",
@@ -43,8 +56,16 @@ class Example:
                 1: Block("westhaven", 2, IMAGE_MANIFEST, ["new-0", "new-1"]),
             },
             images={("7", 0): b"new"},
+            image_keys={(1, 0): ("7", 0), (1, 1): ("7", 1)},
             consumed_images={99: [(("7", 0), b"new")]},
         )
+        self.settings = self.add_event(
+            "lyra",
+            "settings",
+            readable_sites={"7": ["lyra", "westhaven"]},
+            link_caps=[["lyra", "westhaven", 8]],
+        ).data
+        self._record_cancellation()
         self._record_outage()
         self._record_commands()
         self._record_publication()
@@ -54,7 +75,9 @@ class Example:
         return {violation.split()[1].rstrip(":") for violation in violations}
 
     def add_event(self, site: str | None, kind: str, **data: Any) -> Event:
-        self.events.append(Event("machine", f"{site}", site, len(self.events), self.time_s, kind, data))
+        self.events.append(
+            Event("machine", self._process or f"{site}", site, len(self.events), self.time_s, kind, data)
+        )
         return self.events[-1]
 
     def add_call(self, name: str, site: str, method: str, request: dict[str, Any], **reply: Any) -> None:
@@ -66,7 +89,9 @@ class Example:
         completion = {"block": block, "epoch": epoch, "inputs_digest": INPUTS_DIGESTS[block]}
         completion |= {"jobs": list(results), "fingerprints": list(results.values())}
         verdict = {"is_revoked": False, "duplicate_jobs": []}
-        self.add_call(name, site, "work.report", {"completions": [completion]}, verdicts=[verdict])
+        self.add_call(
+            name, site, "work.report", {"completions": [completion], "failures": []}, verdicts=[verdict]
+        )
 
     def add_status(self, name: str, site: str, *, is_cut: bool = False, **counts: tuple[int, int]) -> None:
         """`counts` has each site's accepted and done job counts."""
@@ -78,10 +103,11 @@ class Example:
         accepted, done = map(sum, zip(*counts.values(), strict=True))
         status = {"stale": is_cut and site == "lyra", "accepted_job_count": accepted, "done_job_count": done}
         status |= {"total_job_count": 3, "local_done_job_count": counts[site][1]}
+        status |= {"campaign": "second", "store_count": 3, "received_bytes": dict.fromkeys(counts, 0)}
         self.add_call(name, site, "campaign.status", {}, sites=sites, release=None, **status)
 
     def add_records(self, name: str, changes: list[list[Any]], release: str | None = None) -> None:
-        reply = {"history_length": 1, "unaccepted_block_count": 0 if release else 2}
+        reply = {"history_length": 1, "unaccepted_block_count": 0 if release else 2, "max_attempts": 2}
         reply["actions"] = [entry["reason"] for entry in self.release.audit_log]
         self.add_call(name, "westhaven", "campaign.records", {}, changes=changes, release=release, **reply)
 
@@ -94,6 +120,49 @@ class Example:
     def add_poll(self, name: str, site: str, version: str, *leases: dict[str, Any]) -> None:
         self.add_call(name, site, "work.poll", {"pipeline_version": version}, leases=list(leases))
 
+    def add_failure(self, name: str, attempt: int) -> None:
+        failure = {"block": 1, "epoch": 2, "jobs": [0], "attempt": attempt, "pipeline_version": "v2"}
+        self.add_call(
+            name, "westhaven", "work.report", {"completions": [], "failures": [failure]}, verdicts=[]
+        )
+
+    @contextlib.contextmanager
+    def open_command_line(self, line: str, site: str, **output: object) -> Iterator[None]:
+        self._process = line
+        request = self.add_event(site, "request", method="command", arguments=line.split())
+        yield
+        reply = {"exit_code": output.get("exit_code", 0), "output": json.dumps(output)}
+        self.requests[line] = request.data
+        self.replies[line] = self.add_event(site, "reply", request=request.tick, **reply).data
+        self._process = None
+
+    def _record_cancellation(self) -> None:
+        first = {"campaign": "first"}
+        self.add_call("uncancelled poll", "lyra", "work.poll", first, leases=[build_lease(1, 1)])
+        self.add_call("first submission", "lyra", "campaign.submit", first | {"job_count": 3})
+        with self.open_command_line("cancel --campaign=first", "lyra", state="cancelled"):
+            self.add_call("cancel", "lyra", "campaign.commit_action", first | {"action": "cancel"})
+        self.add_call("uninformed poll", "westhaven", "work.poll", first, leases=[build_lease(0, 1)])
+        self.add_call("cancelled poll", "lyra", "work.poll", first, leases=[])
+        self.add_call("cancelled report", "lyra", "work.report", first, verdicts=[{"is_revoked": True}])
+        self.add_call("cancelled status", "lyra", "campaign.status", first, state="cancelled", release=None)
+        request = first | {"release": "root"}
+        self.add_call("cancelled publication", "lyra", "release.publish", request, reasons=["cancelled"])
+
+    def _record_retry(self) -> None:
+        self.add_failure("first failure", 1)
+        self.add_poll("second attempt", "westhaven", "v2", build_lease(1, 2, attempt=2))
+        self.add_failure("second failure", 2)
+        self.add_poll("exhausted poll", "westhaven", "v2")
+        refusal = {"reasons": ["1 job(s) at westhaven failed 2 times"], "is_permanent": True}
+        self.add_call("blocked check", "westhaven", "release.publish", {"release": None}, **refusal)
+        self.add_event("westhaven", "permanent_refusal", reasons=refusal["reasons"])
+        with self.open_command_line("jobs retry --all-failed", "westhaven", retried_job_count=1):
+            self.add_call("exhausted jobs", "westhaven", "jobs.failures", {}, exhausted=[[1, [0]]])
+            self.add_command("retry", jobs=[[1, [0]]])
+        self.add_poll("third attempt", "westhaven", "v2", build_lease(1, 2, attempt=3))
+        self.add_call("retried jobs", "westhaven", "jobs.failures", {}, exhausted=[])
+
     def _record_outage(self) -> None:
         for site in ("lyra", "westhaven"):
             self.add_event(site, "header", registry_count=3, store_count=3, pack_copies=2)
@@ -102,6 +171,7 @@ class Example:
         self.add_report("first report", "lyra", 1, 1, {0: "old-0"})
         self.add_status("first status", "lyra", lyra=(0, 1), westhaven=(0, 0))
         records = {"history_length": 0, "unaccepted_block_count": 2, "release": None, "actions": []}
+        records["max_attempts"] = 2
         self.add_call(
             "first records", "lyra", "campaign.records", {}, changes=[[1, "lyra", 1, None]], **records
         )
@@ -132,12 +202,15 @@ class Example:
         self.add_call("local pause", "westhaven", "site.pause", {"is_paused": True})
         self.add_poll("locally paused poll", "westhaven", "v1")
         self.add_call("local resume", "westhaven", "site.pause", {"is_paused": False})
-        self.add_command("fence_site", target_site="westhaven")
+        with self.open_command_line("site fence westhaven --yes", "westhaven", dry_run=False):
+            self.add_command("fence_site", target_site="westhaven")
         self.time_s = 12
         self.add_poll("fenced poll", "westhaven", "v1")
         self.add_command("resume_site", target_site="westhaven")
         self.add_command("update_pipeline", pipeline_version="v2")
         self.add_poll("updated poll", "westhaven", "v2", build_lease(1, 2), build_lease(0, 1))
+        self.add_call("running jobs", "westhaven", "jobs.failures", {}, exhausted=[])
+        self._record_retry()
         self.add_command("exclude", jobs=[[0, [0]]])
         self.add_poll("exclusion poll", "westhaven", "v1", build_lease(0, 1, "command exclude"))
 
@@ -152,4 +225,7 @@ class Example:
         self.add_records("last records", accepted, "root")
         self.add_status("last status", "westhaven", lyra=(0, 0), westhaven=(3, 3))
         self.replies["last status"]["sites"]["westhaven"]["drain"] = "drained"
+        self.inventory = self.add_event(
+            None, "inventory", store="lyra-store-0", file_counts={"second": 4}
+        ).data
         self.export = self.add_event("westhaven", "export", release="root", tree_digest="tree").data

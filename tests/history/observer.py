@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import tempfile
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -14,7 +15,7 @@ import typer
 from skyledger.cli.common import ClusterOption, run_coroutine
 from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import CampaignConfig, load_campaign
-from skyledger.config.cluster import Role, load_cluster
+from skyledger.config.cluster import ClusterConfig, Role, load_cluster
 from skyledger.net.rpc import Identity
 from skyledger.net.transport import open_network
 from skyledger.pipeline.versions import pin_pipeline
@@ -25,12 +26,15 @@ from skyledger.release.publish import publish_release
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
 from skyledger.testbed.tasks import open_background_tasks
 from tests.history.checker.release import hash_tree
+from tests.history.command import CommandRunner
 from tests.history.operations import RacingOperator
 from tests.history.recorder import Recorder, RecordingNetwork, create_site_recorder
+from tests.history.workload import read_readable_sites
 
 STATUS_INTERVAL_S = 0.25
 STATUS_TIMEOUT_S = 3.0
 RECORDS_INTERVAL_S = 1.0
+FAILURES_INTERVAL_S = 1.0
 PUBLISH_INTERVAL_S = 1.5
 EXPORT_INTERVAL_S = 1.0
 SUBMIT_INTERVAL_S = 5.0
@@ -43,17 +47,19 @@ class Observer:
     ) -> None:
         self.has_exported = asyncio.Event()
         self._has_campaign = asyncio.Event()
+        self._earlier_campaign: str | None = None
         self._client = client
         self._recorder = recorder
         self._campaign = campaign
         self._plan = plan
 
-    async def run(self, operator_seed: int | None) -> None:
+    async def run(self, operator: RacingOperator | None) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_repeat_operation(self._poll_status, STATUS_INTERVAL_S))
+            tasks.create_task(_repeat_operation(self._publish_earlier_campaign, PUBLISH_INTERVAL_S))
             await self._has_campaign.wait()
-            if operator_seed is not None:
-                operator = RacingOperator(self._client, self._plan, operator_seed)
+            if operator:
+                tasks.create_task(_repeat_operation(operator.resolve_failures, FAILURES_INTERVAL_S))
                 tasks.create_task(_repeat_operation(operator.run_step, STATUS_INTERVAL_S))
             for operation, interval_s in (
                 (self._client.get_records, RECORDS_INTERVAL_S),
@@ -64,8 +70,16 @@ class Observer:
                 tasks.create_task(_repeat_operation(operation, interval_s))
 
     async def _poll_status(self) -> None:
-        if (await self._client.get_status(timeout_s=STATUS_TIMEOUT_S)).campaign:
+        name = (await self._client.get_status(timeout_s=STATUS_TIMEOUT_S)).campaign
+        if name == self._campaign.name:
             self._has_campaign.set()
+        else:
+            self._earlier_campaign = name
+
+    async def _publish_earlier_campaign(self) -> None:
+        if self._earlier_campaign:
+            await self._client.get_status(self._earlier_campaign)
+            await publish_release(self._client, self._earlier_campaign)
 
     async def _publish_release(self) -> None:
         try:
@@ -110,14 +124,30 @@ async def open_observer(
     with contextlib.closing(
         create_site_recorder(history_directory, cluster, site, Role.OPERATOR)
     ) as recorder:
+        recorder.append_event(
+            "settings", readable_sites=read_readable_sites(campaign), link_caps=_list_link_caps(cluster)
+        )
         async with (
             open_network(cluster, cluster_path.parent, identity, f"{site}-operator-observer") as network,
             open_background_tasks() as start_task,
         ):
             client = OperatorClient(RecordingNetwork(network, recorder), cluster)
             observer = Observer(client, recorder, campaign, plan)
-            start_task(observer.run(operator_seed))
+            operator = None
+            if operator_seed is not None:
+                runner = CommandRunner(history_directory, cluster_path, site)
+                operator = RacingOperator(client, runner, campaign, plan, operator_seed)
+            start_task(observer.run(operator))
             yield observer
+
+
+def _list_link_caps(cluster: ClusterConfig) -> list[tuple[str, str, float]]:
+    """The lower of two sites' caps applies to both directions."""
+    return [
+        (site, peer, min(caps))
+        for site, peer in itertools.combinations(cluster.sites, 2)
+        if (caps := {cluster.get_link_cap(site, peer), cluster.get_link_cap(peer, site)} - {None})
+    ]
 
 
 def build_pinned_plan(campaign: CampaignConfig, directory: str | Path) -> Plan:

@@ -12,6 +12,8 @@ from tests.history.checker.release import INPUT_COLUMNS
 FAILURE_RATE = 0.002
 EXCLUSION_RATE = 0.001
 IMAGE_BYTES = 512
+FAILING_MAX_ATTEMPTS = 3  # The `max_attempts` of a campaign with the parameter `failing_job_period`.
+PERMANENT_CAUSE = "permanent failure"
 CATALOG_SCHEMA = pa.schema(
     zip(
         ["ra", "dec", *INPUT_COLUMNS],
@@ -22,6 +24,12 @@ CATALOG_SCHEMA = pa.schema(
 
 
 async def calibrate_image(job: skyledger.ImageJob) -> dict[str, bytes]:
+    if period := job.parameters.get("failing_job_period"):
+        remainder = random.Random(f"{job.exposure_id} {job.detector}").randrange(period)
+        if remainder == 0:
+            raise RuntimeError(PERMANENT_CAUSE)
+        if remainder == 1 and job.attempt <= FAILING_MAX_ATTEMPTS:
+            raise RuntimeError("failure until a retry")
     await asyncio.sleep(job.parameters["image_seconds"] * random.uniform(0.5, 1.5))
     if random.random() < FAILURE_RATE:
         raise RuntimeError("injected failure")

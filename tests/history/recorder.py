@@ -1,9 +1,11 @@
 """Appends a process's calls to a history file. `tests.history.checker.events` describes the format."""
 
+import contextlib
 import os
 import secrets
 import time
 import zlib
+from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -12,13 +14,14 @@ from pyroaring import BitMap
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import Method, Network, RpcError
+from skyledger.net.transport import open_network
 from skyledger.protocol import control, operator, work
-from skyledger.protocol.jobs import SitePause
+from skyledger.protocol.jobs import LIST_FAILURES, SitePause
 from skyledger.protocol.records import BlockRecord, Release
 from tests.history.checker.events import FILE_SUFFIX, FORMAT, GZIP_WINDOW_BITS
 from tests.history.checker.rows import fingerprint_reported_rows
 
-RECORDED_METHOD_PREFIXES = ("work.", "campaign.", "release.", "site.pause")
+RECORDED_METHOD_PREFIXES = ("work.", "campaign.", "release.", "site.pause", LIST_FAILURES.name)
 MAX_REASONS = 3
 VIEW_FIELDS = ("stale", "accepted_job_count", "done_job_count")
 
@@ -43,6 +46,11 @@ class Recorder:
         self._file.write(self._compressor.compress(line) + self._compressor.flush(zlib.Z_SYNC_FLUSH))
         self._file.flush()
         return tick
+
+    @contextlib.asynccontextmanager
+    async def open_network(self, *arguments: Any) -> AsyncIterator["RecordingNetwork"]:
+        async with open_network(*arguments) as network:
+            yield RecordingNetwork(network, self)
 
     def close(self) -> None:
         with self._counter, self._file:
@@ -88,7 +96,7 @@ class RecordingNetwork:
         match reply:
             case work.PollReply():
                 leases = [
-                    _select_fields(lease, "lease_id", "block", "epoch", "exclusion_reason")
+                    _select_fields(lease, "lease_id", "block", "epoch", "attempt", "exclusion_reason")
                     | {"jobs": list(BitMap.deserialize(lease.jobs))}
                     for lease in reply.leases
                 ]
@@ -103,22 +111,21 @@ class RecordingNetwork:
                 ]
                 return {"verdicts": verdicts}
             case operator.Status():
-                sites = {
-                    name: _select_fields(site, *VIEW_FIELDS, "fenced", "paused", "drain")
-                    for name, site in reply.sites.items()
-                }
-                fields = ("state", "total_job_count", "local_done_job_count", "release")
-                return _select_fields(reply, *VIEW_FIELDS, *fields) | {"sites": sites}
+                return _describe_status(reply)
             case operator.CampaignRecords():
                 return self._describe_records(reply)
             case operator.PublishReply():
                 return {"reasons": reply.refusal_reasons[:MAX_REASONS], "is_permanent": reply.is_permanent}
+            case list():  # Of `FailureGroup`.
+                return {"exhausted": _decode_job_sets(item for group in reply for item in group.exhausted)}
         return {}
 
     def _describe_records(self, records: operator.CampaignRecords) -> dict[str, Any]:
         """List only the blocks that differ from the previous reply."""
         previous, self._block_records = set(self._block_records), records.blocks
         return {
+            "campaign": records.spec.name,
+            "max_attempts": records.spec.policy.max_attempts,
             "changes": [
                 (item.block, item.owner, item.epoch, item.seal and item.seal.manifest.digest.hex())
                 for item in records.blocks
@@ -137,19 +144,22 @@ class RecordingNetwork:
 def _describe_request(request: object) -> dict[str, Any]:
     match request:
         case work.PollRequest():
-            fields = _select_fields(request, "unreadable_blocks", "pipeline_version")
+            fields = _select_fields(request, "campaign", "unreadable_blocks", "pipeline_version")
             return {"lease_count": len(request.leases), **fields}
         case work.ReportRequest():
             return {
                 "completions": list(map(_describe_completion, request.completions)),
-                "failures": [_select_fields(item, "block", "epoch", "jobs") for item in request.failures],
+                "failures": list(map(_describe_failure, request.failures)),
+                "campaign": next((item.campaign for item in request.completions + request.failures), None),
             }
         case operator.SubmitRequest():
-            return {"job_count": sum(request.spec.graph.job_counts)}
+            return {"campaign": request.spec.name, "job_count": sum(request.spec.graph.job_counts)}
         case operator.PublishRequest():
-            return {"release": _get_root_digest(request.release)}
+            return {"campaign": request.campaign, "release": _get_root_digest(request.release)}
+        case operator.CampaignQuery():
+            return {"campaign": request.campaign}
         case control.CommitAction():
-            return _describe_action(request.record)
+            return {"campaign": request.campaign, **_describe_action(request.record)}
         case SitePause():
             return {"is_paused": request.is_paused}
     return {}
@@ -159,12 +169,41 @@ def _describe_action(record: control.AuditRecord) -> dict[str, Any]:
     fields = {"action": record.action.__struct_config__.tag, "reason": record.reason}
     match record.action:
         case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
-            fields["jobs"] = [(item.block, list(BitMap.deserialize(item.jobs))) for item in job_sets]
+            fields["jobs"] = _decode_job_sets(job_sets)
         case control.UpdatePipeline(pipeline):
             fields["pipeline_version"] = pipeline.version
         case control.DrainSite(site) | control.FenceSite(site) | control.ResumeSite(site):
             fields["target_site"] = site
     return fields
+
+
+def _describe_status(status: operator.Status) -> dict[str, Any]:
+    own_site = status.sites[status.observer]
+    fields = ("campaign", "state", "total_job_count", "local_done_job_count", "release")
+    return _select_fields(status, *VIEW_FIELDS, *fields) | {
+        "sites": {
+            name: _select_fields(site, *VIEW_FIELDS, "fenced", "paused", "drain")
+            for name, site in status.sites.items()
+        },
+        "store_count": own_site.store_count,
+        "received_bytes": {
+            source: sum(
+                count
+                for name, count in own_site.inbound_links.get(source, {}).items()
+                if name != "backlog_bytes"
+            )
+            for source in status.sites
+        },
+    }
+
+
+def _decode_job_sets(job_sets: Iterable[control.JobSet]) -> list[tuple[int, list[int]]]:
+    return [(item.block, list(BitMap.deserialize(item.jobs))) for item in job_sets]
+
+
+def _describe_failure(failure: work.Failure) -> dict[str, Any]:
+    fields = _select_fields(failure, "block", "epoch", "attempt", "pipeline_version")
+    return fields | {"jobs": list(BitMap.deserialize(failure.jobs))}
 
 
 def _describe_completion(completion: work.Completion) -> dict[str, Any]:

@@ -2,15 +2,20 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest import mock
 
+from msgspec.structs import replace
+
 from skyledger.cli.common import run_coroutine
+from skyledger.config.cluster import ClusterConfig, write_cluster
 from skyledger.config.scenario import Scenario
 from skyledger.deploy.assignment import NodeCommand
 from skyledger.deploy.processes import PYTHON_MODULE_COMMAND
 from skyledger.release.verify import verify_release
+from skyledger.release.waiting import FINAL_STATES
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.actions import FaultAction
 from skyledger.testbed.cluster import TestbedOptions, open_testbed
@@ -20,10 +25,12 @@ from tests.history.checker.events import load_events
 from tests.history.checker.history import History
 from tests.history.checker.promises import find_violations, measure_coverage
 from tests.history.checker.release import load_release
+from tests.history.command import REPOSITORY_DIRECTORY
 from tests.history.mark import Phase, mark_fault
 from tests.history.observer import Observer, build_pinned_plan, open_observer
+from tests.history.succession import SuccessionRun
+from tests.history.workload import Workload
 
-REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 READER_TIMEOUT_S = 90.0
 HOME_STORES = {"lyra-worker-0": "lyra-store-1", "northmoor-worker-0": "northmoor-store-0"}
 
@@ -33,9 +40,7 @@ class RunResult(NamedTuple):
     coverage: dict[str, int]
 
 
-def run_checked_scenario(
-    scenario: Scenario, output_directory: Path, operator_seed: int | None = None
-) -> RunResult:
+def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: Workload) -> RunResult:
     """`output_directory` must be new. It receives the testbed's output, the disks and `history/`."""
     history_directory, release_directory = (
         output_directory.absolute() / "history",
@@ -45,13 +50,33 @@ def run_checked_scenario(
         with (
             mock.patch("skyledger.testbed.faults.FaultAction", _create_action_class(history_directory)),
             mock.patch("skyledger.testbed.cluster.NodeCommand", _create_node_command),
+            mock.patch("skyledger.testbed.cluster.write_cluster", partial(_write_capped_cluster, workload)),
+            mock.patch("skyledger.testbed.publication.FINAL_STATES", _list_final_states(scenario)),
         ):
-            run_coroutine(_record_scenario(scenario, output_directory, history_directory, operator_seed))
+            run_coroutine(_record_scenario(scenario, output_directory, history_directory, workload))
     except SkyledgerError as error:
         return RunResult([f"run: {error}"], {})
     history, release = History(load_events(history_directory)), load_release(release_directory)
     errors = [f"verify: {problem}" for problem in verify_release(release_directory, process_count=1).problems]
     return RunResult(errors + find_violations(history, release), measure_coverage(history, release))
+
+
+def _list_final_states(scenario: Scenario) -> list[str]:
+    """If jobs fail by design, the run waits for the operators to end the state "blocked"."""
+    has_failing_jobs = "failing_job_period" in scenario.campaign.pipeline.parameters
+    return [
+        state
+        for state in FINAL_STATES
+        if state != "cancelled" and not (has_failing_jobs and state == "blocked")
+    ]
+
+
+def _write_capped_cluster(workload: Workload, cluster: ClusterConfig, path: Path) -> None:
+    capped_sites = {
+        site: replace(cluster.sites[site], link_mbit_s={peer: mbit_s})
+        for site, peer, mbit_s in workload.link_caps
+    }
+    write_cluster(replace(cluster, sites=cluster.sites | capped_sites), path)
 
 
 def _create_node_command(name: str, *arguments: Any, **settings: Any) -> NodeCommand:
@@ -75,7 +100,7 @@ def _create_action_class(history_directory: Path) -> type[FaultAction]:
 
 
 async def _record_scenario(
-    scenario: Scenario, output_directory: Path, history_directory: Path, operator_seed: int | None
+    scenario: Scenario, output_directory: Path, history_directory: Path, workload: Workload
 ) -> None:
     launcher = (*PYTHON_MODULE_COMMAND, "tests.history.worker", str(history_directory))
     options = TestbedOptions(
@@ -87,12 +112,20 @@ async def _record_scenario(
             open_testbed(scenario, output_directory, options) as testbed,
             contextlib.AsyncExitStack() as stack,
         ):
-            run = ScenarioRun(testbed)
+            if workload.cancel_after_s is None:
+                run = ScenarioRun(testbed)
+            else:
+                run = SuccessionRun(testbed, history_directory, workload.cancel_after_s)
             after_shutdown.callback(run.write_report)
             observers = [
                 await stack.enter_async_context(
                     open_observer(
-                        history_directory, testbed.paths.cluster_file, site, campaign, plan, operator_seed
+                        history_directory,
+                        testbed.paths.cluster_file,
+                        site,
+                        campaign,
+                        plan,
+                        workload.operator_seed,
                     )
                 )
                 for site in scenario.sites

@@ -15,18 +15,17 @@ import typer
 
 from tests.history.run import RunResult, run_checked_scenario
 from tests.history.schedule import draw_scenario
-
-FAULTS_ONLY_PERIOD = 5  # Every fifth seed has no commands, which could mask a stall or justify a revocation.
+from tests.history.workload import draw_workload
 
 
 def run_seed(seed: int, parent_directory: Path, keep: bool) -> RunResult:
     """A seed fixes the campaign and the fault schedule, but not the timing of real processes."""
     directory = Path(tempfile.mkdtemp(prefix=f"seed-{seed}-", dir=parent_directory))
     logging.basicConfig(filename=directory / "run.log", level=logging.INFO, format="%(asctime)s %(message)s")
-    scenario = draw_scenario(seed)
-    (directory / "scenario.json").write_bytes(msgspec.json.encode(scenario))
+    scenario, workload = draw_workload(seed, draw_scenario(seed), directory)
+    (directory / "scenario.json").write_bytes(msgspec.json.encode([scenario, workload._asdict()]))
     try:
-        result = run_checked_scenario(scenario, directory, seed if seed % FAULTS_ONLY_PERIOD else None)
+        result = run_checked_scenario(scenario, directory, workload)
     except Exception:
         result = RunResult([traceback.format_exc()], {})
     if result.errors:

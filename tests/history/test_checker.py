@@ -31,9 +31,13 @@ def move_fault_to_future(example: Example) -> None:
             event.tick += len(example.events)
 
 
-def refuse_pause(example: Example) -> None:
-    (event,) = (event for event in example.events if event.data is example.replies["pause"])
-    event.kind, event.data["code"] = "error", "invalid"
+def fail_call(name: str, code: str) -> Callable[[Example], None]:
+    def replace_reply(example: Example) -> None:
+        (event,) = (event for event in example.events if event.data is example.replies[name])
+        event.kind = "error"
+        event.data.update(code=code, message="planted")
+
+    return replace_reply
 
 
 def reassign_excluded_job(example: Example) -> None:
@@ -47,6 +51,10 @@ def append_action(entry: str) -> Callable[[Example], object]:
 
 def edit_reply(name: str, **fields: object) -> Callable[[Example], object]:
     return lambda example: example.replies[name].update(fields)
+
+
+def edit_request(name: str, **fields: object) -> Callable[[Example], object]:
+    return lambda example: example.requests[name].update(fields)
 
 
 def edit_fault(**fields: object) -> Callable[[Example], object]:
@@ -130,6 +138,10 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
     },
     "check_refusals": {
         "false permanent refusal": edit_reply("early check", is_permanent=True),
+        "blocked before any failure": edit_reply(
+            "early check", is_permanent=True, reasons=["1 job(s) at westhaven failed 2 times"]
+        ),
+        "submission refused after the cancellation": fail_call("submission", "invalid"),
         "refusal reaches the operator": lambda example: example.add_event(
             "lyra", "permanent_refusal", reasons=["published as root"]
         ),
@@ -137,7 +149,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
     "check_command_outcomes": {
         "applied twice": append_action("command pause"),
         "never sent": append_action("command other"),
-        "refused and applied": refuse_pause,
+        "refused and applied": fail_call("pause", "invalid"),
     },
     "check_audit_order": {
         "acknowledged and absent": edit_reply("pause records", actions=[]),
@@ -174,6 +186,51 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "mislabelled result": lambda example: example.release.sources_sizes.add(("v2", 16)),
         "unknown version": lambda example: example.release.sources_sizes.add(("v3", 16)),
     },
+    "check_exhausted_leases": {
+        "lease without retry": edit_reply("exhausted poll", leases=[build_lease(1, 2, attempt=3)]),
+        "retry of another job": edit_request("retry", jobs=[[1, [1]]]),
+    },
+    "check_exhausted_jobs": {
+        "exhausted after one attempt": edit_reply("running jobs", exhausted=[[1, [0]]]),
+        "retry gives one attempt": edit_reply("retried jobs", exhausted=[[1, [0]]]),
+    },
+    "check_cancelled_work": {
+        "lease": edit_reply("cancelled poll", leases=[build_lease(1, 1)]),
+        "acknowledgement": edit_reply("cancelled report", verdicts=[{"is_revoked": False}]),
+        "runs again": edit_reply("cancelled status", state="running"),
+    },
+    "check_cancelled_releases": {
+        "publication succeeds": edit_reply("cancelled publication", reasons=[]),
+        "release in status": edit_reply("cancelled status", release="root"),
+    },
+    "check_campaign_order": {"two running campaigns": edit_request("first submission", campaign="second")},
+    "check_cancelled_files": {
+        "file remains": lambda example: example.inventory["file_counts"].update(first=1)
+    },
+    "check_command_outputs": {
+        "traceback": edit_reply("jobs retry --all-failed", exit_code=1, output="Traceback"),
+        "error with exit code 0": edit_reply("jobs retry --all-failed", output='{"exit_code": 1}'),
+    },
+    "check_exit_codes": {
+        "success after a timeout": fail_call("retry", "timeout"),
+        "bad input takes effect": edit_reply("site fence westhaven --yes", exit_code=2),
+    },
+    "check_command_requests": {
+        "other site": edit_request("fence_site", target_site="lyra"),
+        "dry run commits": edit_request(
+            "site fence westhaven --yes", arguments=["site", "fence", "westhaven"]
+        ),
+        "unconfirmed cancel": edit_request("cancel --campaign=first", arguments=["cancel"]),
+        "job is not exhausted": edit_reply("exhausted jobs", exhausted=[]),
+        "other detector": edit_request(
+            "jobs retry --all-failed", arguments=["jobs", "retry", "--exposure=7", "--detector=1"]
+        ),
+    },
+    "check_readable_sites": {
+        "first owner": lambda example: example.settings["readable_sites"]["7"].remove("lyra"),
+        "owner after a fence": lambda example: example.settings["readable_sites"]["7"].remove("westhaven"),
+    },
+    "check_link_caps": {"twice the cap": edit_reply("complete status", received_bytes={"lyra": 6_000_000})},
 }
 
 

@@ -14,6 +14,7 @@ from tests.history.checker.promises import find_violations
 from tests.history.checker.release import load_release
 from tests.history.run import RunResult, run_checked_scenario
 from tests.history.schedule import CAMPAIGN_PATH, draw_scenario
+from tests.history.workload import Workload
 
 FAULTS = (
     Fault(Action.ISOLATE_SITE, "northmoor", at_progress=0.05, until_done_jobs=1),
@@ -34,7 +35,7 @@ def run_output(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, RunResul
     )
     testbed = replace(scenario.testbed, workers={}, slots_per_worker=70)
     scenario = replace(scenario, campaign=campaign, testbed=testbed, faults=FAULTS)
-    return directory, run_checked_scenario(scenario, directory)
+    return directory, run_checked_scenario(scenario, directory, Workload())
 
 
 @runs_cluster

@@ -9,7 +9,6 @@ from unittest import mock
 from skyledger.cli.main import main
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import Identity
-from skyledger.net.transport import open_network
 from tests.history.recorder import RecordingNetwork, create_site_recorder
 
 
@@ -20,8 +19,8 @@ def run_recorded_command(history_directory: Path, arguments: list[str]) -> None:
     ) -> AsyncIterator[RecordingNetwork]:
         recorder = create_site_recorder(history_directory, cluster, identity.site, identity.role)
         with contextlib.closing(recorder):
-            async with open_network(cluster, directory, identity, name) as network:
-                yield RecordingNetwork(network, recorder)
+            async with recorder.open_network(cluster, directory, identity, name) as network:
+                yield network
 
     with mock.patch("skyledger.cli.node.open_network", open_recording_network):
         main(arguments)

@@ -58,6 +58,9 @@ class ActionLog:
 
     def list_possible_states(self, start: Event, end: Event, delay_s: float = 0.0) -> list[ControlState]:
         """Return each state that the site of `start` may have had from `delay_s` before it until `end`."""
+        return [self.states[length] for length in self.list_possible_lengths(start, end, delay_s)]
+
+    def list_possible_lengths(self, start: Event, end: Event, delay_s: float = 0.0) -> range:
         reads = self._reads[start.machine, start.site]
         later_index = bisect.bisect(reads, end.tick, key=lambda call: call.request.tick)
         earlier_lengths = (
@@ -69,7 +72,7 @@ class ActionLog:
         max_length = len(reads[later_index].reply.data["actions"]) if later_index < len(reads) else math.inf
         while length < min(max_length, len(self.entries)) and not self._is_sent_after(length, end):
             length += 1
-        return self.states[min_length : length + 1]
+        return range(min_length, length + 1)
 
     def _is_sent_after(self, index: int, event: Event) -> bool:
         attempts = self.attempts.get(self.entries[index])

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-FORMAT = "skyledger.history.v2"
+FORMAT = "skyledger.history.v3"
 FILE_SUFFIX = ".jsonl.gz"
 GZIP_WINDOW_BITS = 31
 

@@ -23,6 +23,11 @@ class Call:
     reply: Event | None = None  # None: the result is unknown.
     error: Event | None = None
 
+    @property
+    def campaign(self) -> str | None:
+        """None if neither the request nor the reply names one."""
+        return self.request.data.get("campaign") or (self.reply and self.reply.data.get("campaign"))
+
     def __str__(self) -> str:
         return f"{self.request.data['method']} of {self.request.process} at tick {self.request.tick}"
 
@@ -82,6 +87,8 @@ class Fault:
 
 
 class History:
+    """`calls` are those of the released campaign. Those of an earlier one are `cancelled_calls`."""
+
     def __init__(self, events: list[Event]) -> None:
         """`events` are ordered by tick within each machine, and so are all lists here."""
         self.calls: defaultdict[str, list[Call]] = defaultdict(list)  # By method.
@@ -89,17 +96,40 @@ class History:
         self.permanent_refusals = [event for event in events if event.kind == "permanent_refusal"]
         self.site_sizes = {event.site: event.data for event in events if event.kind == "header"}
         self.faults = _collect_faults(events)
-        pending: dict[tuple[str, int], Call] = {}
-        for event in events:
-            if event.kind == "request":
-                pending[event.machine, event.tick] = call = Call(event)
-                self.calls[event.data["method"]].append(call)
-            elif event.kind in ("reply", "error"):
-                setattr(pending.pop((event.machine, event.data["request"])), event.kind, event)
+        self.inventories = [event for event in events if event.kind == "inventory"]
+        settings = next((event.data for event in events if event.kind == "settings"), {})
+        self.readable_sites: dict[str, list[str]] = settings.get("readable_sites", {})  # By exposure id.
+        self.link_caps = {frozenset(sites): mbit_s for *sites, mbit_s in settings.get("link_caps", ())}
+        calls = _collect_calls(events)
+        self.cancellations = [call for call in calls if call.request.data.get("action") == "cancel"]
+        cancelled_campaigns = {call.campaign for call in self.cancellations}
+        self.cancelled_calls: list[Call] = []
+        self.process_calls: defaultdict[str, list[Call]] = defaultdict(list)
+        for call in calls:
+            self.process_calls[call.request.process].append(call)
+            is_cancelled = call.campaign in cancelled_campaigns
+            (self.cancelled_calls if is_cancelled else self.calls[call.request.data["method"]]).append(call)
         self.completions = [item for call in self.calls["work.report"] for item in _list_completions(call)]
 
     def list_replies(self, method: str) -> list[tuple[Call, dict[str, Any]]]:
         return [(call, call.reply.data) for call in self.calls[method] if call.reply]
+
+    def list_job_leases(self) -> list[tuple[Call, dict[str, Any]]]:
+        """Return the leases whose jobs are to be run, not excluded."""
+        leases = (
+            (call, lease) for call, reply in self.list_replies("work.poll") for lease in reply["leases"]
+        )
+        return [(call, lease) for call, lease in leases if lease["exclusion_reason"] is None]
+
+
+def _collect_calls(events: list[Event]) -> list[Call]:
+    calls: dict[tuple[str, int], Call] = {}
+    for event in events:
+        if event.kind == "request":
+            calls[event.machine, event.tick] = Call(event)
+        elif event.kind in ("reply", "error"):
+            setattr(calls[event.machine, event.data["request"]], event.kind, event)
+    return list(calls.values())
 
 
 def _list_completions(call: Call) -> list[Completion]:

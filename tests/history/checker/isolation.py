@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tests.history.checker.actions import ActionLog
+from tests.history.checker.attempts import AttemptTable
 from tests.history.checker.durability import NODE_RECOVERY_S
 from tests.history.checker.history import Assignment, Call, Completion, Fault, History
 from tests.history.checker.release import Release
@@ -111,6 +112,9 @@ def _list_unfinished_assignments(history: History, release: Release, fault: Faul
     for completion in _list_acknowledgements(history, fault.site):
         if is_before_end(completion.call):
             done_jobs[completion.assignment].update(completion.fingerprints)
+    for job, epoch in AttemptTable(history, release).list_failing_jobs():
+        if (assignment := Assignment(job.site, job.block, epoch)) in done_jobs:
+            done_jobs[assignment].add(job.job)  # A retry cannot reach the site.
     epochs = {
         block: epoch
         for call, reply in history.list_replies("campaign.records")

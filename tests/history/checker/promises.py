@@ -4,7 +4,19 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator
 
-from tests.history.checker import audit, control, counts, durability, isolation, publication, versions
+from tests.history.checker import (
+    attempts,
+    audit,
+    cancellation,
+    commands,
+    control,
+    counts,
+    durability,
+    isolation,
+    limits,
+    publication,
+    versions,
+)
 from tests.history.checker.actions import ActionLog
 from tests.history.checker.history import History
 from tests.history.checker.release import Release
@@ -18,7 +30,7 @@ def check_recording(history: History, _release: Release) -> Iterator[str]:
     for method in REQUIRED_METHODS:
         if not history.list_replies(method):
             yield f"the history has no reply to {method}"
-    for call in itertools.chain.from_iterable(history.calls.values()):
+    for call in itertools.chain.from_iterable(history.process_calls.values()):
         if call.error and call.error.data["code"] == "internal":
             yield f"{call} failed with an internal error: {call.error.data['message']}"
 
@@ -61,6 +73,15 @@ CHECKS = {
         control.check_released_exclusions,
         control.check_pipeline_versions,
     ),
+    "attempts": (attempts.check_exhausted_leases, attempts.check_exhausted_jobs),
+    "cancellation": (
+        cancellation.check_cancelled_work,
+        cancellation.check_cancelled_releases,
+        cancellation.check_campaign_order,
+        cancellation.check_cancelled_files,
+    ),
+    "commands": (commands.check_command_outputs, commands.check_exit_codes, commands.check_command_requests),
+    "limits": (limits.check_readable_sites, limits.check_link_caps),
 }
 
 
@@ -95,6 +116,28 @@ def measure_coverage(history: History, release: Release) -> dict[str, int]:
         "exports": sum(bool(event.data["release"]) for event in history.exports),
         "faults": len(history.faults),
         **_measure_command_coverage(history, release),
+        **_measure_workload_coverage(history, release),
+    }
+
+
+def _measure_workload_coverage(history: History, release: Release) -> dict[str, int]:
+    exhausted = {(job.block, job.job) for _, job in attempts.list_exhausted_jobs(history)}
+    readable_sites = limits.find_readable_sites(history, release)
+    all_sites = set().union(*readable_sites.values())
+    return {
+        **Counter(f"exit_code_{reply['exit_code']}" for _, reply in history.list_replies("command")),
+        "exhausted_then_excluded_jobs": len(exhausted & release.exclusion_reasons.keys()),
+        "exhausted_then_done_jobs": len(exhausted - release.exclusion_reasons.keys()),
+        "blocked_publications": len(publication.list_blocked_publications(history, release)),
+        "cancelled_campaigns": len({call.campaign for call in history.cancellations}),
+        "cancelled_calls": len(history.cancelled_calls),
+        "inventories": len(history.inventories),
+        "restricted_block_moves": sum(
+            readable_sites.get(item["block"], all_sites) != all_sites
+            for event in release.reassignments
+            for item in event["blocks"]
+        ),
+        "capped_statuses": len(list(limits.measure_link_excess(history))),
     }
 
 

@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 
+from tests.history.checker.attempts import AttemptTable
+from tests.history.checker.cancellation import may_precede_cancellation
 from tests.history.checker.events import Event
-from tests.history.checker.history import Assignment, History
+from tests.history.checker.history import Assignment, Call, History
 from tests.history.checker.release import Release
 
 
@@ -50,21 +52,48 @@ def check_exports(history: History, release: Release) -> Iterator[str]:
 
 
 def check_refusals(history: History, release: Release) -> Iterator[str]:
-    """The campaign was published without intervention, so no refusal can have been permanent.
+    """The campaign was published, so only exhausted jobs can have justified a permanent refusal.
 
     The ledger does refuse a second root digest, but `publish_release` must then return the first.
     """
+    blocked_calls = list_blocked_publications(history, release)
     for event in history.permanent_refusals:
-        yield f"{event.process} was refused permanently at tick {event.tick}: {event.data['reasons']}"
+        calls = [
+            call
+            for call, _ in history.list_replies("release.publish")
+            if call.reply.process == event.process and call.reply.precedes(event)
+        ]
+        if not (calls and calls[-1] in blocked_calls):
+            yield f"{event.process} was refused permanently at tick {event.tick}: {event.data['reasons']}"
     for call, reply in history.list_replies("release.publish"):
         is_superseded = call.request.data["release"] not in (None, release.root_digest) and all(
             release.root_digest in reason for reason in reply["reasons"]
         )
-        if reply["is_permanent"] and not is_superseded:
+        if reply["is_permanent"] and not is_superseded and call not in blocked_calls:
             yield f"{call} was refused permanently: {reply['reasons']}"
     for call in history.calls["campaign.submit"]:
-        if call.error and call.error.data["code"] == "invalid":
+        if (
+            call.error
+            and call.error.data["code"] == "invalid"
+            and not may_precede_cancellation(history, call.request)
+        ):
             yield f"{call} was refused: {call.error.data['message']}"
+
+
+def list_blocked_publications(history: History, release: Release) -> list[Call]:
+    """Return the permanent refusals that name exhausted jobs, at a time when some may have existed."""
+    table = AttemptTable(history, release)
+    jobs = [job for job, _ in table.list_failing_jobs()]
+    return [
+        call
+        for call, reply in history.list_replies("release.publish")
+        if reply["is_permanent"]
+        and any(
+            f"at {job.site} failed" in reason and table.may_be_exhausted(job, call)
+            for job in jobs
+            for reason in reply["reasons"]
+        )
+    ]
 
 
 def _list_release_observations(history: History) -> list[tuple[Event, str]]:

@@ -39,6 +39,7 @@ class Release:
     sources_sizes: set[tuple[str, int]] = field(default_factory=set)  # With the pipeline version.
     blocks: dict[int, Block] = field(default_factory=dict)
     images: dict[ImageKey, bytes | None] = field(default_factory=dict)  # Digests of the "image" outputs.
+    image_keys: dict[tuple[int, int], ImageKey] = field(default_factory=dict)  # By block and job.
     consumed_images: dict[int, list[tuple[ImageKey, bytes]]] = field(default_factory=dict)  # By patch.
     file_errors: list[str] = field(default_factory=list)
 
@@ -100,6 +101,8 @@ def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
         },
     )
     for job, row in enumerate(rows):
+        if "exposure_id" in row:
+            release.image_keys[header["block"], job] = str(row["exposure_id"]), row["detector"]
         if row["outcome"] == "excluded":
             release.exclusion_reasons[header["block"], job] = row["exclusion_reason"]
         elif "sources_size" in row:

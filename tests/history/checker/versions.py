@@ -21,7 +21,7 @@ def check_first_acknowledgements(history: History, _release: Release) -> Iterato
             yield f"job {job} of block {block}, epoch {epoch} was acknowledged as the first {count} times"
 
 
-def check_epoch_owners(history: History, _release: Release) -> Iterator[str]:
+def list_observed_assignments(history: History) -> set[Assignment]:
     assignments = {
         Assignment(call.request.site, lease["block"], lease["epoch"])
         for call, reply in history.list_replies("work.poll")
@@ -29,6 +29,11 @@ def check_epoch_owners(history: History, _release: Release) -> Iterator[str]:
     }
     for _, reply in history.list_replies("campaign.records"):
         assignments.update(Assignment(owner, block, epoch) for block, owner, epoch, _ in reply["changes"])
+    return assignments
+
+
+def check_epoch_owners(history: History, _release: Release) -> Iterator[str]:
+    assignments = list_observed_assignments(history)
     for (block, epoch), count in Counter((item.block, item.epoch) for item in assignments).items():
         if count > 1:
             yield f"block {block}, epoch {epoch} had {count} owners"

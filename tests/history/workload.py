@@ -1,0 +1,118 @@
+"""The variations of a run besides its faults, and the campaign files that they need."""
+
+import csv
+from pathlib import Path
+from random import Random
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+import tomlkit
+from msgspec.structs import replace
+
+from skyledger.config.campaign import CampaignConfig, ExposuresConfig, ReadabilityRule
+from skyledger.config.scenario import Action, Fault, Scenario
+from skyledger.plan.sphere import convert_to_degrees
+from skyledger.plan.synthetic import generate_exposures
+from tests.history.pipeline import FAILING_MAX_ATTEMPTS
+
+FAULTS_ONLY_PERIOD = 5  # Every fifth seed has no commands, which could mask a stall or justify a revocation.
+FEATURE_RATE = 0.4
+SITES_COLUMN = "sites"
+RESTRICTED_RA_QUANTILES = (0.12, 0.7)
+FAILING_JOB_PERIOD = 1500
+LINK_CAP_MBIT_S = 2.0
+
+
+class Workload(NamedTuple):
+    operator_seed: int | None = None  # None: no random commands.
+    cancel_after_s: float | None = None  # Another campaign runs first, and is cancelled after this time.
+    link_caps: tuple[tuple[str, str, float], ...] = ()  # Site, peer and Mbit/s.
+
+
+def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scenario, Workload]:
+    """The result keeps every fault of `scenario`. `directory` receives the exposure table."""
+    if seed % FAULTS_ONLY_PERIOD == 0:
+        return scenario, Workload()
+    random, workload = Random(f"workload-{seed}"), Workload(seed)
+    campaign, faults = scenario.campaign, scenario.faults
+    if random.random() < FEATURE_RATE:
+        campaign = add_failing_jobs(campaign)
+    if random.random() < FEATURE_RATE:
+        destroyed_sites = [fault.site for fault in faults if fault.action == Action.DESTROY_SITE]
+        campaign = restrict_readability(campaign, directory / "exposures.csv", random, destroyed_sites)
+    if random.random() < FEATURE_RATE:
+        workload = workload._replace(cancel_after_s=round(random.uniform(1, 9), 1))
+        faults = _add_cancellation_fault(scenario, workload.cancel_after_s, random)
+    if random.random() < FEATURE_RATE:
+        workload = workload._replace(link_caps=((*random.sample(scenario.sites, 2), LINK_CAP_MBIT_S),))
+    return replace(scenario, campaign=campaign, faults=faults), workload
+
+
+def add_failing_jobs(campaign: CampaignConfig) -> CampaignConfig:
+    """The result can be published only after operators have retried some jobs and excluded others."""
+    campaign = set_parameters(campaign, failing_job_period=FAILING_JOB_PERIOD)
+    return replace(campaign, policy=replace(campaign.policy, max_attempts=FAILING_MAX_ATTEMPTS))
+
+
+def set_parameters(campaign: CampaignConfig, **parameters: object) -> CampaignConfig:
+    pipeline = campaign.pipeline
+    return replace(campaign, pipeline=replace(pipeline, parameters=pipeline.parameters | parameters))
+
+
+def restrict_readability(
+    campaign: CampaignConfig, table_path: Path, random: Random, destroyed_sites: list[str]
+) -> CampaignConfig:
+    """Write the synthetic exposures as a table, in which each is readable at one, two or three sites."""
+    exposures, sites = generate_exposures(campaign.exposures.synthetic), list(campaign.shares)
+    only_site = random.choice([site for site in sites if site not in destroyed_sites])
+    two_sites = " ".join(random.sample(sites, 2))
+    ra, dec, rotation = map(convert_to_degrees, (exposures.ra, exposures.dec, exposures.rotation))
+    # The middle of the sky is unrestricted, so that some shards can be rebalanced to any site.
+    west_ra, east_ra = np.quantile(ra, RESTRICTED_RA_QUANTILES)
+    site_sets = [
+        only_site if value < west_ra else two_sites if value > east_ra else " ".join(sites) for value in ra
+    ]
+    with table_path.open("w", newline="") as file:
+        writer = csv.writer(file)
+        writer.writerow(("id", "ra", "dec", "rotation", SITES_COLUMN))
+        writer.writerows(zip(exposures.ids, ra % 360, dec, rotation, site_sets, strict=True))
+    config = ExposuresConfig(
+        path=str(table_path.absolute()), angle_unit="deg", readable_at=ReadabilityRule(SITES_COLUMN)
+    )
+    return replace(campaign, exposures=config)
+
+
+def read_readable_sites(campaign: CampaignConfig) -> dict[str, list[str]]:
+    """Return the sites of each exposure in a table of `restrict_readability`, without using the plan."""
+    if campaign.exposures.readable_at != ReadabilityRule(SITES_COLUMN):
+        return {}
+    with Path(campaign.exposures.path).open(newline="") as file:
+        return {row["id"]: row[SITES_COLUMN].split() for row in csv.DictReader(file)}
+
+
+def write_campaign(campaign: CampaignConfig, directory: str | Path) -> Path:
+    path = Path(directory, f"{campaign.name}.toml").absolute()
+    path.write_text(tomlkit.dumps(_remove_nulls(msgspec.to_builtins(campaign))))
+    return path
+
+
+def _remove_nulls(value: Any) -> Any:
+    if not isinstance(value, dict):
+        return value
+    return {key: _remove_nulls(item) for key, item in value.items() if item is not None}
+
+
+def _add_cancellation_fault(scenario: Scenario, cancel_after_s: float, random: Random) -> tuple[Fault, ...]:
+    """Make one site miss the cancellation, and postpone the other faults until the next campaign."""
+    lead_s = random.uniform(0, min(cancel_after_s, 3))
+    outage = Fault(
+        random.choice((Action.ISOLATE_SITE, Action.KILL_SITE)),
+        random.choice(scenario.sites),
+        at_s=round(cancel_after_s - lead_s, 2),
+        duration_s=round(lead_s + random.uniform(1, 7), 1),
+    )
+    return outage, *(
+        fault if fault.at_s is None else replace(fault, at_s=fault.at_s + cancel_after_s)
+        for fault in scenario.faults
+    )
