@@ -80,6 +80,6 @@ def test_recent_deliveries_widen_the_frontier_window(now, expected_count):
     progress.seal = replace(progress.seal, published_bytes=20 << 20)
     planner = CheckpointPlanner(site.campaign, {LYRA: 3})
     handoffs = planner.start_handoffs([LYRA], 0.0)
-    assert sum(handoff.is_frontier for handoff in handoffs) == 1
-    finish_handoffs(planner, [handoff for handoff in handoffs if not handoff.is_frontier])
+    assert sum(handoff.is_windowed for handoff in handoffs) == 1
+    finish_handoffs(planner, [handoff for handoff in handoffs if not handoff.is_windowed])
     assert len(planner.start_handoffs([LYRA], now)) == expected_count

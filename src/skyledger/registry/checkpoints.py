@@ -3,10 +3,9 @@
 Manifests and published outputs must cross a link in any case, so they go at once. INPUT packs that only
 this site reads go only if they lie on the frontier of a frozen *target* set of patch blocks. The next
 target is frozen when the last is accepted, so a slow link gets rare checkpoints with short frontiers.
+One missing receipt can block the whole target, so an overdue offer is *hedged*: the third site gets it too.
 """
 
-import math
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -15,22 +14,11 @@ from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import CheckpointBlock, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.outbound import Handoff, OutboundLink
 
-MIN_OFFERS_PER_SITE = 256  # The limit is this and one for each of its stores.
-MAX_OFFERS_PER_SITE = 768  # Leaves room for other calls on the connection, which runs at most 1,024.
 FAILURE_BACKOFF_S = 1.0
-# A transfer cannot be recalled, and a frontier block stops being one when its last reader is sealed. So
-# only about this many seconds of frontier bytes are offered at a time.
-FRONTIER_WINDOW_S = 2.0
-MIN_FRONTIER_BYTES_PER_STORE = 1_400_000  # A transfer can be slow because one store is, not the link.
-
-
-@dataclass(frozen=True, slots=True)
-class Handoff:
-    offer: Offer
-    site: str
-    is_frontier: bool
-    started_at: float
+MIN_HEDGE_DELAY_S = 10.0  # Longer than a failover, or a store's own switch to another replica.
+HEDGE_DELAY_FACTOR = 3.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,60 +31,40 @@ class _HandoffFailure:
 class CheckpointPlanner:
     def __init__(self, campaign: SiteCampaign, store_counts: Mapping[str, int]) -> None:
         self.campaign = campaign
-        self._store_counts = store_counts
-        self._handoffs: dict[Offer, Handoff] = {}
+        self._links = {site: OutboundLink(store_count) for site, store_count in store_counts.items()}
+        self._handoffs: dict[Offer, list[Handoff]] = {}  # The oldest first, and at most one for each site.
         self._receipts: dict[Seal, Receipt] = {}
         self._failures: dict[Seal, _HandoffFailure] = {}
         self._target: dict[int, Seal] = {}
         self._frozen_at = float("-inf")
-        self._failed_at: dict[str, float] = {}
-        self._offer_counts: Counter[str] = Counter()
-        self._offered_bytes: Counter[str] = Counter()
-        self._frontier_bytes: Counter[str] = Counter()
-        self._frontier_windows: dict[str, int] = {site: self._get_min_window(site) for site in store_counts}
-        self._deliveries = dict.fromkeys(store_counts, (-math.inf, 0.0))  # Time, and a decaying sum of bytes.
 
     def start_handoffs(self, live_sites: Sequence[str], now: float) -> list[Handoff]:
-        sites = [
-            site for site in live_sites if now - self._failed_at.get(site, float("-inf")) > FAILURE_BACKOFF_S
-        ]
+        sites = [site for site in live_sites if now - self._links[site].failed_at > FAILURE_BACKOFF_S]
         seals, graph = self._list_seals(), self.campaign.graph
         frontier = self._find_frontier(seals, now)
         started = []
         for block, seal in seals.items():
             if reader_sites := [site for site in self.campaign.list_reader_sites(block) if site in sites]:
-                started += self._start_handoff(Offer(seal, True), reader_sites, now, is_frontier=False)
+                started += self._start_handoff(Offer(seal, True), sites, now, reader_sites)
                 continue
             if graph.is_patch_block(block) or all(
                 reader in seals for reader in self.campaign.ledger.list_unaccepted_readers(block)
             ):
-                started += self._start_handoff(Offer(seal, False), sites, now, is_frontier=False)
+                started += self._start_handoff(Offer(seal, False), sites, now)
             if block in frontier:
-                started += self._start_handoff(Offer(seal, True), sites, now, is_frontier=True)
+                started += self._start_handoff(Offer(seal, True), sites, now, is_windowed=True)
         return started
 
     def finish_handoff(self, handoff: Handoff, receipt: Receipt, now: float) -> None:
-        self._remove_handoff(handoff)
+        self._remove_handoff(handoff, now)
         self._failures.pop(handoff.offer.seal, None)
         if receipt.has_inputs or handoff.offer.seal not in self._receipts:
             self._receipts[handoff.offer.seal] = receipt
-        if not handoff.offer.with_inputs:  # INPUT packs may have been pushed long before their offer.
-            self._deliveries[handoff.site] = (
-                now,
-                self._sum_recent_bytes(handoff.site, now) + handoff.offer.size,
-            )
-        if handoff.is_frontier:
-            change = (
-                handoff.offer.size
-                if now - handoff.started_at < FRONTIER_WINDOW_S
-                else -handoff.offer.size // 2
-            )
-            window = self._frontier_windows[handoff.site] + change
-            self._frontier_windows[handoff.site] = max(window, self._get_min_window(handoff.site))
+        self._links[handoff.site].record_delivery(handoff, now)
 
     def fail_handoff(self, handoff: Handoff, cause: str, now: float) -> None:
-        self._remove_handoff(handoff)
-        self._failed_at[handoff.site] = now
+        self._remove_handoff(handoff, now)
+        self._links[handoff.site].failed_at = now
         started_at = self._failures.get(handoff.offer.seal, handoff).started_at
         self._failures[handoff.offer.seal] = _HandoffFailure(started_at, handoff.site, cause)
 
@@ -105,9 +73,9 @@ class CheckpointPlanner:
         if failure := self._failures.get(seal):
             age_s, cause = now - failure.started_at, failure.cause
             return f"has waited {age_s:.0f} s for a receipt; the offer to {failure.site} failed: {cause}"
-        if handoff := self._handoffs.get(Offer(seal, False)) or self._handoffs.get(Offer(seal, True)):
-            age_s, size = now - handoff.started_at, handoff.offer.size
-            return f"has waited {age_s:.0f} s for a receipt; {handoff.site} is fetching {size:,} bytes"
+        if handoffs := self._handoffs.get(Offer(seal, False)) or self._handoffs.get(Offer(seal, True)):
+            transfers = "; ".join(f"{each.site} is fetching {each.offer.size:,} bytes" for each in handoffs)
+            return f"has waited {now - handoffs[0].started_at:.0f} s for a receipt; {transfers}"
         return None
 
     def select_checkpoint(self) -> list[CheckpointBlock]:
@@ -121,14 +89,6 @@ class CheckpointPlanner:
             for seal, item in self._receipts.items()
         }
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)
-
-    def _get_min_window(self, site: str) -> int:
-        return MIN_FRONTIER_BYTES_PER_STORE * self._store_counts[site]
-
-    def _sum_recent_bytes(self, site: str, now: float) -> float:
-        """Return the bytes of manifests and published outputs that `site` takes in `FRONTIER_WINDOW_S`."""
-        delivered_at, byte_count = self._deliveries[site]
-        return byte_count * math.exp((delivered_at - now) / FRONTIER_WINDOW_S)
 
     def _list_seals(self) -> dict[int, Seal]:
         return {block: progress.seal for block, progress in self.campaign.progress.items() if progress.seal}
@@ -151,40 +111,65 @@ class CheckpointPlanner:
         }
 
     def _start_handoff(
-        self, offer: Offer, sites: Sequence[str], now: float, *, is_frontier: bool
+        self,
+        offer: Offer,
+        sites: Sequence[str],
+        now: float,
+        reader_sites: Sequence[str] = (),
+        *,
+        is_windowed: bool = False,
     ) -> list[Handoff]:
-        """Return a handoff of `offer` to the least loaded of `sites`, if one is needed and may start."""
+        """Return a handoff of `offer` to one of `sites`, if one is needed and may start."""
         receipt = self._receipts.get(offer.seal)
-        if (
-            not sites
-            or offer in self._handoffs
-            or (receipt and (receipt.has_inputs or not offer.with_inputs))
-        ):
+        if not sites or (receipt and (receipt.has_inputs or not offer.with_inputs)):
             return []
-        # A site that has the manifest, or is fetching it, is spared a second transfer.
-        partner = receipt or self._handoffs.get(Offer(offer.seal, not offer.with_inputs))
-        site = (
-            partner.site
-            if partner and partner.site in sites
-            else min(sites, key=self._offered_bytes.__getitem__)
-        )
-        if self._offer_counts[site] >= min(
-            MIN_OFFERS_PER_SITE + self._store_counts[site], MAX_OFFERS_PER_SITE
-        ):
+        if handoffs := self._handoffs.get(offer):
+            site, is_windowed = self._choose_hedge_site(handoffs, sites, reader_sites, now), True
+        else:
+            site = self._choose_first_site(offer, reader_sites or sites)
+            link = self._links[site]
+            if link.overdue_bytes and not link.has_capacity(now, is_windowed=is_windowed):
+                # Overdue handoffs may never release their capacity.
+                site, is_windowed = _find_other_site(sites, site), True
+        if site is None or not self._links[site].has_capacity(now, is_windowed=is_windowed):
             return []
-        # Busy stores make handoffs slow even on a fast link, so its proven rate overrides their duration.
-        window = max(self._frontier_windows[site], self._sum_recent_bytes(site, now))
-        if is_frontier and self._frontier_bytes[site] >= window:
-            return []
-        handoff = self._handoffs[offer] = Handoff(offer, site, is_frontier, now)
-        self._add_load(handoff, 1)
+        handoff = Handoff(offer, site, is_windowed, now)
+        self._handoffs.setdefault(offer, []).append(handoff)
+        self._links[site].add_handoff(handoff, now)
         return [handoff]
 
-    def _remove_handoff(self, handoff: Handoff) -> None:
-        del self._handoffs[handoff.offer]
-        self._add_load(handoff, -1)
+    def _choose_first_site(self, offer: Offer, sites: Sequence[str]) -> str:
+        """Prefer a site that has the manifest or is fetching it, and otherwise the least loaded."""
+        handoffs = self._handoffs.get(Offer(offer.seal, not offer.with_inputs))
+        partner = self._receipts.get(offer.seal) or (handoffs[-1] if handoffs else None)
+        if partner and partner.site in sites:
+            return partner.site
+        return min(sites, key=lambda site: self._links[site].offered_bytes)
 
-    def _add_load(self, handoff: Handoff, sign: int) -> None:
-        self._offer_counts[handoff.site] += sign
-        self._offered_bytes[handoff.site] += sign * handoff.offer.size
-        self._frontier_bytes[handoff.site] += sign * handoff.offer.size * handoff.is_frontier
+    def _choose_hedge_site(
+        self, handoffs: list[Handoff], sites: Sequence[str], reader_sites: Sequence[str], now: float
+    ) -> str | None:
+        """Return the third site once it could have taken the first site's whole backlog several times."""
+        handoff, *hedges = handoffs
+        link, site = self._links[handoff.site], _find_other_site(sites, handoff.site)
+        handoff.peak_backlog_bytes = max(handoff.peak_backlog_bytes, link.backlog_bytes)
+        if hedges or site is None or (age_s := now - handoff.started_at) < MIN_HEDGE_DELAY_S:
+            return None
+        bytes_per_s = self._links[site].bytes_per_s
+        if handoff.site in reader_sites and link.bytes_per_s:
+            # These bytes must cross `link` however slow it is, so its queue alone justifies no second copy.
+            bytes_per_s = min(bytes_per_s, link.bytes_per_s)
+        if age_s * bytes_per_s <= HEDGE_DELAY_FACTOR * handoff.peak_backlog_bytes:
+            return None
+        link.mark_overdue(handoff, now)
+        return site
+
+    def _remove_handoff(self, handoff: Handoff, now: float) -> None:
+        self._handoffs[handoff.offer].remove(handoff)
+        if not self._handoffs[handoff.offer]:
+            del self._handoffs[handoff.offer]
+        self._links[handoff.site].remove_handoff(handoff, now)
+
+
+def _find_other_site(sites: Sequence[str], excluded_site: str) -> str | None:
+    return next((site for site in sites if site != excluded_site), None)
