@@ -3,6 +3,7 @@ from msgspec.structs import replace
 
 from skyledger.protocol.ledger import Checkpoint, Receipt
 from skyledger.registry.checkpoints import CheckpointPlanner
+from skyledger.registry.outbound import MIN_OVERDUE_AGE_S, Handoff, OutboundLink
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1, WESTHAVEN, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph
 
@@ -83,3 +84,50 @@ def test_recent_deliveries_widen_the_frontier_window(now, expected_count):
     assert sum(handoff.is_windowed for handoff in handoffs) == 1
     finish_handoffs(planner, [handoff for handoff in handoffs if not handoff.is_windowed])
     assert len(planner.start_handoffs([LYRA], now)) == expected_count
+
+
+def test_overdue_handoff_is_hedged_once_and_either_receipt_counts():
+    site, planner = build_planner([I0, I1, BORDER, P0])
+    stuck, *others = planner.start_handoffs(PEERS, 0.0)
+    finish_handoffs(planner, others)
+    (hedge,) = [handoff for now in range(60) for handoff in planner.start_handoffs(PEERS, now)]
+    assert hedge.offer == stuck.offer and hedge.site != stuck.site and hedge.started_at >= MIN_OVERDUE_AGE_S
+    assert planner.describe_handoff(stuck.offer.seal, 60.0).count("is fetching") == 2
+    assert [item.seal.manifest.block for item in planner.select_checkpoint()] == [BORDER]
+    for handoff in (hedge, stuck):
+        finish_handoffs(planner, [handoff])
+        assert len(planner.select_checkpoint()) == 3
+    site.ledger.apply_command(NORTHMOOR, Checkpoint(CAMPAIGN, planner.select_checkpoint()))
+    assert site.ledger.list_accepted_blocks() == [P0, I0, BORDER]
+
+
+def test_handoffs_that_are_queued_on_a_busy_link_are_not_hedged():
+    _, planner = build_planner([I0, I1, BORDER, P0])
+    planner.start_handoffs(PEERS, 0.0)
+    for now in range(600):
+        for peer in PEERS:
+            planner.record_traffic(peer, now, now)
+        assert planner.start_handoffs(PEERS, now) == []
+
+
+@pytest.mark.parametrize(("delivery_count", "is_overdue"), [(2, False), (3, True)])
+def test_handoff_on_a_busy_link_is_overdue_after_many_later_deliveries(delivery_count, is_overdue):
+    offer = build_planner([I0, BORDER, P0])[1].start_handoffs(PEERS, 0.0)[0].offer
+    link, handoff = OutboundLink(3), Handoff(offer, LYRA, False, 0.0)
+    link.add_handoff(handoff)
+    for _ in range(delivery_count):
+        link.record_delivery(Handoff(offer, LYRA, False, 1.0), 2.0)
+    link.record_traffic(1, MIN_OVERDUE_AGE_S)
+    link.mark_if_overdue(handoff, MIN_OVERDUE_AGE_S)
+    assert handoff.is_overdue == is_overdue
+
+
+def test_frontier_behind_a_stuck_sites_full_window_goes_to_the_third_site():
+    graph = build_strip_graph(3)
+    site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
+    for block in (*graph.inputs[1], 1):
+        site.seal_block(block, input_bytes=5 << 20)
+    planner = CheckpointPlanner(site.campaign, {LYRA: 3, WESTHAVEN: 30})
+    planner._links[WESTHAVEN].offered_bytes = 100 << 20  # Keeps the stuck site the least loaded.
+    handoffs = [handoff for now in range(15) for handoff in planner.start_handoffs(PEERS, now)]
+    assert [each.site for each in handoffs if each.offer.with_inputs] == [LYRA, WESTHAVEN, WESTHAVEN]

@@ -44,6 +44,10 @@ class SiteReport(Message, frozen=True):
     slow_transfers: tuple[Transfer, ...] = ()
     link_mbit_s: dict[str, float] = msgspec.field(default_factory=dict)
 
+    def sum_received_bytes(self, source_site: str) -> int:
+        counters = self.inbound_links.get(source_site, {})
+        return sum(counters.values()) - counters.get("backlog_bytes", 0)
+
 
 class AgedReport(Message, frozen=True):
     report: SiteReport

@@ -6,6 +6,7 @@ target is frozen when the last is accepted, so a slow link gets rare checkpoints
 One missing receipt can block the whole target, so an overdue offer is *hedged*: the third site gets it too.
 """
 
+import itertools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -53,17 +54,23 @@ class CheckpointPlanner:
                 started += self._start_handoff(Offer(seal, False), sites, now)
             if block in frontier:
                 started += self._start_handoff(Offer(seal, True), sites, now, is_windowed=True)
+        for handoff in itertools.chain.from_iterable(self._handoffs.values()):
+            self._links[handoff.site].mark_if_overdue(handoff, now)
         return started
 
+    def record_traffic(self, site: str, received_bytes: int, now: float) -> None:
+        """Record the total that the stores of `site` report to have received from this site."""
+        self._links[site].record_traffic(received_bytes, now)
+
     def finish_handoff(self, handoff: Handoff, receipt: Receipt, now: float) -> None:
-        self._remove_handoff(handoff, now)
+        self._remove_handoff(handoff)
         self._failures.pop(handoff.offer.seal, None)
         if receipt.has_inputs or handoff.offer.seal not in self._receipts:
             self._receipts[handoff.offer.seal] = receipt
         self._links[handoff.site].record_delivery(handoff, now)
 
     def fail_handoff(self, handoff: Handoff, cause: str, now: float) -> None:
-        self._remove_handoff(handoff, now)
+        self._remove_handoff(handoff)
         self._links[handoff.site].failed_at = now
         started_at = self._failures.get(handoff.offer.seal, handoff).started_at
         self._failures[handoff.offer.seal] = _HandoffFailure(started_at, handoff.site, cause)
@@ -124,7 +131,9 @@ class CheckpointPlanner:
         if not sites or (receipt and (receipt.has_inputs or not offer.with_inputs)):
             return []
         if handoffs := self._handoffs.get(offer):
-            site, is_windowed = self._choose_hedge_site(handoffs, sites, reader_sites, now), True
+            if len(handoffs) > 1 or not handoffs[0].is_overdue:
+                return []
+            site, is_windowed = _find_other_site(sites, handoffs[0].site), True
         else:
             site = self._choose_first_site(offer, reader_sites or sites)
             link = self._links[site]
@@ -135,7 +144,7 @@ class CheckpointPlanner:
             return []
         handoff = Handoff(offer, site, is_windowed, now)
         self._handoffs.setdefault(offer, []).append(handoff)
-        self._links[site].add_handoff(handoff, now)
+        self._links[site].add_handoff(handoff)
         return [handoff]
 
     def _choose_first_site(self, offer: Offer, sites: Sequence[str]) -> str:
@@ -146,29 +155,11 @@ class CheckpointPlanner:
             return partner.site
         return min(sites, key=lambda site: self._links[site].offered_bytes)
 
-    def _choose_hedge_site(
-        self, handoffs: list[Handoff], sites: Sequence[str], reader_sites: Sequence[str], now: float
-    ) -> str | None:
-        """Return the third site once it could have taken the first site's whole backlog several times."""
-        handoff, *hedges = handoffs
-        link, site = self._links[handoff.site], _find_other_site(sites, handoff.site)
-        handoff.peak_backlog_bytes = max(handoff.peak_backlog_bytes, link.backlog_bytes)
-        if hedges or site is None or (age_s := now - handoff.started_at) < MIN_HEDGE_DELAY_S:
-            return None
-        bytes_per_s = self._links[site].bytes_per_s
-        if handoff.site in reader_sites and link.bytes_per_s:
-            # These bytes must cross `link` however slow it is, so its queue alone justifies no second copy.
-            bytes_per_s = min(bytes_per_s, link.bytes_per_s)
-        if age_s * bytes_per_s <= HEDGE_DELAY_FACTOR * handoff.peak_backlog_bytes:
-            return None
-        link.mark_overdue(handoff, now)
-        return site
-
-    def _remove_handoff(self, handoff: Handoff, now: float) -> None:
+    def _remove_handoff(self, handoff: Handoff) -> None:
         self._handoffs[handoff.offer].remove(handoff)
         if not self._handoffs[handoff.offer]:
             del self._handoffs[handoff.offer]
-        self._links[handoff.site].remove_handoff(handoff, now)
+        self._links[handoff.site].remove_handoff(handoff)
 
 
 def _find_other_site(sites: Sequence[str], excluded_site: str) -> str | None:

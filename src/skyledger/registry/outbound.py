@@ -1,4 +1,4 @@
-"""The open handoffs to one other site: whether another may start, and how fast the site takes them."""
+"""The open handoffs to one other site: whether another may start, and which are overdue."""
 
 import math
 from dataclasses import dataclass
@@ -11,7 +11,9 @@ MAX_OFFERS_PER_SITE = 768  # Leaves room for other calls on the connection, whic
 # about this many seconds of their bytes are offered at a time.
 WINDOW_S = 2.0
 MIN_WINDOW_BYTES_PER_STORE = 1_400_000  # A transfer can be slow because one store is, not the link.
-THROUGHPUT_DECAY_S = 60.0
+MIN_OVERDUE_AGE_S = 10.0  # Longer than a failover, or a store's own switch to another replica.
+IDLE_TIMEOUT_S = 5.0  # Stores report their traffic every 0.5 to 2 s.
+OVERDUE_BACKLOG_RATIO = 2.0
 
 
 @dataclass(slots=True)
@@ -20,7 +22,8 @@ class Handoff:
     site: str
     is_windowed: bool  # A frontier block or a hedge.
     started_at: float
-    peak_backlog_bytes: int = 0  # Of the link to `site`, since `started_at`.
+    initial_delivered_bytes: int = 0  # The link's total at `started_at`.
+    peak_backlog_bytes: int = 0  # Of the link since `started_at`, without overdue handoffs.
     is_overdue: bool = False
 
 
@@ -29,64 +32,62 @@ class OutboundLink:
         self.offered_bytes = 0
         self.overdue_bytes = 0  # Included in `offered_bytes`.
         self.failed_at = -math.inf
-        self.bytes_per_s = 0.0  # The throughput as of the latest delivery, or 0 before the first.
         self._offer_count = 0
         self._max_offer_count = min(MIN_OFFERS_PER_SITE + store_count, MAX_OFFERS_PER_SITE)
         self._windowed_bytes = 0
         self._window = self._min_window = MIN_WINDOW_BYTES_PER_STORE * store_count
-        self._recent_bytes = 0.0  # Of manifests and published outputs, delivered in about `WINDOW_S`.
-        # Their ratio is the throughput. They decay only during a backlog, so an idle link keeps its estimate.
-        self._delivered_bytes = 0.0
-        self._busy_s = 0.0
-        self._updated_at = -math.inf
-
-    @property
-    def backlog_bytes(self) -> int:
-        return self.offered_bytes - self.overdue_bytes
+        self._recent_deliveries = (-math.inf, 0.0)  # Time, and a decaying sum of bytes.
+        self._delivered_bytes = 0  # Of the offers that got a receipt.
+        self._received_bytes = 0  # As reported by the site's stores, so it also rises during a transfer.
+        self._active_at = -math.inf
 
     def has_capacity(self, now: float, *, is_windowed: bool) -> bool:
-        self._advance_time(now)
         # Busy stores make handoffs slow even on a fast link, so its proven rate overrides their duration.
-        is_window_full = self._windowed_bytes >= max(self._window, self._recent_bytes)
+        is_window_full = self._windowed_bytes >= max(self._window, self._sum_recent_bytes(now))
         return self._offer_count < self._max_offer_count and not (is_windowed and is_window_full)
 
-    def add_handoff(self, handoff: Handoff, now: float) -> None:
-        self._add_load(handoff, 1, now)
+    def add_handoff(self, handoff: Handoff) -> None:
+        handoff.initial_delivered_bytes = self._delivered_bytes
+        self._add_load(handoff, 1)
 
-    def remove_handoff(self, handoff: Handoff, now: float) -> None:
-        self._add_load(handoff, -1, now)
+    def remove_handoff(self, handoff: Handoff) -> None:
+        self._add_load(handoff, -1)
 
-    def mark_overdue(self, handoff: Handoff, now: float) -> None:
-        self.remove_handoff(handoff, now)
-        handoff.is_overdue = True
-        self.add_handoff(handoff, now)
+    def record_traffic(self, received_bytes: int, now: float) -> None:
+        if received_bytes != self._received_bytes:
+            self._received_bytes, self._active_at = received_bytes, now
 
     def record_delivery(self, handoff: Handoff, now: float) -> None:
-        self._advance_time(now)
-        offer = handoff.offer
-        if not offer.with_inputs:  # INPUT packs may have been pushed long before their offer.
-            self._recent_bytes += offer.size
-        self._delivered_bytes += offer.size
-        if self._busy_s:
-            self.bytes_per_s = self._delivered_bytes / self._busy_s
+        size = handoff.offer.size
+        self._delivered_bytes += size
+        if not handoff.offer.with_inputs:  # INPUT packs may have been pushed long before their offer.
+            self._recent_deliveries = (now, self._sum_recent_bytes(now) + size)
         if handoff.is_windowed:
-            change = offer.size if now - handoff.started_at < WINDOW_S else -offer.size // 2
+            change = size if now - handoff.started_at < WINDOW_S else -size // 2
             self._window = max(self._window + change, self._min_window)
 
-    def _add_load(self, handoff: Handoff, sign: int, now: float) -> None:
-        self._advance_time(now)
+    def mark_if_overdue(self, handoff: Handoff, now: float) -> None:
+        """A handoff is overdue if the link's queue does not explain its age.
+
+        That is so if the link is idle, or has delivered its whole backlog more than once in the meantime.
+        """
+        handoff.peak_backlog_bytes = max(handoff.peak_backlog_bytes, self.offered_bytes - self.overdue_bytes)
+        if handoff.is_overdue or now - handoff.started_at < MIN_OVERDUE_AGE_S:
+            return
+        delivered_bytes = self._delivered_bytes - handoff.initial_delivered_bytes
+        is_idle = now - self._active_at > IDLE_TIMEOUT_S
+        if is_idle or delivered_bytes > OVERDUE_BACKLOG_RATIO * handoff.peak_backlog_bytes:
+            handoff.is_overdue = True
+            self.overdue_bytes += handoff.offer.size
+
+    def _sum_recent_bytes(self, now: float) -> float:
+        """Return the bytes of manifests and published outputs that the site takes in `WINDOW_S`."""
+        delivered_at, byte_count = self._recent_deliveries
+        return byte_count * math.exp((delivered_at - now) / WINDOW_S)
+
+    def _add_load(self, handoff: Handoff, sign: int) -> None:
         byte_count = sign * handoff.offer.size
         self._offer_count += sign
         self.offered_bytes += byte_count
         self.overdue_bytes += byte_count * handoff.is_overdue
         self._windowed_bytes += byte_count * handoff.is_windowed
-
-    def _advance_time(self, now: float) -> None:
-        if (elapsed_s := now - self._updated_at) <= 0:
-            return
-        self._updated_at = now
-        self._recent_bytes *= math.exp(-elapsed_s / WINDOW_S)
-        if self.backlog_bytes:
-            decay = math.exp(-elapsed_s / THROUGHPUT_DECAY_S)
-            self._delivered_bytes *= decay
-            self._busy_s = self._busy_s * decay + THROUGHPUT_DECAY_S * (1 - decay)
