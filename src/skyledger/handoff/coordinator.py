@@ -15,7 +15,7 @@ from skyledger.store.inventory import Inventory
 from skyledger.store.peers import StorePeers
 from skyledger.store.reader import RangeReader
 from skyledger.store.receiver import FileReceiver
-from skyledger.store.search import WAVE_SIZE
+from skyledger.store.search import is_search_affordable
 from skyledger.store.server import validate_files
 from skyledger.store.writer import Upload, write_copies
 from skyledger.system.concurrency import gather_results, process_items
@@ -102,8 +102,8 @@ class HoldCoordinator:
             elif needs_fetch and not self._receiver.is_writable:
                 return None
             live_sites = [source for source in remote_sites if not self._fetcher.links[source].is_down]
-            if live_sites != remote_sites and len(self._peers.placements[site].stores) > WAVE_SIZE:
-                break  # Otherwise a silent site would make each store of a large site ask all the others.
+            if not is_search_affordable(self._peers, has_silent_source=live_sites != remote_sites):
+                break
             search = await self._locator.search_sites(file, [site, *live_sites])
             holders = self._peers.placements[site].drop_colocated(search[site].holders)
             sources = {source: search[source].holders for source in live_sites}

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from skyledger.protocol.store import FIRST_BULK_LANE
+from skyledger.system.backoff import Backoff
 
 LANES = range(FIRST_BULK_LANE, FIRST_BULK_LANE + 32)
 REQUESTS_PER_LANE = 2  # At most 2 MiB. TCP's default window is about 2.5 MB.
@@ -21,7 +22,7 @@ class Source:
     in_flight_bytes: int = 0
     failure_count: int = 0
     failed_at: float = float("-inf")
-    penalty_s: float = MIN_PENALTY_S
+    backoff: Backoff = field(default_factory=lambda: Backoff(MIN_PENALTY_S, MAX_PENALTY_S))
     avoided_until: float = float("-inf")
     # Both are keyed by the site that relays the connection, if any, and the lane.
     lane_bytes: Counter[tuple[str | None, int]] = field(default_factory=Counter)
@@ -42,7 +43,7 @@ class Source:
         self.open_lanes.add((via_site, lane))
         self.failure_count = 0
         if now >= self.avoided_until:
-            self.penalty_s = MIN_PENALTY_S
+            self.backoff.reset_delay()
 
     def record_failure(self, now: float, sent_at: float) -> None:
         """Requests that were in flight together count as one failure."""
@@ -55,8 +56,7 @@ class Source:
 
     def apply_penalty(self, now: float) -> None:
         if now >= self.avoided_until:
-            self.avoided_until = now + self.penalty_s
-            self.penalty_s = min(2 * self.penalty_s, MAX_PENALTY_S)
+            self.avoided_until = now + self.backoff.record_failure()
 
 
 class SourceTable(dict[str, Source]):

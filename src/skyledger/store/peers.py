@@ -1,7 +1,7 @@
 """One process's view of all stores: which to use for a file, and which to avoid after a failure."""
 
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.caps import Direction, create_budgets
@@ -9,6 +9,7 @@ from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, 
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES
 from skyledger.store.placement import Placement, PlacementKey, get_file_key
+from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 
 MIN_BACKOFF_S = 1.0
@@ -23,9 +24,9 @@ CALLER_ERROR_CODES = (ErrorCode.FORBIDDEN, ErrorCode.INVALID, ErrorCode.REVOKED,
 
 
 @dataclass(slots=True)
-class _Backoff:
-    delay_s: float
-    probe_at: float
+class _Outage:
+    backoff: Backoff = field(default_factory=lambda: Backoff(MIN_BACKOFF_S, MAX_BACKOFF_S))
+    probe_at: float = 0.0
 
 
 class StorePeers:
@@ -35,14 +36,14 @@ class StorePeers:
         self.site = network.identity.site
         self.placements = {site: Placement(cluster, site) for site in cluster.sites}
         self.receive_budgets = create_budgets(network, cluster, Direction.RECEIVE)
-        self._backoffs: dict[str, _Backoff] = {}
+        self._outages: dict[str, _Outage] = {}
         self._full_until: dict[str, float] = {}
         self.avoided_site: str | None = None  # Known to be down, which saves a timeout on each of its stores.
 
     def is_down(self, store: str) -> bool:
         if self.avoided_site and self.cluster.nodes[store].site == self.avoided_site:
             return True
-        return store in self._backoffs and get_time() < self._backoffs[store].probe_at
+        return store in self._outages and get_time() < self._outages[store].probe_at
 
     def record_full_disk(self, store: str) -> None:
         self._full_until[store] = get_time() + FULL_DISK_BACKOFF_S
@@ -81,24 +82,25 @@ class StorePeers:
     ) -> ReplyT | RpcError:
         """Return the reply, or the error if another store may succeed. Raise any other error."""
         try:
-            if store in self._backoffs and not self.is_down(store):
+            if store in self._outages and not self.is_down(store):
                 await self._probe_store(store, lane)
             reply = await self._network.call(store, method, request, timeout_s=timeout_s, lane=lane)
         except RpcError as error:
             if error.code in CALLER_ERROR_CODES:
                 raise
             if error.code == ErrorCode.UNREACHABLE:
-                backoff = self._backoffs.setdefault(store, _Backoff(MIN_BACKOFF_S, 0.0))
-                backoff.probe_at = get_time() + backoff.delay_s
+                # Concurrent calls fail together, so only a probe doubles the delay.
+                outage = self._outages.setdefault(store, _Outage())
+                outage.probe_at = get_time() + (outage.backoff.delay_s or outage.backoff.record_failure())
             return error
-        self._backoffs.pop(store, None)
+        self._outages.pop(store, None)
         return reply
 
     async def _probe_store(self, store: str, lane: int) -> None:
         """Spend one short timeout of one caller on a store that was down. The others keep avoiding it."""
         is_local = self.cluster.nodes[store].site == self.site
         timeout_s = LOCAL_PROBE_TIMEOUT_S if is_local else REMOTE_PROBE_TIMEOUT_S
-        delay_s = min(2 * self._backoffs[store].delay_s, MAX_BACKOFF_S)
-        self._backoffs[store] = _Backoff(delay_s, get_time() + delay_s)
+        outage = self._outages[store]
+        outage.probe_at = get_time() + outage.backoff.record_failure()
         await self._network.call(store, CHECK_FILES, [], timeout_s=timeout_s, lane=lane)
-        self._backoffs.pop(store, None)
+        self._outages.pop(store, None)

@@ -23,6 +23,11 @@ class SearchResult:
     is_in_flight: bool
 
 
+def is_search_affordable(peers: StorePeers, *, has_silent_source: bool) -> bool:
+    """A silent source site fails every fetch, and searching after each would connect all pairs of stores."""
+    return not has_silent_source or len(peers.placements[peers.site].stores) <= WAVE_SIZE
+
+
 async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> list[SearchResult]:
     """Ask the stores in waves, in each file's order of preference. Only an absent file involves them all."""
     placement = peers.placements[site]

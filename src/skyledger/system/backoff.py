@@ -5,12 +5,12 @@ class Backoff:
     def __init__(self, initial_delay_s: float, max_delay_s: float) -> None:
         self._initial_delay_s = initial_delay_s
         self._max_delay_s = max_delay_s
-        self._delay_s = 0.0
+        self.delay_s = 0.0  # After the latest failure.
 
     def record_failure(self) -> float:
         """Return the delay, which doubles with each consecutive failure."""
-        self._delay_s = min(2 * self._delay_s or self._initial_delay_s, self._max_delay_s)
-        return self._delay_s
+        self.delay_s = min(2 * self.delay_s or self._initial_delay_s, self._max_delay_s)
+        return self.delay_s
 
     def reset_delay(self) -> None:
-        self._delay_s = 0.0
+        self.delay_s = 0.0
