@@ -1,12 +1,15 @@
 """The conditions for accepting, revoking, deleting and publishing (R5 to R8, R10)."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
+
+from pyroaring import BitMap
 
 from skyledger.ledger.state import Campaign
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.ledger import CheckpointBlock, Move
 from skyledger.protocol.records import BlockRecord
-from skyledger.protocol.storage import Retention
+from skyledger.protocol.storage import CampaignRetention, Retention
 
 CheckpointBlocks = Mapping[int, CheckpointBlock]
 
@@ -106,6 +109,17 @@ def describe_retention(campaign: Campaign, record: BlockRecord) -> Retention:
     )
     manifest = record.seal.manifest if record.seal else None
     return Retention(campaign.name, record.block, record.epoch, manifest, drops_intermediates)
+
+
+def describe_campaign_retention(campaign: Campaign) -> CampaignRetention:
+    """R8: summarize a closed campaign, whose blocks are either all accepted or all revoked."""
+    blocks: defaultdict[int, list[int]] = defaultdict(list)
+    for record in campaign.records.values():
+        blocks[record.epoch].append(record.block)
+    bitmaps = {epoch: BitMap(members, optimize=True).serialize() for epoch, members in blocks.items()}
+    is_accepted = not campaign.is_cancelled
+    drops_intermediates = is_accepted and not campaign.spec.policy.keep_intermediates
+    return CampaignRetention(campaign.name, bitmaps, is_accepted, drops_intermediates)
 
 
 def list_unaccepted_work(campaign: Campaign) -> list[str]:

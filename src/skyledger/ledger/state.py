@@ -57,7 +57,7 @@ class Campaign:
         self.output_row_count = 0
         self.catalog_row_count = 0
         self.work_sequence = sequence  # Of the last change that may have made a job runnable.
-        self._creation_sequence = sequence
+        self.creation_sequence = sequence
         self._schema_sequence = 0
         self._block_sequences: dict[int, int] = {}  # In ascending order of sequence.
         self._history_sequences: list[int] = []
@@ -76,7 +76,7 @@ class Campaign:
     @property
     def ownership_sequence(self) -> int:
         """The sequence from which a copy of the ledger has the current owners."""
-        return self._history_sequences[-1] if self.history else self._creation_sequence
+        return self._history_sequences[-1] if self.history else self.creation_sequence
 
     def is_revoked(self, file: FileRef) -> bool:
         return file.epoch < self.records[file.block].epoch
@@ -168,7 +168,7 @@ class Campaign:
         actions_offset = bisect.bisect_right(self._action_sequences, base_sequence)
         return CampaignDelta(
             name=self.name,
-            spec=self.spec if self._creation_sequence > base_sequence else None,
+            spec=self.spec if self.creation_sequence > base_sequence else None,
             header=self.header,
             blocks=self.list_changed_records(base_sequence),
             history_offset=history_offset,

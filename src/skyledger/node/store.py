@@ -90,6 +90,7 @@ async def _send_heartbeats(
             refused_file_count=inventory.refused_file_count,
             links={site: link.get_counters() for site, link in fetcher.links.items()},
             incarnation=incarnation,
+            requested_blocks=inventory.retention.list_requested_blocks(),
         )
         try:
             update = await leader.call(SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S)
@@ -99,6 +100,6 @@ async def _send_heartbeats(
             logger.debug("the heartbeat failed: %s", error)
         else:
             cleaner.apply_update(update)
-            if update.blocks:
+            if update.blocks or update.superseded_campaigns:
                 fetcher.cancel_refused()
         await asyncio.sleep(interval_s)

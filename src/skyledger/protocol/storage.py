@@ -7,6 +7,8 @@ from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileKind, FileRef, Message
 
+BlockKey = tuple[str, int]  # Campaign and block.
+
 
 class Purpose(enum.StrEnum):
     """Why bytes cross a link."""
@@ -88,6 +90,7 @@ class StoreHeartbeat(Message, frozen=True):
     refused_file_count: int  # Files of revoked epochs, since the store started.
     links: dict[str, LinkCounters]
     incarnation: int = 0  # The leader answers REVOKED once it has heard a higher one.
+    requested_blocks: tuple[BlockKey, ...] = ()  # Of superseded campaigns; at most MAX_REQUESTED_BLOCKS.
 
 
 class Retention(Message, frozen=True):
@@ -100,11 +103,24 @@ class Retention(Message, frozen=True):
     drops_intermediates: bool  # INPUT and INTERMEDIATE packs are no longer needed.
 
 
+class CampaignRetention(Message, frozen=True):
+    """Replaces every `Retention` of a superseded campaign: one before the latest, whose facts are final."""
+
+    campaign: str
+    blocks_by_epoch: dict[int, bytes]  # Roaring bitmaps.
+    is_accepted: bool  # Otherwise it is cancelled.
+    drops_intermediates: bool
+
+
 class RetentionUpdate(Message, frozen=True):
+    """The changes after the heartbeat's `ledger_sequence`, and its `requested_blocks`."""
+
     ledger_sequence: int
-    blocks: list[Retention]  # Those that changed after the heartbeat's `ledger_sequence`.
+    blocks: list[Retention]
+    superseded_campaigns: tuple[CampaignRetention, ...] = ()
 
 
+MAX_REQUESTED_BLOCKS = 32
 HEARTBEAT_INTERVAL_S = 0.5
 MAX_HEARTBEATS_PER_S = 200  # Of all of a site's stores.
 

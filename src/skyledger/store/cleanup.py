@@ -4,12 +4,11 @@ import asyncio
 import logging
 
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.storage import RetentionUpdate
+from skyledger.protocol.storage import BlockKey, RetentionUpdate
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.store.inventory import Inventory
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.receiver import FileReceiver
-from skyledger.store.retention import BlockKey
 from skyledger.system.clock import wait_for_event
 
 logger = logging.getLogger(__name__)
@@ -30,7 +29,12 @@ class Cleaner:
 
     def apply_update(self, update: RetentionUpdate) -> None:
         """Refuse files at once. Deletion follows in the background, so that it never delays a heartbeat."""
-        if blocks := self._inventory.retention.apply_update(update):
+        if not self._inventory.retention.apply_update(update):
+            return
+        blocks = [(facts.campaign, facts.block) for facts in update.blocks]
+        if campaigns := {summary.campaign for summary in update.superseded_campaigns}:
+            blocks += [block for block in self._inventory.list_blocks() if block[0] in campaigns]
+        if blocks:
             self._inventory.schedule_sweeps(blocks)
             self._changed_blocks.update(dict.fromkeys(blocks))
             self._has_changes.set()
@@ -57,10 +61,13 @@ class Cleaner:
                     logger.debug("cannot sweep block %s yet: %s", block, error)
                     self._inventory.schedule_sweeps([block])
                     await asyncio.sleep(FAILED_SWEEP_PAUSE_S)
+                else:
+                    self._inventory.retention.evict_if_superseded(block)
 
     async def _sweep_block(self, block: BlockKey) -> None:
         manifest = self._inventory.retention.get_accepted_manifest(block)
         packs = [file for file in self._inventory.list_files(block) if file.kind in PACK_KINDS]
+        self._inventory.retention.request_if_evicted(block)  # It may have been evicted while it was queued.
         if manifest is None or not packs:
             return
         named_packs = set(await self._pack_lists.list_packs(manifest, at_any_site=True))

@@ -8,10 +8,11 @@ from contextlib import contextmanager
 from random import Random
 
 from skyledger.protocol.files import FileRef
+from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.concurrency import Batcher, split_batches
 from skyledger.store.directory import StoreDirectory
-from skyledger.store.retention import BlockKey, RetentionTable
+from skyledger.store.retention import RetentionTable
 from skyledger.system.disk import Disk, is_disk_full
 
 logger = logging.getLogger(__name__)
@@ -55,6 +56,16 @@ class Inventory:
     def _add_files(self, files: Iterable[FileRef]) -> None:
         for file in files:
             self._blocks.setdefault((file.campaign, file.block), {})[file] = self._commit_count
+
+    def _remove_file(self, file: FileRef) -> bool:
+        """Return whether `file` was in the index."""
+        block = file.campaign, file.block
+        if self._blocks.get(block, {}).pop(file, None) is None:
+            return False
+        if not self._blocks[block]:
+            del self._blocks[block]
+        self._unsynced_files.discard(file)
+        return True
 
     def list_blocks(self) -> list[BlockKey]:
         return list(self._blocks)
@@ -128,23 +139,26 @@ class Inventory:
     async def _drop_damaged(self, file: FileRef, commit_count: int) -> None:
         """Remove `file`, unless a commit after the first `commit_count` has replaced the damaged copy."""
         async with self._commit_lock:
-            files = self._blocks[file.campaign, file.block]
+            files = self._blocks.get((file.campaign, file.block), {})
             if file in files and files[file] <= commit_count:
                 logger.warning("dropping %s: it is corrupt or missing", file)
-                del files[file]
+                self._remove_file(file)
                 self.contents_token = self._random.getrandbits(63)
                 await asyncio.to_thread(self._directory.remove_files, [file])
 
     def schedule_sweeps(self, blocks: Iterable[BlockKey]) -> None:
         for block in blocks:
-            if block in self._blocks and self.retention.get_accepted_manifest(block):
+            if block not in self._blocks:
+                self.retention.evict_if_superseded(block)
+            elif self.retention.get_accepted_manifest(block):
                 self.unswept_blocks[block] = None
+            else:
+                self.retention.request_if_evicted(block)  # The reply schedules it again.
 
     async def delete_refused(self, files: Iterable[FileRef]) -> None:
         """Delete those of the indexed `files` that the retention table refuses."""
         for batch in split_batches(filter(self.retention.is_refused, files), DELETE_BATCH_FILES):
             for file in batch:
-                if self._blocks[file.campaign, file.block].pop(file, None) is not None:
-                    self._unsynced_files.discard(file)
+                if self._remove_file(file):
                     self.count_if_revoked(file)
             await asyncio.to_thread(self._directory.remove_files, batch)

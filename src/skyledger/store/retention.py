@@ -1,12 +1,40 @@
-"""Which files a store refuses and deletes (R8)."""
+"""Which files a store refuses and deletes (R8).
 
+Only the latest campaign has an entry for each block. An earlier one has a summary, and a block of it gets
+its entry again, on request, for the duration of one sweep.
+"""
+
+import itertools
 from collections.abc import Iterable
 
-from skyledger.protocol.files import FileKind, FileRef
-from skyledger.protocol.storage import Retention, RetentionUpdate
+from pyroaring import BitMap
 
-BlockKey = tuple[str, int]  # Campaign and block.
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.storage import (
+    MAX_REQUESTED_BLOCKS,
+    BlockKey,
+    CampaignRetention,
+    Retention,
+    RetentionUpdate,
+)
+
 _DROPPED_KINDS = (FileKind.INPUT, FileKind.INTERMEDIATE)
+
+
+class _SupersededCampaign:
+    def __init__(self, facts: CampaignRetention) -> None:
+        self.is_accepted = facts.is_accepted
+        self._name = facts.campaign
+        self._drops_intermediates = facts.drops_intermediates
+        self._blocks = {epoch: BitMap.deserialize(data) for epoch, data in facts.blocks_by_epoch.items()}
+        self._block_count = sum(map(len, self._blocks.values()))
+
+    def describe_block(self, block: int) -> Retention | None:
+        """Return the facts of `block` without its accepted manifest."""
+        if not 0 <= block < self._block_count:
+            return None
+        epoch = next(epoch for epoch, blocks in self._blocks.items() if block in blocks)
+        return Retention(self._name, block, epoch, None, self._drops_intermediates)
 
 
 class RetentionTable:
@@ -14,31 +42,59 @@ class RetentionTable:
         self.ledger_sequence = 0
         self.is_loaded = False
         self._blocks: dict[BlockKey, Retention] = {}
-        self._unnamed_packs: set[FileRef] = set()
+        self._unnamed_packs: dict[BlockKey, set[FileRef]] = {}
+        self._superseded_campaigns: dict[str, _SupersededCampaign] = {}
+        self._requested_blocks: dict[BlockKey, None] = {}
 
-    def apply_update(self, update: RetentionUpdate) -> list[BlockKey]:
-        """Return the blocks whose facts changed. A leader that lags behind the table changes nothing."""
+    def apply_update(self, update: RetentionUpdate) -> bool:
+        """Return whether `update` was applied. A leader that lags behind the table changes nothing."""
         self.is_loaded = True
         if update.ledger_sequence < self.ledger_sequence:
-            return []
+            return False
         self.ledger_sequence = update.ledger_sequence
-        changes = {(facts.campaign, facts.block): facts for facts in update.blocks}
-        self._blocks.update(changes)
-        return list(changes)
+        for summary in update.superseded_campaigns:
+            self._superseded_campaigns[summary.campaign] = _SupersededCampaign(summary)
+        if update.superseded_campaigns:
+            for block in list(self._blocks):
+                self.evict_if_superseded(block)
+        for facts in update.blocks:
+            self._blocks[facts.campaign, facts.block] = facts
+            self._requested_blocks.pop((facts.campaign, facts.block), None)
+        return True
+
+    def evict_if_superseded(self, block: BlockKey) -> None:
+        if block[0] in self._superseded_campaigns:
+            self._blocks.pop(block, None)
+            self._unnamed_packs.pop(block, None)
+
+    def request_if_evicted(self, block: BlockKey) -> None:
+        """Make a heartbeat ask for the accepted manifest of `block`, if only a summary covers it."""
+        campaign = self._superseded_campaigns.get(block[0])
+        if campaign and campaign.is_accepted and block not in self._blocks and self._get_facts(block):
+            self._requested_blocks[block] = None
+
+    def list_requested_blocks(self) -> tuple[BlockKey, ...]:
+        return tuple(itertools.islice(self._requested_blocks, MAX_REQUESTED_BLOCKS))
 
     def refuse_unnamed_packs(self, packs: Iterable[FileRef]) -> None:
         """Record packs of an accepted block that its manifest does not name."""
-        self._unnamed_packs.update(packs)
+        for pack in packs:
+            self._unnamed_packs.setdefault((pack.campaign, pack.block), set()).add(pack)
 
     def get_accepted_manifest(self, block: BlockKey) -> FileRef | None:
         facts = self._blocks.get(block)
         return facts.accepted_manifest if facts else None
 
     def is_revoked(self, file: FileRef) -> bool:
-        facts = self._blocks.get((file.campaign, file.block))
+        facts = self._get_facts((file.campaign, file.block))
         return facts is not None and file.epoch < facts.epoch
 
     def is_refused(self, file: FileRef) -> bool:
-        facts = self._blocks.get((file.campaign, file.block))
+        block = file.campaign, file.block
+        facts = self._get_facts(block)
         is_dropped = facts is not None and facts.drops_intermediates and file.kind in _DROPPED_KINDS
-        return is_dropped or self.is_revoked(file) or file in self._unnamed_packs
+        return is_dropped or self.is_revoked(file) or file in self._unnamed_packs.get(block, ())
+
+    def _get_facts(self, block: BlockKey) -> Retention | None:
+        campaign = self._superseded_campaigns.get(block[0])
+        return campaign.describe_block(block[1]) if campaign else self._blocks.get(block)

@@ -1,6 +1,8 @@
 """Follows the site's stores through their heartbeats, and tells them what they may delete (R8)."""
 
+import itertools
 from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 
 import msgspec
@@ -8,7 +10,14 @@ import msgspec
 from skyledger.config.cluster import Role
 from skyledger.ledger import rules
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.storage import RetentionUpdate, StoreHeartbeat, compute_heartbeat_interval
+from skyledger.protocol.storage import (
+    MAX_REQUESTED_BLOCKS,
+    BlockKey,
+    Retention,
+    RetentionUpdate,
+    StoreHeartbeat,
+    compute_heartbeat_interval,
+)
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
 from skyledger.system.errors import NodeReplacedError
@@ -38,11 +47,27 @@ class StoreMonitor:
             raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, previous.incarnation)))
         self._heard_at[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
-        return self._get_update(heartbeat.ledger_sequence, self._context.machine.ledger.sequence)
+        update = self._get_update(heartbeat.ledger_sequence, self._context.machine.ledger.sequence)
+        if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
+            return msgspec.structs.replace(update, blocks=update.blocks + requested)
+        return update
+
+    def _describe_blocks(self, blocks: Sequence[BlockKey]) -> Iterator[Retention]:
+        """Skip blocks that are not in this site's copy of the ledger, which may lag behind the store."""
+        for name, block in blocks:
+            campaign = self._context.machine.ledger.campaigns.get(name)
+            if campaign and block in campaign.records:
+                yield rules.describe_retention(campaign, campaign.records[block])
 
     def _build_update(self, base_sequence: int, sequence: int) -> RetentionUpdate:
+        ledger = self._context.machine.ledger
+        superseded_campaigns = tuple(
+            rules.describe_campaign_retention(campaign)
+            for campaign, successor in itertools.pairwise(ledger.campaigns.values())
+            if successor.creation_sequence > base_sequence
+        )
         retentions = []
-        for campaign in self._context.machine.ledger.campaigns.values():
+        if campaign := ledger.latest_campaign:
             changed = campaign.list_changed_records(base_sequence)
             blocks = {record.block for record in changed if record.seal or record.epoch > 1}
             # Accepting a reader can release its inputs.
@@ -50,7 +75,7 @@ class StoreMonitor:
                 retention = rules.describe_retention(campaign, campaign.records[block])
                 if block in blocks or retention.drops_intermediates:
                     retentions.append(retention)
-        return RetentionUpdate(sequence, retentions)
+        return RetentionUpdate(sequence, retentions, superseded_campaigns)
 
     def count_writable_stores(self) -> int:
         now = get_time()
