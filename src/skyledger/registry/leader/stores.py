@@ -34,6 +34,7 @@ class StoreMonitor:
         self._heard_at = dict.fromkeys(context.cluster.list_nodes(context.site, Role.STORE), get_time())
         self._timeout_s = compute_heartbeat_interval(len(self._heard_at)) + MAX_HEARTBEAT_DELAY_S
         self._heartbeats: dict[str, StoreHeartbeat] = {}
+        self._predecessor_tokens: dict[str, int] = {}  # Of replaced machines that were still serving.
         # Most stores ask for the same few ranges of the ledger.
         self._get_update = lru_cache(MAX_CACHED_UPDATES)(self._build_update)
 
@@ -44,6 +45,9 @@ class StoreMonitor:
             )
         previous = self._heartbeats.get(heartbeat.store, heartbeat)
         if heartbeat.incarnation < previous.incarnation:
+            # An audit may have counted its copies, so another must follow, but not after each restart.
+            if heartbeat.ledger_sequence:
+                self._predecessor_tokens[heartbeat.store] = heartbeat.contents_token
             raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, previous.incarnation)))
         self._heard_at[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
@@ -97,7 +101,8 @@ class StoreMonitor:
     def get_contents_tokens(self) -> dict[str, int]:
         """Return the token of each store whose copies still count."""
         tokens = self._context.machine.audited_tokens | {
-            store: heartbeat.contents_token for store, heartbeat in self._heartbeats.items()
+            store: heartbeat.contents_token ^ self._predecessor_tokens.get(store, 0)
+            for store, heartbeat in self._heartbeats.items()
         }
         oldest = get_time() - REPLACE_COPIES_AFTER_S
         return {store: token for store, token in tokens.items() if self._heard_at.get(store, oldest) > oldest}
