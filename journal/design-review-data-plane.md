@@ -28,6 +28,7 @@ helper named `select.py` would replace the standard library's.
 A `command` pipeline whose CSV files had an integer, a float or nothing in one column published one schema with it.
 The key is optional. Without it, an untyped null column fails its attempt, and a worker logs the first conflict that it
 sees. Other conflicts, differences in units, and an update that changes the declaration still refuse the release.
+A [later design](catalog-schemas.md) enforces one schema without the key.
 
 ## Structure
 

@@ -61,6 +61,5 @@ Names omit `test_`. Those with no directory, or marked new, are in `tests/*/test
 
 - Without `timeout_s`, a crashing job can exhaust the jobs that share its leases. Loss counts restart at a failover.
 - A hung job gets no copy if its site has never finished a job of that stage. Only `timeout_s` or an operator ends it.
-- Catalog schemas that differ between patches are found at publication, when the only remedy is a new campaign.
 - A sealed block that gets no receipt shows what it waits for, but not for how long or why.
 - The test of kinds 3, 4 and 10 covers the state machines and the scheduler, not the leader's periodic duties or stores.

@@ -15,6 +15,7 @@ exported release. *Simulation* means invariants on the nodes' state under random
 | Any site, or all three, resume unaided after a power loss; a reboot beyond the budget waits | Every history run must publish; `history/test_commands.py` | Held |
 | `pause` and `pause --local` stop leases until `resume` | History `control` | Held |
 | A drain revokes no done job, and `drained` means safe to switch off | History `durability`, `control`; the simulation also checks the copies | Held |
+| All accepted leaves have one catalog schema | `simulation/test_catalog_schemas.py`, `registry/test_schemas.py` | Added [later](catalog-schemas.md) |
 | A drain repeats no running job | `simulation/test_operations.py`, without faults | Held |
 | A fenced site keeps its accepted results, and runs nothing until `site resume` | History `control`, `versions`; simulation | Held, allowing 2 s after the site learns of it |
 | An exclusion holds in later epochs, keeps its reason, and never changes a done job | History `control`, `durability` | Held |
