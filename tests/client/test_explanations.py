@@ -5,7 +5,7 @@ from pyroaring import BitMap
 
 from skyledger.client import explanations
 from skyledger.client.lookup import find_image_jobs
-from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.candidates import CandidateFinder
 from skyledger.protocol.jobs import JobGroup
 
 
@@ -40,18 +40,15 @@ def query_states(expander, done_jobs, detector=None):
     return {index: item.state for item in answer for index in item.detectors}
 
 
-def test_blocks_with_one_state_are_not_expanded(expander, monkeypatch):
-    monkeypatch.delattr(PlanExpander, "expand_image_block")
+def test_blocks_with_one_state_need_no_job_numbers(expander, monkeypatch):
+    monkeypatch.delattr(CandidateFinder, "find_images")
+    monkeypatch.delattr(CandidateFinder, "find_region_exposures")
     assert query_states(expander, []) == dict.fromkeys(range(189), "queued")
 
 
-def test_blocks_with_several_states_are_expanded_up_to_the_limit(expander, monkeypatch):
+def test_blocks_with_several_states_give_the_state_of_each_job(expander):
     done_jobs = find_image_jobs(expander, select_exposure(expander))[::2]
     expected = {detector: "queued" if detector % 2 else "done" for detector in range(189)}
     assert query_states(expander, done_jobs) == expected
-
-    monkeypatch.setattr(explanations, "MAX_EXPANDED_JOBS", 0)
-    states = query_states(expander, done_jobs)
-    assert all(states[detector] in (state, "mixed") for detector, state in expected.items())
-    detector = next(detector for detector, state in states.items() if state == "mixed")
-    assert query_states(expander, done_jobs, detector) == {detector: expected[detector]}
+    for detector in (16, 17):
+        assert query_states(expander, done_jobs, detector) == {detector: expected[detector]}

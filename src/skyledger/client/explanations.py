@@ -1,8 +1,7 @@
 """Builds the answer of `jobs why` from one query about whole blocks. `--json` prints it unchanged."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from typing import Literal
 
 import msgspec
 import numpy as np
@@ -12,9 +11,8 @@ from skyledger.client import lookup
 from skyledger.client.jobs import JobsClient
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.graph import BlockGraph
+from skyledger.plan.ranks import find_job_numbers
 from skyledger.protocol.jobs import DONE_STATES, JobGroup, JobState
-
-MAX_EXPANDED_JOBS = 300_000  # About 0.2 s, and enough for the four median shards around a vertex.
 
 
 class Explanation(msgspec.Struct):
@@ -22,7 +20,7 @@ class Explanation(msgspec.Struct):
     job_count: int
     owner: str
     epoch: int
-    state: JobState | Literal["mixed"]  # "mixed": the block has several states and was not expanded.
+    state: JobState
     detail: str
     exclusion_reason: str | None
     detectors: list[int] = []
@@ -50,18 +48,19 @@ async def explain_patch_job(client: JobsClient, graph: BlockGraph, block: int, j
 async def explain_exposure(
     client: JobsClient, expander: PlanExpander, exposure_id: int | str, detector: int | None = None
 ) -> list[Explanation]:
-    """Finding a job's number expands its block, so that is done only where the answer depends on it."""
+    """Finding job numbers scans all nearby exposures, so it is done only where the answer depends on it."""
     plan = expander.plan
     index, detectors = lookup.find_exposure(plan, exposure_id), lookup.select_detectors(plan, detector)
     blocks = expander.find_image_blocks(np.full(len(detectors), index), detectors)
     groups = await _query_groups(client, _select_all_jobs(plan.graph, BitMap(blocks.tolist())))
     ambiguous = [block for block in groups if len(groups[block]) > 1 or groups[block][0].quotes_failure]
-    job_detectors = {
-        block: lookup.find_block_jobs(expander, block, index, detectors)
-        for block in _limit_expansion(plan.graph, ambiguous)
-    }
+    rows = np.flatnonzero(np.isin(blocks, ambiguous))
+    job_numbers = find_job_numbers(expander, blocks[rows], np.full(len(rows), index), detectors[rows])
+    job_detectors: defaultdict[int, dict[int, int]] = defaultdict(dict)
+    for row, job in zip(rows, job_numbers.tolist(), strict=True):
+        job_detectors[blocks.item(row)][job] = detectors.item(row)
     explanations = [
-        _summarize_block(groups[block], detectors[blocks == block].tolist())
+        _summarize_group(groups[block][0], detectors[blocks == block].tolist())
         for block in groups
         if block not in job_detectors
     ]
@@ -72,7 +71,7 @@ async def explain_exposure(
             if jobs and group.quotes_failure:
                 failed_jobs[block] |= jobs
             elif jobs:
-                explanations.append(_summarize_block([group], sorted(by_job[job] for job in jobs)))
+                explanations.append(_summarize_group(group, sorted(by_job[job] for job in jobs)))
     for group in await client.explain_jobs(failed_jobs):
         jobs = BitMap.deserialize(group.jobs)
         explanations.append(_convert_group(group, sorted(job_detectors[group.block][job] for job in jobs)))
@@ -90,33 +89,10 @@ async def _query_groups(client: JobsClient, jobs: dict[int, BitMap]) -> dict[int
     return groups
 
 
-def _limit_expansion(graph: BlockGraph, blocks: list[int]) -> list[int]:
-    """Return the `blocks` that fit in MAX_EXPANDED_JOBS, and at least one, with interior blocks first."""
-    expanded = BitMap()
-    selected: list[int] = []
-    for block in sorted(blocks, key=lambda block: len(graph.readers[block])):
-        extended = expanded | BitMap(graph.list_common_inputs(graph.readers[block]))
-        job_count = sum(graph.job_counts[item] for item in extended)
-        if not selected or block in expanded or job_count <= MAX_EXPANDED_JOBS:
-            selected.append(block)
-            expanded = extended
-    return selected
-
-
-def _summarize_block(groups: list[JobGroup], detectors: list[int]) -> Explanation:
-    """Explain the jobs of `detectors`, which are among those of `groups`."""
-    explanation = _convert_group(groups[0], detectors)
-    if len(groups) > 1 or groups[0].quotes_failure:
-        job_counts: Counter[str] = Counter()
-        for group in groups:
-            job_counts[group.state] += len(BitMap.deserialize(group.jobs))
-        summary = ", ".join(f"{count:,} {state}" for state, count in job_counts.items())
-        explanation.detail = f"its block has {summary} job(s); pass --detector for one job's details"
-        explanation.state = "mixed" if len(job_counts) > 1 else explanation.state
-        if any(group.exclusion_reason != explanation.exclusion_reason for group in groups):
-            explanation.exclusion_reason = None
-            explanation.detail += " and exclusion"
-    elif explanation.state == "queued":
+def _summarize_group(group: JobGroup, detectors: list[int]) -> Explanation:
+    """Explain the jobs of `detectors`, which are among those of `group`."""
+    explanation = _convert_group(group, detectors)
+    if explanation.state == "queued":
         explanation.detail = f"at least {explanation.detail}"  # It counts up to the group's first job.
     return explanation
 

@@ -8,6 +8,7 @@ import numpy as np
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
+from skyledger.plan.ranks import find_job_numbers
 from skyledger.system.errors import InputError
 
 
@@ -40,22 +41,9 @@ def find_image_jobs(
     """Return the job of `detector`, or of each detector in ascending order. Raises `InputError`."""
     plan = expander.plan
     exposure_index, detectors = find_exposure(plan, exposure_id), select_detectors(plan, detector)
-    blocks = expander.find_image_blocks(np.full(len(detectors), exposure_index), detectors).tolist()
-    jobs = {}
-    # Expanding an interior block first also caches its border blocks.
-    for block in sorted(set(blocks), key=lambda block: len(plan.graph.readers[block])):
-        for job, job_detector in find_block_jobs(expander, block, exposure_index, detectors).items():
-            jobs[job_detector] = JobRef(block, job)
-    return [jobs[detector] for detector in detectors.tolist()]
-
-
-def find_block_jobs(
-    expander: PlanExpander, block: int, exposure_index: int, detectors: IntArray
-) -> dict[int, int]:
-    """Expand `block`, and return the detector by job number for one exposure's `detectors`."""
-    images = expander.expand_image_block(block)
-    jobs = np.flatnonzero(images.exposure_index == exposure_index).tolist()
-    return {job: int(images.detector[job]) for job in jobs if images.detector[job] in detectors}
+    indexes = np.full(len(detectors), exposure_index)
+    blocks = expander.find_image_blocks(indexes, detectors)
+    return list(map(JobRef, blocks.tolist(), find_job_numbers(expander, blocks, indexes, detectors).tolist()))
 
 
 def find_exposure(plan: Plan, exposure_id: int | str) -> int:

@@ -1,6 +1,7 @@
 """Resolves an operator's description of jobs against the plan."""
 
 import csv
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -12,10 +13,11 @@ from skyledger.client.lookup import find_exposure, find_patch_job, select_detect
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
+from skyledger.plan.ranks import find_job_numbers
 from skyledger.system.errors import InputError
 
 MAX_SELECTED_JOBS = 5_000_000  # Without a restriction to failed jobs. Every registry node keeps exclusions.
-_CHUNK_IMAGES = 100_000
+_MAX_LOCATED_IMAGES = 100_000  # A larger selection is tested against the failed jobs' blocks instead.
 _COLUMN_NAMES = {
     "exposure": "exposure",
     "exposure_id": "exposure",
@@ -68,7 +70,7 @@ class JobFilter:
 
 
 def select_jobs(plan: Plan, job_filter: JobFilter, within: Mapping[int, BitMap] | None) -> dict[int, BitMap]:
-    """Return the matching jobs by block. With `within`, only those jobs' blocks are expanded."""
+    """Return the matching jobs by block. With `within`, only those jobs' blocks are searched."""
     expander = PlanExpander(plan)
     selected: dict[int, BitMap] = {}
     for patch in job_filter.patches:
@@ -76,20 +78,37 @@ def select_jobs(plan: Plan, job_filter: JobFilter, within: Mapping[int, BitMap] 
         selected.setdefault(block, BitMap()).add(job)
     if job_filter.has_image_criteria:
         matcher, graph = _ImageMatcher(plan, job_filter), plan.graph
-        blocks = (
-            matcher.find_blocks(expander)
-            if within is None
-            else [block for block in within if graph.readers[block]]
-        )
-        # Expanding an interior block also caches the border blocks that follow it in this order.
-        for block in sorted(blocks, key=graph.readers.__getitem__):
-            images = expander.expand_image_block(block)
-            selected[block] = BitMap(
-                np.flatnonzero(matcher.match_images(images.exposure_index, images.detector)).tolist()
-            )
+        blocks = None if within is None else [block for block in within if graph.readers[block]]
+        if blocks is not None and matcher.count_images() > _MAX_LOCATED_IMAGES:
+            selected |= _filter_blocks(expander, matcher, blocks)
+        else:
+            selected |= _locate_images(expander, *matcher.list_images(), blocks)
     if within is not None:
         selected = {block: jobs & within[block] for block, jobs in selected.items() if block in within}
     return {block: jobs for block, jobs in selected.items() if jobs}
+
+
+def _filter_blocks(expander: PlanExpander, matcher: "_ImageMatcher", blocks: list[int]) -> dict[int, BitMap]:
+    """The cost depends only on `blocks`, which suits a broad criterion such as a band."""
+    selected = {}
+    # Expanding an interior block also caches the border blocks that follow it in this order.
+    for block in sorted(blocks, key=expander.plan.graph.readers.__getitem__):
+        images = expander.expand_image_block(block)
+        is_match = matcher.match_images(images.exposure_index, images.detector)
+        selected[block] = BitMap(np.flatnonzero(is_match).tolist())
+    return selected
+
+
+def _locate_images(
+    expander: PlanExpander, exposure_index: IntArray, detector: IntArray, allowed_blocks: list[int] | None
+) -> dict[int, BitMap]:
+    blocks = expander.find_image_blocks(exposure_index, detector)
+    rows = slice(None) if allowed_blocks is None else np.isin(blocks, allowed_blocks)
+    jobs = find_job_numbers(expander, blocks[rows], exposure_index[rows], detector[rows])
+    selected: defaultdict[int, BitMap] = defaultdict(BitMap)
+    for block, job in zip(blocks[rows].tolist(), jobs.tolist(), strict=True):
+        selected[block].add(job)
+    return selected
 
 
 class _ImageMatcher:
@@ -117,20 +136,24 @@ class _ImageMatcher:
         )
         return is_match
 
-    def find_blocks(self, expander: PlanExpander) -> list[int]:
-        exposures = np.flatnonzero(self._is_whole_exposure & self._is_band_allowed)
-        detectors = np.flatnonzero(self._is_detector_allowed)
-        if (job_count := len(exposures) * len(detectors) + len(self._image_keys)) > MAX_SELECTED_JOBS:
+    def count_images(self) -> int:
+        """Return an upper bound on the number of matches."""
+        exposure_count = np.count_nonzero(self._is_whole_exposure & self._is_band_allowed)
+        return int(exposure_count * self._is_detector_allowed.sum()) + len(self._image_keys)
+
+    def list_images(self) -> tuple[IntArray, IntArray]:
+        """Return the exposure index and the detector of each match."""
+        if (job_count := self.count_images()) > MAX_SELECTED_JOBS:
             raise InputError(
                 f"the selection has {job_count:,} jobs; the limit is {MAX_SELECTED_JOBS:,}. "
                 "Narrow it, or submit a campaign without those exposures"
             )
+        exposures = np.flatnonzero(self._is_whole_exposure & self._is_band_allowed)
+        detectors = np.flatnonzero(self._is_detector_allowed)
         keys = np.append(np.add.outer(exposures * self._detector_count, detectors), self._image_keys)
-        blocks = BitMap()
-        for start in range(0, len(keys), _CHUNK_IMAGES):
-            chunk = np.divmod(keys[start : start + _CHUNK_IMAGES], self._detector_count)
-            blocks.update(expander.find_image_blocks(*chunk).tolist())
-        return list(blocks)
+        exposure_index, detector = np.divmod(keys, self._detector_count)
+        is_match = self.match_images(exposure_index, detector)
+        return exposure_index[is_match], detector[is_match]
 
 
 def _match_bands(plan: Plan, bands: Sequence[str]) -> BoolArray:

@@ -19,6 +19,10 @@ def expand_ranges(starts: IntArray, counts: IntArray) -> tuple[IntArray, IntArra
     return range_index, np.arange(len(range_index)) + shifts.take(range_index)
 
 
+def split_chunks(values: IntArray, chunk_size: int) -> list[IntArray]:
+    return [values[start : start + chunk_size] for start in range(0, len(values), chunk_size)]
+
+
 def sort_unique(values: IntArray) -> IntArray:
     """Equivalent to `np.unique`, whose hash table is much slower than a vectorised sort of integers."""
     values = np.sort(values)

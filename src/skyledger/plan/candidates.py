@@ -1,13 +1,14 @@
 """Finds a superset of the images near some shards, without projecting any image."""
 
+import functools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from skyledger.plan.arrays import FloatArray, IntArray
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.healpix import compute_cylindrical_positions
@@ -31,6 +32,7 @@ _NEAR_MISS_DISTANCE = 60 * ARCSECOND
 # Nearer to a pole than this many image widths, the grid cannot be continued beyond a cell's face.
 _MIN_POLE_DISTANCE = 8
 _SAMPLES_PER_EDGE = 128
+_GRID_BITS = 10  # Cells of 0.35 degrees in ra and dec.
 _CHUNK_IMAGES = 40_000  # Small enough that BLAS uses one thread.
 
 
@@ -80,11 +82,40 @@ class CandidateFinder:
         row, detector = np.divmod(np.concatenate(images), self._camera.detector_count)
         return indexes[row], detector.astype(np.int16)
 
+    def find_region_exposures(self, regions: Iterable[Sequence[tuple[int, int]]]) -> IntArray:
+        """Return a superset of the exposures with an image in any of `regions`.
+
+        Each region is an argument of `find_images`. All are drawn on one (dec, ra) grid, so that the
+        exposure table is scanned once.
+        """
+        side = 1 << _GRID_BITS
+        margin = self._camera.field_radius + self._extent_radius + math.sqrt(0.5) * math.tau / side
+        sines, cosines = compute_sine_cosine((np.arange(side) + 0.5) / side - 0.5)
+
+        @functools.lru_cache
+        def draw_circle(cell: int, order: int) -> tuple[int, BoolArray]:
+            center, chord = _enclose_boundary(*_sample_rectangle(cell, order, np.zeros(4)))
+            radius = min(2 * math.asin(chord / 2) + margin, math.pi)
+            dec_range = np.clip(math.asin(center[2]) + np.array([-radius, radius]), -math.pi / 2, math.pi / 2)
+            first, last = ((dec_range / math.tau + 0.5) * side).astype(int)
+            rows = np.s_[first : last + 1, None]
+            products = cosines[rows] * (center[0] * cosines + center[1] * sines) + center[2] * sines[rows]
+            return first, products >= math.cos(radius)
+
+        is_near = np.zeros((side, side), np.bool_)
+        for cells in regions:
+            circles = [draw_circle(*cell) for cell in cells]
+            start = max(first for first, _ in circles)
+            stop = min(first + len(mask) for first, mask in circles)
+            is_near[start:stop] |= np.all(
+                [mask[start - first : stop - first] for first, mask in circles], axis=0
+            )
+        return _search_grid(self._exposures, is_near)
+
     def _compute_cell_bounds(self, cell: int, order: int) -> _CellBounds:
         boundary, sampling_error = _sample_rectangle(cell, order, np.zeros(4))
         starts, ends = boundary[:, :, 0], boundary[:, :, -1]
-        center = compute_quad_centers(starts)
-        radius = float(compute_lengths(boundary - center[:, None, None]).max()) + sampling_error
+        center, radius = _enclose_boundary(boundary, sampling_error)
         normals = normalize_vectors(starts[[1, 2, 0]] * ends[[2, 0, 1]] - starts[[2, 0, 1]] * ends[[1, 2, 0]])
         offsets = compute_dot_products(normals[:, :, None], boundary.reshape(3, -1)).min(axis=1)
         offsets -= sampling_error + self._extent_radius
@@ -126,6 +157,23 @@ def _search_box(exposures: Exposures, center: FloatArray, chord: float) -> IntAr
         offsets = exposures.ra[indexes] - quantize_angles(ra)  # int32 overflow wraps at 180 degrees.
         indexes = indexes[np.abs(offsets) <= quantize_angles(half_width)]
     return indexes.astype(np.int32)
+
+
+def _search_grid(exposures: Exposures, is_selected: BoolArray) -> IntArray:
+    """Return the ascending exposures in the selected cells. Both axes start at -180 degrees."""
+    shift, origin = 32 - _GRID_BITS, ((1 << _GRID_BITS) + 1) << (_GRID_BITS - 1)
+    indexes = []
+    for start in range(0, len(exposures), _CHUNK_IMAGES):
+        chunk = slice(start, start + _CHUNK_IMAGES)
+        cells = (exposures.dec[chunk] >> shift << _GRID_BITS) + (exposures.ra[chunk] >> shift) + origin
+        indexes.append(np.flatnonzero(is_selected.take(cells)) + start)
+    return np.concatenate(indexes)
+
+
+def _enclose_boundary(boundary: FloatArray, sampling_error: float) -> tuple[FloatArray, float]:
+    """Return the centre and the chord radius of a circle around a result of `_sample_rectangle`."""
+    center = compute_quad_centers(boundary[:, :, 0])
+    return center, float(compute_lengths(boundary - center[:, None, None]).max()) + sampling_error
 
 
 def compute_cell_vectors(cells: ArrayLike, order: int, dx: ArrayLike, dy: ArrayLike) -> FloatArray:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique
 from skyledger.plan.candidates import CandidateFinder
+from skyledger.plan.classification import ImageClassifier
 from skyledger.plan.footprints import Footprints, compute_image_footprints
 from skyledger.plan.images import ImageColumns, describe_images
 from skyledger.plan.plan import Plan
@@ -91,11 +92,12 @@ class PlanExpander:
         """Return the block of each image, without expanding any block."""
         graph, shards = self.plan.graph, self.plan.shards
         image_blocks = np.empty(len(detector), np.int32)
-        for chunk, footprints in self._project_chunks(exposure_index, detector):
+        for chunk, footprints in self.project_chunks(exposure_index, detector):
             extents, _ = footprints.group_by_extent(shards.max_order)
             first_readers = sorted({readers[0] for readers in shards.find_readers(extents, shards.max_order)})
             blocks = [block for shard in first_readers for block in graph.inputs[shard]]
-            image_blocks[chunk] = self._classify_images(footprints, exposure_index[chunk], blocks)
+            indexes = ImageClassifier(self.plan, blocks).classify_images(footprints, exposure_index[chunk])
+            image_blocks[chunk] = np.take(blocks, indexes)
         return image_blocks
 
     def list_patches(self, shard: int) -> NDArray[np.int64]:
@@ -112,42 +114,35 @@ class PlanExpander:
                 self._shards[shard] = self._compute_shard_inputs(shard)
             return self._shards[shard]
 
+    def project_chunks(
+        self, exposure_index: IntArray, detector: IntArray
+    ) -> Iterator[tuple[slice, Footprints]]:
+        exposures, camera = self.plan.exposures, self.plan.camera
+        for start in range(0, len(detector), _CHUNK_IMAGES):
+            chunk = slice(start, start + _CHUNK_IMAGES)
+            yield chunk, compute_image_footprints(exposures, camera, exposure_index[chunk], detector[chunk])
+
     def _expand_blocks_read_by(self, readers: tuple[int, ...]) -> dict[int, ImageJobs]:
         """Expand every block that all of `readers` read, since the same candidates contain them all."""
         graph, shards = self.plan.graph, self.plan.shards
         blocks = graph.list_common_inputs(readers)
         exposure_index, detector = self._candidates.find_images([shards.get_cell(s) for s in readers])
-        image_blocks = np.empty(len(detector), np.int32)
+        classifier = ImageClassifier(self.plan, blocks)
+        block_indexes = np.empty(len(detector), np.int32)
         sort_keys = np.arange(len(detector))
-        for chunk, footprints in self._project_chunks(exposure_index, detector):
-            image_blocks[chunk] = self._classify_images(footprints, exposure_index[chunk], blocks)
+        for chunk, footprints in self.project_chunks(exposure_index, detector):
+            block_indexes[chunk] = classifier.classify_images(footprints, exposure_index[chunk])
             sort_keys[chunk] |= footprints.compute_sort_keys() << _INDEX_BITS
 
         expanded = {}
-        for block in blocks:
-            rows = np.sort(sort_keys.compress(image_blocks == block)) & _INDEX_MASK
+        for index, block in enumerate(blocks):
+            rows = np.sort(sort_keys.compress(block_indexes == index)) & _INDEX_MASK
             if len(rows) != graph.job_counts[block]:
                 raise SkyledgerError(
                     f"block {block} expands to {len(rows)} jobs, but the plan has {graph.job_counts[block]}"
                 )
             expanded[block] = ImageJobs(exposure_index.take(rows), detector.take(rows))
         return expanded
-
-    def _classify_images(
-        self, footprints: Footprints, exposure_index: IntArray, blocks: list[int]
-    ) -> IntArray:
-        """Return each image's block, or -1 if that is not one of `blocks`."""
-        graph, shards, exposures = self.plan.graph, self.plan.shards, self.plan.exposures
-        by_key = {(graph.readers[block], graph.get_site_set_index(block)): block for block in blocks}
-        extents, labels = footprints.group_by_extent(shards.max_order)
-        lookup_table = [
-            by_key.get((readers, site_code), -1)
-            for readers in shards.find_readers(extents, shards.max_order)
-            for site_code in range(exposures.site_code_count)
-        ]
-        return np.take(
-            lookup_table, labels * exposures.site_code_count + exposures.get_site_codes(exposure_index)
-        )
 
     def _compute_shard_inputs(self, shard: int) -> ShardInputs:
         patches = self.list_patches(shard)
@@ -190,17 +185,9 @@ class PlanExpander:
         face, patch_bits = cell >> (2 * order), 2 * (self.plan.patch_order - order)
         dtype = np.int32 if patch_bits + image_bits < 31 else np.int64
         overlaps: list[IntArray] = [np.empty(0, dtype)]
-        for chunk, footprints in self._project_chunks(exposure_index, detector):
+        for chunk, footprints in self.project_chunks(exposure_index, detector):
             if face in footprints.quads:
                 images, patches = rasterize_quads(footprints.quads[face], self.plan.patch_order, cell, order)
                 patches -= cell << patch_bits
                 overlaps.append(((patches << image_bits) | (images + chunk.start)).astype(dtype))
         return sort_unique(np.concatenate(overlaps))
-
-    def _project_chunks(
-        self, exposure_index: IntArray, detector: IntArray
-    ) -> Iterator[tuple[slice, Footprints]]:
-        exposures, camera = self.plan.exposures, self.plan.camera
-        for start in range(0, len(detector), _CHUNK_IMAGES):
-            chunk = slice(start, start + _CHUNK_IMAGES)
-            yield chunk, compute_image_footprints(exposures, camera, exposure_index[chunk], detector[chunk])

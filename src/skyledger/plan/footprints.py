@@ -23,6 +23,7 @@ Extent = tuple[int, ...]
 _NO_BOX = -1
 _COORDINATE_BITS = MAX_PATCH_ORDER
 _MAX_COORDINATE = (1 << _COORDINATE_BITS) - 1
+_COLUMN_BITS = encode_cells(0, np.arange(1 << _COORDINATE_BITS), 0, _COORDINATE_BITS).astype(np.int32)
 
 
 class Footprints:
@@ -47,7 +48,7 @@ class Footprints:
         extents: list[Extent] = []
         labels: IntArray = np.empty(0, np.int64)
         for face, bounds in self._bounds.items():
-            boxes, box_labels = factorize_values(_pack_boxes(face, bounds >> (_COORDINATE_BITS - order)))
+            boxes, box_labels = factorize_values(pack_boxes(face, bounds >> (_COORDINATE_BITS - order)))
             suffixes = [() if box == _NO_BOX else (box,) for box in boxes.tolist()]
             if extents:
                 pairs, labels = factorize_values(labels * len(boxes) + box_labels)
@@ -61,9 +62,8 @@ class Footprints:
     def compute_sort_keys(self) -> IntArray:
         """Return the cell at the centre of each image's bounding box, which defines the sky order."""
         keys = np.zeros(self.image_count, np.int64)
-        for face, (lower, upper) in self._bounds.items():
-            x, y = (lower + upper) >> 1
-            keys = np.where(upper[0] >= 0, encode_cells(face, x, y, _COORDINATE_BITS), keys)
+        for face, bounds in self._bounds.items():
+            np.copyto(keys, compute_center_cells(face, np.add(*bounds)), where=bounds[1, 0] >= 0)
         return keys
 
     @cached_property
@@ -89,6 +89,12 @@ def compute_image_footprints(
     corners = camera.corner_vectors.astype(np.float32).take(detector, axis=-1)
     vectors = compute_dot_products(axes.take(exposure, axis=-1)[:, :, None], corners)
     return Footprints(camera, vectors, axes[2], exposure)
+
+
+def compute_center_cells(face: int, sums: IntArray) -> IntArray:
+    """Return each box's central cell, given the sums of its first and last (x, y) at MAX_PATCH_ORDER."""
+    x_bits, y_bits = _COLUMN_BITS.take(sums >> 1, mode="clip")
+    return np.asarray(x_bits | y_bits << 1 | face << 2 * _COORDINATE_BITS)
 
 
 def list_extent_cells(extents: Sequence[Extent], order: int) -> tuple[IntArray, IntArray]:
@@ -117,7 +123,7 @@ def _compute_bounds(quads: Quads, image_count: int) -> IntArray:
     return bounds
 
 
-def _pack_boxes(face: int, bounds: IntArray) -> IntArray:
+def pack_boxes(face: int, bounds: IntArray) -> IntArray:
     """Pack (face, first x, first y, last x, last y). A last y of -1 sets every bit, giving `_NO_BOX`."""
     first, last = (bounds[:, 0] << _COORDINATE_BITS) | bounds[:, 1]
     first |= face << (2 * _COORDINATE_BITS)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
-from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique
+from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique, split_chunks
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import Extent, compute_exposure_footprints, list_extent_cells
@@ -54,7 +54,7 @@ def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_o
             cells, patch_counts = np.unique(result.patches >> shift, return_counts=True)
             scanner = _Scanner(camera, patch_order, extent_order, cells[patch_counts == 1 << shift])
             task_size = max(len(indexes) // (process_count * _TASKS_PER_PROCESS), scanner.chunk_size // 4) + 1
-            tasks = map(exposures.select_rows, _split_chunks(indexes, task_size))
+            tasks = map(exposures.select_rows, split_chunks(indexes, task_size))
             result = _merge_results([result, _merge_results(executor.map(scanner.scan_exposures, tasks))])
     return result
 
@@ -75,7 +75,7 @@ class _Scanner:
 
     def scan_exposures(self, exposures: Exposures) -> ScanResult:
         raise_malloc_thresholds()
-        chunks = _split_chunks(np.arange(len(exposures)), self.chunk_size)
+        chunks = split_chunks(np.arange(len(exposures)), self.chunk_size)
         return _merge_results(self._scan_chunk(exposures, indexes) for indexes in chunks)
 
     def _scan_chunk(self, exposures: Exposures, indexes: IntArray) -> ScanResult:
@@ -111,10 +111,6 @@ def _split_sample(exposures: Exposures, camera: Camera) -> tuple[IntArray, IntAr
     is_sample = np.ones(len(cells), np.bool_)
     is_sample[_SAMPLES_PER_CELL:] = cells[_SAMPLES_PER_CELL:] != cells[:-_SAMPLES_PER_CELL]
     return indexes[is_sample], indexes[~is_sample]
-
-
-def _split_chunks(indexes: IntArray, chunk_size: int) -> list[IntArray]:
-    return [indexes[start : start + chunk_size] for start in range(0, len(indexes), chunk_size)]
 
 
 def _merge_results(results: Iterable[ScanResult]) -> ScanResult:
