@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from skyledger.config.cluster import Role
+from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.release import AUDIT_SHARD
@@ -59,3 +60,15 @@ async def test_verification_tells_failed_stores_from_damaged_files(cluster: Simu
         cluster.heal_site(site)
     (problem,) = (await verify_stored_release(client))[0].problems
     assert str(pack) in problem
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1}, plan_seed=2)
+async def test_verification_waits_for_no_store_of_a_stale_site(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    for silent_site, site in ((LYRA, WESTHAVEN), (WESTHAVEN, NORTHMOOR), (NORTHMOOR, LYRA)):
+        cluster.isolate_site(silent_site)
+        await asyncio.sleep(2 * STALE_AFTER_S)
+        report, progress = await verify_stored_release(cluster.operators[site])
+        assert not report.problems and progress.elapsed_s < 1.5
+        cluster.heal_site(silent_site)

@@ -20,7 +20,7 @@ from skyledger.release.audit.release import (
     check_root_digest,
     parse_root_digest,
 )
-from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.release.fanout import SiteSorter, StoreTask, run_store_tasks
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_pair
 
@@ -83,13 +83,21 @@ async def verify_stored_release(
             summary, plan, checksums, dict(zip(release.documents, contents, strict=True))
         )
         tasks = map(build_task, range(progress.shard_count))
-        await run_store_tasks(client, AUDIT_SHARD, tasks, add_result, timeout_s=AUDIT_TIMEOUT_S)
+        await run_store_tasks(
+            client, AUDIT_SHARD, tasks, add_result, timeout_s=AUDIT_TIMEOUT_S, prepare_request=_sort_holders
+        )
         auditor.check_totals()
         report = VerificationReport([], summary)
     except VerificationError as error:
         report = VerificationReport(list(error.args), None)
     progress.elapsed_s = get_time() - started_at
     return report, progress
+
+
+def _sort_holders(request: AuditRequest, sort_sites: SiteSorter) -> AuditRequest:
+    """A store tries a block's holders in order, and a silent site costs it a timeout for each store there."""
+    blocks = [block._replace(holders=sort_sites(block.holders)) for block in request.blocks]
+    return msgspec.structs.replace(request, blocks=blocks)
 
 
 def _estimate_cost(blocks: list[AcceptedBlock]) -> int:
