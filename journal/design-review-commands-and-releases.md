@@ -29,11 +29,6 @@ On a loaded machine, the median of 11 runs of `status` was 0.36 s before and 0.3
 
 ## Left
 
-- `release verify` took 2.7 and 6.2 s with a stopped site. The probable cause is that stores read input manifests from
-  their holders without knowing which site is stale.
-- Only `status` names the nodes that a site without a quorum waits for. While no registry node has formed, `submit`
-  prints "method 'campaign.status' is not registered".
-- `release publish --wait --timeout nan` gives a traceback.
 - `config.loading` rewrites msgspec's error text, which has no structured form, and `cluster check` groups nodes by
   error text. Both affect only the wording of a message.
 - typer stays below 0.29 ([command-latency.md](command-latency.md)).

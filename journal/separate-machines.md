@@ -121,4 +121,4 @@ BBR was not measured again.
 - `transfers` counts from each store's last start, so its totals fall after a restart. It can list one block twice, once
   for each offer, and omits the links into a site that the current leader has never heard from.
 - At a cut-off site, `transfers` and the refusal of `release publish` printed old counts without a stale mark.
-  `transfers` now marks them; the refusal does not.
+  Both now mark them.

@@ -84,9 +84,17 @@ def centers(tmp_path, run_command):
 
 
 @runs_cluster
-def test_centers_deploy_repair_and_stop_a_cluster(centers):
+def test_centers_deploy_repair_and_stop_a_cluster(centers, monkeypatch):
     machines = {"northmoor": centers.start_machine("northmoor", HOSTS["northmoor"])}
     wait_until(lambda: any("to form a new cluster" in each["message"] for each in centers.list_problems()))
+    with monkeypatch.context() as patches:
+        patches.setattr(
+            "skyledger.net.leader.RETRY_DELAY_S", 60
+        )  # Exceeds the timeout, so nothing is retried.
+        (campaign_path := centers.directory / "early.toml").write_text(
+            CAMPAIGN.split("[pipeline]")[0] + "[pipeline.synthetic]"
+        )
+        assert "to form a new cluster" in centers.run("northmoor", "submit", campaign_path)["error"]
     machines |= {site: centers.start_machine(site, HOSTS[site]) for site in ("lyra", "westhaven")}
     wait_until(lambda: not centers.list_problems())
     assert centers.start_machine("lyra", HOSTS["lyra"]) == machines["lyra"] | {"was_running": True}

@@ -1,11 +1,13 @@
+import functools
 import json
 import subprocess
 import sys
 
 import pytest
+import typer
 
 from skyledger.cli import cluster_init
-from skyledger.cli.main import COMMANDS
+from skyledger.cli.main import COMMANDS, build_app
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
 from skyledger.system.version import VERSION
 
@@ -14,6 +16,21 @@ from skyledger.system.version import VERSION
 def test_each_command_takes_json(run_command, command):
     result = run_command(*command.split(), "--json", "--help")
     assert (result.exit_code, result.stderr) == (0, "")
+
+
+def test_numeric_options_reject_values_outside_their_range(run_command):
+    checked_count, app = 0, typer.main.get_command(build_app())
+    for words in map(str.split, COMMANDS):
+        for option in functools.reduce(lambda group, word: group.commands[word], words, app).params:
+            # These identifiers are checked against the plan, the catalog or the machine.
+            is_identifier = option.opts[0] in ("--object", "--patch", "--detector", "--core")
+            if option.type.name.startswith(("int", "float")) and not is_identifier:
+                checked_count += 1
+                too_large = [] if words == ["trace"] else [10**30]  # A page may have any size and offset.
+                for value in ("nan", "inf", -1, *too_large):
+                    result = run_command(*words, f"{option.opts[0]}={value}")
+                    assert result.exit_code == 2 and "Invalid value" in result.stderr, (words, option, value)
+    assert checked_count >= 18
 
 
 def test_help_lists_all_commands(run_command):

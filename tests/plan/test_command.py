@@ -1,4 +1,5 @@
 import json
+import re
 import subprocess
 import sys
 
@@ -29,6 +30,15 @@ def test_json_has_counts_split_by_share(tmp_path, capsys):
 def test_text_shows_the_chosen_columns(tmp_path, capsys):
     assert run_plan_command(tmp_path, VISITS) == 0
     assert "id=expnum, ra=ra, dec=dec" in capsys.readouterr().out
+
+
+def test_text_omits_the_bytes_of_a_link_that_has_none(tmp_path, capsys):
+    keys = """
+    exposures.readable_at = ["lyra"]
+    output_bytes.image = { image = 0, variance = 0, mask = 0, psf = 0, sources = 0 }
+    """
+    assert run_plan_command(tmp_path, VISITS, keys=keys) == 0
+    assert re.search(r"lyra>westhaven: [0-9,]+ images *\n", capsys.readouterr().out)
 
 
 def test_json_has_bytes_traffic_and_exclusive_work(tmp_path, capsys):

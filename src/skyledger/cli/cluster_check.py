@@ -12,6 +12,7 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     SiteOption,
+    create_duration_option,
     open_operator_network,
     print_json,
     run_coroutine,
@@ -32,7 +33,7 @@ def run_check(
         typer.Option("--samples", min=0, max=20, help="Links to measure per ordered pair of sites; 0: none."),
     ] = 1,
     wait_s: Annotated[
-        float, typer.Option("--wait-seconds", min=0, help="Time to wait for nodes that are still starting.")
+        float, create_duration_option("--wait-seconds", "Time to wait for nodes that are still starting.")
     ] = 0,
     as_json: JsonOption = False,
 ) -> None:

@@ -11,6 +11,7 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     create_directory,
+    create_duration_option,
     print_json,
 )
 from skyledger.config.cluster import load_cluster
@@ -71,7 +72,7 @@ def start_machine(
 def stop_machine(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     timeout_s: Annotated[
-        float, typer.Option("--timeout", min=0, max=1e6, help="Seconds for workers to finish running jobs.")
+        float, create_duration_option("--timeout", "Seconds for workers to finish running jobs.")
     ] = DEFAULT_STOP_TIMEOUT_S,
     as_json: JsonOption = False,
 ) -> None:

@@ -1,6 +1,7 @@
 """Options and helpers that several commands share."""
 
 import contextlib
+import math
 import os
 import re
 import sys
@@ -22,6 +23,9 @@ ResultT = TypeVar("ResultT")
 
 DEFAULT_CLUSTER_PATH = Path("cluster.toml")
 DEFAULT_HOST = "127.0.0.1"
+MAX_DURATION_S = 366 * 24 * 3600
+MAX_COUNT = 1_000_000  # Of slots or pilots.
+MAX_PROCESS_COUNT = 256
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
@@ -43,6 +47,17 @@ DetectorOption = Annotated[int | None, typer.Option("--detector", help="One dete
 PatchOption = Annotated[int | None, typer.Option("--patch", help="A patch's HEALPix index.")]
 HostOption = Annotated[str, typer.Option(help="Address to listen on. There is no authentication.")]
 PortOption = Annotated[int, typer.Option(min=0, max=65535, help="Port to listen on; 0 selects a free one.")]
+
+
+def create_duration_option(name: str, description: str, *, min_s: float = 0) -> Any:
+    """Return an option in seconds. A range alone would accept NaN, for which every comparison is false."""
+    return typer.Option(name, min=min_s, max=MAX_DURATION_S, callback=_reject_nan, help=description)
+
+
+def _reject_nan(value: float | None) -> float | None:
+    if value is not None and math.isnan(value):
+        raise typer.BadParameter("nan is not a number of seconds.")
+    return value
 
 
 def print_json(value: object) -> None:
@@ -89,7 +104,9 @@ async def open_operator(cluster_path: Path, site: str | None) -> AsyncIterator["
 
     cluster = load_cluster(cluster_path)
     async with open_operator_network(cluster, cluster_path.parent, site) as network:
-        yield OperatorClient(network, cluster)
+        client = OperatorClient(network, cluster)
+        async with client.explain_outage():
+            yield client
 
 
 def run_as_operator(

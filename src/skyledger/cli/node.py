@@ -17,6 +17,7 @@ import typer
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    MAX_COUNT,
     ClusterOption,
     JsonOption,
     create_directory,
@@ -100,7 +101,9 @@ def serve_worker(
     name: Annotated[
         str | None, typer.Option(help="Recorded in provenance. Default: SITE-worker-HOSTNAME.")
     ] = None,
-    slot_count: Annotated[int, typer.Option("--slots", min=1, help="The number of concurrent jobs.")] = 1,
+    slot_count: Annotated[
+        int, typer.Option("--slots", min=1, max=MAX_COUNT, help="The number of concurrent jobs.")
+    ] = 1,
     core: Annotated[int | None, typer.Option(help="Run on this CPU core only. Default: on any.")] = None,
     pipeline_path: Annotated[
         Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")

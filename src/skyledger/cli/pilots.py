@@ -10,9 +10,12 @@ import typer
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    MAX_COUNT,
+    MAX_DURATION_S,
     ClusterOption,
     JsonOption,
     create_directory,
+    create_duration_option,
     print_diagnostic,
     print_json,
     print_text,
@@ -29,11 +32,17 @@ _JOB_NAME = re.compile(r"[A-Za-z0-9_.-]{1,100}")
 
 def run_slurm_pilots(
     site: Annotated[str, typer.Option(help="The site to work for.")],
-    pilot_count: Annotated[int, typer.Option("--count", min=0, help="Pilots to keep. 0 drains all.")],
+    pilot_count: Annotated[
+        int, typer.Option("--count", min=0, max=MAX_COUNT, help="Pilots to keep. 0 drains all.")
+    ],
     sbatch_options: Annotated[list[str] | None, typer.Argument(metavar="[-- SBATCH_OPTION...]")] = None,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
-    slot_count: Annotated[int, typer.Option("--slots", min=1, help="Slots and CPUs of each pilot.")] = 1,
-    time_limit_minutes: Annotated[int, typer.Option(min=1, help="Each pilot's time limit.")] = 720,
+    slot_count: Annotated[
+        int, typer.Option("--slots", min=1, max=MAX_COUNT, help="Slots and CPUs of each pilot.")
+    ] = 1,
+    time_limit_minutes: Annotated[
+        int, typer.Option(min=1, max=MAX_DURATION_S // 60, help="Each pilot's time limit.")
+    ] = 720,
     drain_s: Annotated[
         int,
         typer.Option("--drain-seconds", min=1, max=65535, help="Start no job this long before the limit."),
@@ -44,7 +53,9 @@ def run_slurm_pilots(
     log_directory: Annotated[
         Path | None, typer.Option(help="Default: logs/ beside the cluster file.")
     ] = None,
-    interval_s: Annotated[float, typer.Option("--interval", min=0.1, help="Seconds between polls.")] = 30,
+    interval_s: Annotated[
+        float, create_duration_option("--interval", "Seconds between polls.", min_s=0.1)
+    ] = 30,
     once: Annotated[bool, typer.Option("--once", help="Adjust the queue once and exit.")] = False,
     as_json: JsonOption = False,
 ) -> None:

@@ -132,10 +132,7 @@ def _describe_table(table: TableSummary) -> dict[str, str]:
 
 def _describe_workload(summary: PlanSummary) -> dict[str, str]:
     return {
-        "Handoffs": "\n".join(
-            f"{name}: {link.image_count:,} images, {_format_bytes(link.input_bytes)}"
-            for name, link in summary.links.items()
-        ),
+        "Handoffs": "\n".join(f"{name}: {_describe_link(link)}" for name, link in summary.links.items()),
         "Only one site": "\n".join(
             f"{name}: {site.exclusive_image_job_count:,} image jobs, "
             f"needed by {site.dependent_patch_job_count:,} patch jobs"
@@ -146,6 +143,10 @@ def _describe_workload(summary: PlanSummary) -> dict[str, str]:
         if summary.unsized_outputs
         else "",
     }
+
+
+def _describe_link(link: LinkTraffic) -> str:
+    return f"{link.image_count:,} images" + (f", {decimal(link.input_bytes)}" if link.input_bytes else "")
 
 
 def _build_label_table(rows: dict[str, str]) -> Table:

@@ -10,10 +10,12 @@ from rich.filesize import decimal as format_bytes
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    MAX_PROCESS_COUNT,
     CampaignOption,
     ClusterOption,
     JsonOption,
     SiteOption,
+    create_duration_option,
     print_diagnostic,
     print_json,
     print_text,
@@ -60,7 +62,7 @@ def run_publish(
     ] = False,
     timeout_s: Annotated[
         float | None,
-        typer.Option("--timeout", min=0, help="Seconds after which --wait ends. Default: never."),
+        create_duration_option("--timeout", "Seconds after which --wait ends. Default: never.", min_s=0.1),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -130,7 +132,10 @@ def run_verify(
     release_directory: Annotated[Path, typer.Argument(help="An exported release.")],
     root_digest: RootDigestOption = None,
     process_count: Annotated[
-        int | None, typer.Option("--processes", min=1, help="Process count. Default: up to one per core.")
+        int | None,
+        typer.Option(
+            "--processes", min=1, max=MAX_PROCESS_COUNT, help="Process count. Default: up to one per core."
+        ),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:

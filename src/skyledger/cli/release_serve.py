@@ -13,6 +13,7 @@ import typer
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     DEFAULT_HOST,
+    MAX_PROCESS_COUNT,
     ClusterOption,
     HostOption,
     JsonOption,
@@ -47,9 +48,11 @@ def serve_releases(
     host: HostOption = DEFAULT_HOST,
     port: PortOption = 8600,
     process_count: Annotated[
-        int, typer.Option("--processes", min=1, max=256, help="Process count.")
+        int, typer.Option("--processes", min=1, max=MAX_PROCESS_COUNT, help="Process count.")
     ] = DEFAULT_PROCESS_COUNT,
-    cache_mib: Annotated[int, typer.Option(min=0, help="Cone searches' cache, over all processes.")] = 512,
+    cache_mib: Annotated[
+        int, typer.Option(min=0, max=1 << 24, help="Cone searches' cache, over all processes.")
+    ] = 512,
     as_json: JsonOption = False,
 ) -> None:
     """Serve published catalogs over HTTP, as HATS files and through IVOA Simple Cone Search."""

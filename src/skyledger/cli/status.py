@@ -19,10 +19,8 @@ from skyledger.cli.common import (
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
-from skyledger.net.leader import RETRYABLE_CODES
-from skyledger.net.rpc import RpcError
 from skyledger.protocol.operator import SiteStatus, Status, Transfer
-from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
+from skyledger.system.errors import ReleaseRefusedError
 
 WATCH_INTERVAL_S = 1.0
 
@@ -81,13 +79,8 @@ def show_transfers(
 
 
 async def _get_explained_status(client: OperatorClient, campaign: str | None) -> Status:
-    """Add the names of the awaited nodes if the site or the ledger has no quorum."""
-    try:
-        status = await client.get_status(campaign)
-    except RpcError as error:
-        if error.code not in RETRYABLE_CODES:
-            raise
-        raise SkyledgerError("; ".join(await client.describe_missing_quorums()) or str(error)) from error
+    """Add the names of the awaited nodes if the ledger has no quorum."""
+    status = await client.get_status(campaign)
     if status.stale:
         status.problems += await client.describe_missing_quorums()
     return status

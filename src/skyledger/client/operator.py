@@ -1,17 +1,18 @@
 """An operator's access to the cluster, through the registry and the stores of the operator's site."""
 
 import asyncio
+import contextlib
 import getpass
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING
 
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.config.pipeline import PipelineSpec
-from skyledger.net.leader import LeaderClient
+from skyledger.net.leader import RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import operator
@@ -23,6 +24,7 @@ from skyledger.protocol.control import (
     SitePause,
     UpdatePipeline,
 )
+from skyledger.protocol.deployment import DESCRIBE_NODE
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
@@ -36,6 +38,7 @@ if TYPE_CHECKING:
 
 COMMAND_TIMEOUT_S = 24 * 3600.0  # Publication rereads the release. Keepalives detect a dead leader.
 LEADER_TIMEOUT_S = 10.0
+NODE_TIMEOUT_S = 2.0
 
 
 class UnknownCampaignError(RpcError):
@@ -154,7 +157,7 @@ class OperatorClient:
         """Read from a silent site's stores last. A file is at two sites, so reads can avoid only one."""
         self.stores.peers.avoided_site = silent_sites[0] if len(silent_sites) == 1 else None
 
-    async def get_node_status(self, node: str, *, timeout_s: float = 2.0) -> NodeStatus:
+    async def get_node_status(self, node: str, *, timeout_s: float = NODE_TIMEOUT_S) -> NodeStatus:
         return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=timeout_s)
 
     async def poll_registry_nodes(self, site: str) -> dict[str, NodeStatus | None]:
@@ -169,12 +172,30 @@ class OperatorClient:
         nodes = self.cluster.list_nodes(site, Role.REGISTRY)
         return dict(zip(nodes, await asyncio.gather(*map(poll_node, nodes)), strict=True))
 
+    @contextlib.asynccontextmanager
+    async def explain_outage(self) -> AsyncIterator[None]:
+        """Replace a transient error with its cause, if this site's registry has no quorum."""
+        try:
+            yield
+        except RpcError as error:
+            if error.code not in RETRYABLE_CODES:
+                raise
+            replies = await self.poll_registry_nodes(self.site)
+            statuses = [status for status in replies.values() if status]
+            if statuses and not any(status.registry.awaited_nodes for status in statuses):
+                raise
+            reasons = await self._describe_awaited_nodes(replies)
+            raise RpcError(error.code, "; ".join(reasons)) from error
+
     async def describe_missing_quorums(self) -> list[str]:
         """Ask this site's registry nodes which nodes they wait for (R12)."""
-        replies = await self.poll_registry_nodes(self.site)
+        return await self._describe_awaited_nodes(await self.poll_registry_nodes(self.site))
+
+    async def _describe_awaited_nodes(self, replies: dict[str, NodeStatus | None]) -> list[str]:
         statuses = [status for status in replies.values() if status]
         if not statuses:
-            return [f"none of {', '.join(replies)} answers"]
+            problems = await asyncio.gather(*map(self._get_startup_problem, replies))
+            return [next(filter(None, problems), f"none of {', '.join(replies)} answers")]
         awaited_nodes = {
             f"{self.site}'s registry": {
                 node for status in statuses for node in status.registry.awaited_nodes
@@ -186,6 +207,13 @@ class OperatorClient:
             for group, nodes in awaited_nodes.items()
             if nodes
         ]
+
+    async def _get_startup_problem(self, node: str) -> str | None:
+        try:
+            description = await self._network.call(node, DESCRIBE_NODE, None, timeout_s=NODE_TIMEOUT_S)
+        except RpcError:
+            return None
+        return description.problem and f"{node} is {description.problem}"
 
     async def commit_release(self, campaign: str, release: Release | None) -> None:
         """Publish `release`, or only check if it is None. After an `RpcError` the result is unknown."""
