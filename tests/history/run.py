@@ -29,7 +29,7 @@ from tests.history.command import REPOSITORY_DIRECTORY
 from tests.history.mark import Phase, mark_fault
 from tests.history.observer import Observer, build_pinned_plan, open_observer
 from tests.history.succession import SuccessionRun
-from tests.history.workload import Workload
+from tests.history.workload import LINK_CAP_MBIT_S, Workload
 
 READER_TIMEOUT_S = 90.0
 HOME_STORES = {"lyra-worker-0": "lyra-store-1", "northmoor-worker-0": "northmoor-store-0"}
@@ -72,11 +72,11 @@ def _list_final_states(scenario: Scenario) -> list[str]:
 
 
 def _write_capped_cluster(workload: Workload, cluster: ClusterConfig, path: Path) -> None:
-    capped_sites = {
-        site: replace(cluster.sites[site], link_mbit_s={peer: mbit_s})
-        for site, peer, mbit_s in workload.link_caps
+    sites = {
+        name: replace(site, link_mbit_s=LINK_CAP_MBIT_S) if name == workload.capped_site else site
+        for name, site in cluster.sites.items()
     }
-    write_cluster(replace(cluster, sites=cluster.sites | capped_sites), path)
+    write_cluster(replace(cluster, sites=sites), path)
 
 
 def _create_node_command(name: str, *arguments: Any, **settings: Any) -> NodeCommand:

@@ -1,5 +1,6 @@
 """One fixed run on real processes. Its files also test the checker's decoding."""
 
+import itertools
 import shutil
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from tests.history.checker.promises import find_violations
 from tests.history.checker.release import load_release
 from tests.history.run import RunResult, run_checked_scenario
 from tests.history.schedule import CAMPAIGN_PATH, draw_scenario
-from tests.history.workload import Workload
+from tests.history.workload import Workload, draw_workload
 
 FAULTS = (
     Fault(Action.ISOLATE_SITE, "northmoor", at_progress=0.05, until_done_jobs=1),
@@ -75,3 +76,17 @@ def test_fifty_seeds_cover_every_action_and_configuration() -> None:
     assert {fault.action for fault in faults} == set(Action)
     assert {fault.at_event for fault in faults if fault.action == Action.DESTROY_SITE} == {None, "publish"}
     assert len({(item.testbed.registry_nodes, item.campaign.policy.reassign) for item in scenarios}) == 4
+
+
+def test_fifty_seeds_cover_every_pair_of_workload_features(tmp_path: Path) -> None:
+    features = [
+        (
+            "failing_job_period" in scenario.campaign.pipeline.parameters,
+            scenario.campaign.exposures.readable_at is not None,
+            workload.cancel_after_s is not None,
+            workload.capped_site is not None,
+        )
+        for scenario, workload in (draw_workload(seed, draw_scenario(seed), tmp_path) for seed in range(50))
+    ]
+    for first, second in itertools.combinations(zip(*features, strict=True), 2):
+        assert len(set(zip(first, second, strict=True))) == 4

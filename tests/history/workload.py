@@ -27,7 +27,7 @@ LINK_CAP_MBIT_S = 2.0
 class Workload(NamedTuple):
     operator_seed: int | None = None  # None: no random commands.
     cancel_after_s: float | None = None  # Another campaign runs first, and is cancelled after this time.
-    link_caps: tuple[tuple[str, str, float], ...] = ()  # Site, peer and Mbit/s.
+    capped_site: str | None = None  # Both of its links have the cap LINK_CAP_MBIT_S.
 
 
 def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scenario, Workload]:
@@ -45,7 +45,7 @@ def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scena
         workload = workload._replace(cancel_after_s=round(random.uniform(1, 9), 1))
         faults = _add_cancellation_fault(scenario, workload.cancel_after_s, random)
     if random.random() < FEATURE_RATE:
-        workload = workload._replace(link_caps=((*random.sample(scenario.sites, 2), LINK_CAP_MBIT_S),))
+        workload = workload._replace(capped_site=random.choice(scenario.sites))
     return replace(scenario, campaign=campaign, faults=faults), workload
 
 
