@@ -111,6 +111,15 @@ async def test_congested_link_causes_no_duplicate_reads():
     assert served.request_counts == {"westhaven": 100}
 
 
+@simulate_test
+async def test_slow_read_is_not_hedged_at_an_avoided_site():
+    served = await serve_file(SITES[:2], size=MEGABYTE)
+    served.client.peers.avoided_site = "lyra"
+    served.cluster.fabric.set_bandwidth("lyra", "westhaven", MEGABYTE)
+    assert await served.measure_read() > 4 * HEDGE_DELAY_S
+    assert served.request_counts == {"westhaven": 1}
+
+
 @pytest.mark.parametrize("holders", [(), SITES[1:]])
 @simulate_test
 async def test_missing_file_is_an_error(holders):

@@ -10,7 +10,8 @@ from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
 from skyledger.system.concurrency import gather_results, process_items
 
 PING_INTERVAL_S = IDLE_TIMEOUT_S / 2
-MAX_CONCURRENT_PINGS = 32  # For each site, so that the timeouts of one delay no other.
+# For each site, so that the timeouts of one delay no other. A handshake takes milliseconds of CPU time.
+MAX_CONCURRENT_PINGS = 8
 
 
 async def maintain_connections(peers: StorePeers) -> None:

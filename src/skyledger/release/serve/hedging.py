@@ -55,7 +55,7 @@ class HedgedReader:
         """`read` takes the site to try first. It must fall back to the others, because its error is final."""
         attempts: dict[asyncio.Task[ResultT], _SiteReads] = {}
         try:
-            for site in sorted(sites or [self._peers.site], key=self._rank_site):
+            for site in self._order_sites(sites):
                 reads = self._reads[site]
                 attempts[reads.start_read(read(site))] = reads
                 while delay_s := reads.get_remaining_delay():
@@ -70,6 +70,10 @@ class HedgedReader:
             for task, reads in attempts.items():
                 reads.abandon_read(task)
 
-    def _rank_site(self, site: str) -> tuple[bool, bool, bool]:
-        is_silent = not self._reads[site].get_remaining_delay()
-        return site == self._peers.avoided_site, is_silent, site != self._peers.site
+    def _order_sites(self, sites: Sequence[str]) -> list[str]:
+        """Prefer a site that is not silent, and then this one."""
+        own_site = self._peers.site
+        return sorted(
+            [site for site in sites if site != self._peers.avoided_site] or [own_site],
+            key=lambda site: (not self._reads[site].get_remaining_delay(), site != own_site),
+        )
