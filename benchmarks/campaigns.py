@@ -69,7 +69,7 @@ async def open_ready_testbed(scenario: Scenario, directory: Path) -> AsyncIterat
         open_background_tasks() as start_task,
         asyncio.timeout(config.timeout_s),
     ):
-        start_task(testbed.supervise_processes())
+        start_task(testbed.supervise_processes(get_progress=lambda: None))
         for operator in testbed.operators.values():
             await wait_for_status(operator, is_ready)
         yield testbed
