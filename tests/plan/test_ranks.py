@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skyledger.config.campaign import SkyConfig
-from skyledger.plan import expansion
+from skyledger.plan import expansion, ranks
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import build_lsstcam, build_single_detector_camera
 from skyledger.plan.estimates import BoxEstimator
@@ -35,6 +35,12 @@ def test_job_numbers_equal_those_of_expansion(position):
     plan = build_plan_around(SPECIAL_POSITIONS[position], 20, patch_order=8, shard_order=5)
     for image_count in (2, 100):
         check_job_numbers(plan, image_count)
+
+
+def test_counts_of_several_processes_add_up(monkeypatch):
+    monkeypatch.setattr(ranks, "_MAX_BATCH_EXPOSURES", 1)
+    monkeypatch.setattr(ranks, "count_cores", lambda: 2)
+    check_job_numbers(build_plan_around((10, -20), 40, patch_order=8, shard_order=5), 100)
 
 
 def test_equal_pointings_are_ordered_by_exposure_within_each_site_set():

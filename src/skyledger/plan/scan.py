@@ -1,13 +1,8 @@
 """The planner's parallel pass over every image: counts images by extent and finds the observed patches."""
 
 import itertools
-import multiprocessing
-import os
-import signal
-import threading
 from collections import Counter
 from collections.abc import Iterable
-from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -16,6 +11,7 @@ import numpy as np
 from skyledger.config.campaign import MAX_PATCH_ORDER
 from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique, split_chunks
 from skyledger.plan.camera import Camera
+from skyledger.plan.executor import create_executor
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import Extent, compute_exposure_footprints, list_extent_cells
 from skyledger.plan.healpix import compute_cell_side, compute_cells
@@ -49,7 +45,7 @@ def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_o
     process_count = _choose_process_count(len(exposures) * camera.detector_count)
     shift = 2 * (patch_order - extent_order)
     result = _merge_results([])
-    with _create_executor(process_count) as executor:
+    with create_executor(process_count, __name__) as executor:
         for indexes in _split_sample(exposures, camera):
             cells, patch_counts = np.unique(result.patches >> shift, return_counts=True)
             scanner = _Scanner(camera, patch_order, extent_order, cells[patch_counts == 1 << shift])
@@ -127,28 +123,3 @@ def _choose_process_count(image_count: int) -> int:
         return 1
     core_count = count_cores()
     return min(core_count, image_count // _MIN_IMAGES_PER_PROCESS)
-
-
-def _create_executor(process_count: int) -> Executor:
-    """Uses processes because threads lose more to the interpreter lock than they gain.
-
-    See journal/planning-speed.md. The fork server is safe when the caller has other threads; `fork` is not.
-    """
-    if process_count == 1:
-        return ThreadPoolExecutor(max_workers=1)
-    context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload([__name__])
-    return ProcessPoolExecutor(process_count, context, _initialize_process)
-
-
-def _initialize_process() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_DFL)  # Ctrl-C prints no traceback per process.
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-
-
-def _exit_with_parent() -> None:
-    """Without this, a pool process would wait on its task queue for ever after its parent is killed."""
-    parent = multiprocessing.parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
