@@ -55,3 +55,17 @@ measurement of a cluster.
 
 flood-tenth.toml with 2,000 rows per patch (1.13M image jobs, 24.4M rows, 848 MB), 12 stores and 150 ms round trips, one
 run on a loaded machine: `release verify` took 5.0 s, and `verify --processes 3` on the export 7.7 s.
+
+## A stopped site
+
+Tasks avoided a stale site, but stores still tried each input manifest's holders in ledger order, and waited for a
+timeout on every store of that site. The command now puts stale and failing sites last whenever it starts an attempt.
+These are two runs each of 15 shards, with three stores per site, 150 ms round trips and one site under SIGSTOP. With
+all sites running, verification took 1.8 and 1.9 s, loading the plan included.
+
+| The site was stopped | Before | After |
+| --- | ---: | ---: |
+| Long enough to be stale | 4.2, 4.2 s | 1.4, 1.3 s |
+| Just before the command | 11.5, 9.5 s | 7.3, 6.1 s |
+
+In the second case the first attempts start before anything has failed, and still wait for their timeouts.

@@ -38,4 +38,5 @@ Not timed: partly done image blocks, a busy leader, and a published campaign. Th
 - Skipping the `mjd` column when decoding: still 0.06 to 0.13 s. Disabling numpy's huge pages: 0.11 to 0.13 s.
 - Optimising the cluster file: loading and hashing one with 1,200 stores takes 8 ms.
 - Threads for the expansions of `jobs exclude`: 12 deep shards took 2.0 s on one thread and 2.6 s on three. It needs
-  exact job numbers, so a deep-field exposure still costs it about 13 s.
+  exact job numbers, so a deep-field exposure still cost it about 13 s. [Counting ranks](job-numbers.md) later
+  replaced those expansions, and the limit and the state `mixed` of `jobs why`.

@@ -38,7 +38,4 @@ half-space test a matrix product and the overlap keys 32 bits; the three were me
 The deepest shard's peak allocation fell from 60 to 38 MB. A missed candidate fails the block's count check. It passed
 for all 7,251 shards of the year, and for 1,336 shards of 137 random plans with detectors of 0.003 to 10 degrees.
 
-## Not solved
-
-A job's number is its rank in sky order, so finding it expands its block. The 189 jobs of one deep-field exposure
-are spread over most blocks of the field, and take 13 to 17 s. The blocks alone need no expansion.
+Finding the jobs of one exposure no longer expands their blocks: see [job-numbers.md](job-numbers.md).
