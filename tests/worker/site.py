@@ -36,6 +36,7 @@ from skyledger.protocol.store import (
 from skyledger.protocol.work import (
     POLL_INTERVAL_S,
     POLL_WORK,
+    PROBE_LEADER,
     REPORT_WORK,
     Completion,
     Failure,
@@ -195,6 +196,8 @@ class FakeSite:
             raise RpcError(self.errors[method.name], f"{target}: injected error")
         if method is POLL_WORK:
             return await self.answer_poll(request)
+        if method is PROBE_LEADER:
+            return None
         if method is REPORT_WORK:
             return self._answer_report(request)
         if method is CHECK_FILES:

@@ -20,6 +20,7 @@ class LeaderClient:
         self._nodes = list(nodes)
         self._fallback = fallback
         self.target = fallback or self._nodes[0]
+        self._is_searching = False  # The last leader failed, and no node has answered as leader since.
 
     async def call_once(
         self,
@@ -32,10 +33,11 @@ class LeaderClient:
         """Make one attempt. After a failure, the next attempt goes to a more likely node."""
         target = self.target
         try:
-            return await self._network.call(target, method, request, timeout_s=timeout_s, lane=lane)
+            reply = await self._network.call(target, method, request, timeout_s=timeout_s, lane=lane)
         except RpcError as error:
             # A concurrent call may already have found the new leader.
             if self.target == target and error.code in (ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE):
+                self._is_searching = True
                 if error.leader is not None and error.leader != target and error.leader in self._nodes:
                     self.target = error.leader
                 else:
@@ -43,6 +45,9 @@ class LeaderClient:
                         self._fallback or self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
                     )
             raise
+        if self.target == target:
+            self._is_searching = False
+        return reply
 
     async def call(
         self,
@@ -52,15 +57,20 @@ class LeaderClient:
         timeout_s: float,
         call_timeout_s: float | None = None,
         lane: int = CONTROL_LANE,
+        probe: Method[None, None] | None = None,
     ) -> ReplyT:
         """Retry transient failures for `timeout_s` in all. The request must be safe to repeat.
 
         `call_timeout_s` lets an attempt that a leader is working on outlast `timeout_s`.
+        `probe`, which only a leader answers, finds the next one. Large requests need it, because
+        repeating them would saturate the nodes that must elect that leader and catch up.
         """
         deadline = get_time() + timeout_s
         delay_s = 0.0
         while True:
             try:
+                if probe and self._is_searching:
+                    await self.call_once(probe, None, timeout_s=deadline - get_time(), lane=lane)
                 return await self.call_once(
                     method, request, timeout_s=call_timeout_s or deadline - get_time(), lane=lane
                 )

@@ -119,4 +119,5 @@ class ReportReply(Message, frozen=True):
 
 
 POLL_WORK = Method("work.poll", PollRequest, PollReply, local_roles=(Role.WORKER,))
+PROBE_LEADER = Method("work.probe", type(None), type(None), local_roles=(Role.WORKER,))
 REPORT_WORK = Method("work.report", ReportRequest, ReportReply, local_roles=(Role.WORKER,))

@@ -47,6 +47,7 @@ class RegistryServer:
         network.register_handler(storage.READ_ROWS, self._read_rows)
         self._route_to_leader(storage.SEND_HEARTBEAT, lambda duties: duties.monitor.receive_heartbeat)
         self._route_to_leader(work.POLL_WORK, lambda duties: duties.dispatcher.poll_work)
+        self._route_to_leader(work.PROBE_LEADER, lambda duties: duties.recorder.answer_probe)
         self._route_to_leader(work.REPORT_WORK, lambda duties: duties.recorder.report_work)
         self._route_to_leader(jobs.PAUSE_SITE, lambda duties: duties.controller.pause_site)
         self._route_to_leader(jobs.LIST_FAILURES, lambda duties: duties.triage.list_failures)

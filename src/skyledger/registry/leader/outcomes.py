@@ -19,6 +19,9 @@ class OutcomeRecorder:
         self._context = context
         self._large_reports = asyncio.Semaphore(MAX_LARGE_REPORTS)
 
+    async def answer_probe(self, _caller: Identity, _request: None) -> None:
+        """The reply tells a worker that this node now takes reports."""
+
     async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
         context = self._context
         entries: list[Entry] = []
