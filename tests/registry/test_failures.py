@@ -41,6 +41,23 @@ def test_causes_ignore_numbers_and_paths(first, second, is_same_cause):
     assert (normalize_cause(first) == normalize_cause(second)) == is_same_cause
 
 
+@pytest.mark.parametrize(
+    ("messages", "expected"),
+    [
+        (["bad gain 1", "bad gain 1"], "bad gain 1"),
+        (["bad gain 1", "bad gain 2"], "bad gain <n>; for example: bad gain 2"),
+        (["bad gain 1", *["bad gain 2"] * MAX_REPORTS_PER_CAUSE], "bad gain <n>; for example: bad gain 2"),
+        (["bad gain"] * (MAX_REPORTS_PER_CAUSE + 1), "bad gain"),
+    ],
+)
+def test_problem_attributes_a_message_to_all_jobs_only_if_they_share_it(messages, expected):
+    site = SiteHarness(LedgerHarness(max_attempts=1, graph=build_strip_graph(2)))
+    for job, message in enumerate(messages):
+        site.fail_jobs(I1, [job], 1, message)
+    (problem,) = describe_failed_jobs(site.campaign)[1]
+    assert problem.partition("): ")[2] == expected
+
+
 def test_retry_gives_all_attempts_again_and_ignores_a_repeated_report():
     site = SiteHarness(LedgerHarness(max_attempts=2))
     for attempt in (1, 2):

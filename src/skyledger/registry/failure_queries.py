@@ -6,7 +6,7 @@ from pyroaring import BitMap
 
 from skyledger.protocol.jobs import FailureGroup, FailureReport, encode_job_sets
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.failures import MAX_EXAMPLES, OTHER_CAUSES, CauseGroup
+from skyledger.registry.failures import MAX_EXAMPLES, CauseGroup
 
 MAX_REPORTS_PER_REPLY = 100
 
@@ -20,8 +20,7 @@ def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[str]]:
             labels = _list_examples(group, exhausted)
             examples = ", ".join(labels if len(labels) == job_count else [*labels, "..."])
             summary = f"{job_count} job(s) at {campaign.site} failed {campaign.policy.max_attempts} times"
-            message = cause if cause == OTHER_CAUSES else _find_message(group, exhausted) or cause
-            lines.append((job_count, f"{summary} ({examples}): {message}"))
+            lines.append((job_count, f"{summary} ({examples}): {_describe_cause(cause, group, exhausted)}"))
     return sum(job_count for job_count, _ in lines), [line for _, line in sorted(lines, reverse=True)]
 
 
@@ -74,6 +73,18 @@ def _find_exhausted_jobs(campaign: SiteCampaign, group: CauseGroup) -> dict[int,
         if (exhausted := campaign.progress[block].exhausted)
         and (selected := campaign.remove_excluded_jobs(block, jobs & exhausted))
     }
+
+
+def _describe_cause(cause: str, group: CauseGroup, jobs: Mapping[int, BitMap]) -> str:
+    """Return a message alone only if it is that of every job's latest failure."""
+    unreported, messages = dict(jobs), []
+    for report in group.iterate_reports(jobs):
+        if reported := unreported[report.block] & BitMap.deserialize(report.jobs):
+            unreported[report.block] = unreported[report.block] - reported
+            messages.append(report.message.partition("\n")[0])
+    if len(set(messages)) == 1 and not any(unreported.values()):
+        return messages[0]
+    return f"{cause}; for example: {messages[0]}" if messages and messages[0] != cause else cause
 
 
 def _find_message(group: CauseGroup, jobs: Mapping[int, BitMap]) -> str | None:
