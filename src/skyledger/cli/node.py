@@ -34,7 +34,8 @@ from skyledger.system.errors import InputError, SkyledgerError, find_first_error
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_process
 
-WORKER_NICENESS = 5  # Beside a store, which other machines wait for.
+# Other machines wait for a store or registry node, so one on the worker's machine gets the CPU first.
+WORKER_NICENESS = 5
 
 
 NameOption = Annotated[str, typer.Option(help="The node's name in the cluster file: SITE-ROLE-INDEX.")]
@@ -117,8 +118,7 @@ def serve_worker(
     tune_process()
     if core is not None:
         pin_process(core)
-    if home_store is not None:
-        os.nice(WORKER_NICENESS)
+    os.nice(WORKER_NICENESS)
     faulthandler.enable()  # The log then shows where a pipeline function crashed.
     from skyledger.worker.service import run_worker
 
