@@ -1,6 +1,7 @@
 """`skyledger run` with a user's pipeline, and its exit codes."""
 
 import json
+import os
 import signal
 import subprocess
 from pathlib import Path
@@ -98,6 +99,11 @@ def test_timeout_fails_the_run(tmp_path):
     assert not read_report(tmp_path / "output")["published"]
 
 
+def count_lower_priority_processes(session_id: int) -> int:
+    niceness = os.getpriority(os.PRIO_PROCESS, session_id)
+    return sum(os.getpriority(os.PRIO_PROCESS, pid) > niceness for pid in list_session_processes(session_id))
+
+
 @requires_proc
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM], ids=lambda number: number.name)
 def test_signal_leaves_no_process_and_no_node_data(tmp_path, signal_number):
@@ -107,6 +113,7 @@ def test_signal_leaves_no_process_and_no_node_data(tmp_path, signal_number):
         try:
             assert any("fault started" in line for line in runner.stderr), read_report(tmp_path / "output")
             assert len(list_session_processes(runner.pid)) > 20
+            assert count_lower_priority_processes(runner.pid) == 3  # The workers, which have no home store.
             runner.send_signal(signal_number)
             assert "Traceback" not in runner.communicate(timeout=60)[1]
         finally:

@@ -27,7 +27,7 @@ async def record_process(job):
     running_count += 1
     with open("calls", "a") as file:
         print(job.detector, os.getpid(), running_count, file=file)
-    await asyncio.sleep(0.06)
+    await asyncio.sleep(1000 if job.detector == 50 else 0.06)
     running_count -= 1
     return calibrate_image(job)
 """
@@ -40,7 +40,7 @@ def recording_site(install_pipeline, tmp_path, monkeypatch):
 
 
 def grant_detectors(site, detectors, loss_count):
-    site.grant_lease(IMAGE_BLOCK, map(list_detectors(site).index, detectors), loss_count=loss_count)
+    return site.grant_lease(IMAGE_BLOCK, map(list_detectors(site).index, detectors), loss_count=loss_count)
 
 
 def read_calls():
@@ -65,18 +65,19 @@ def test_crash_fails_only_its_own_job(install_pipeline, monkeypatch, batch_funct
     assert site.list_done_jobs() == [detectors.index(2)]
 
 
-def test_slots_share_few_processes_which_exit_afterwards(recording_site, monkeypatch):
+def test_slots_share_one_process_that_streams_results_and_exits_when_idle(recording_site, monkeypatch):
     async def run_lease():
         async with recording_site.start_worker(40):
-            grant_detectors(recording_site, range(100), LOSSES_TO_ISOLATE_LEASE)
+            lease_id = grant_detectors(recording_site, range(100), LOSSES_TO_ISOLATE_LEASE)
+            await wait_until(lambda: len(recording_site.list_done_jobs()) == 99)  # Detector 50 hangs.
+            recording_site.cancel_lease(lease_id)
             await recording_site.wait_until_idle()
             await wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for _, pid, _ in read_calls()), 20)
 
-    monkeypatch.setattr("skyledger.worker.slots.MIN_ISOLATED_CALL_LIMIT", 2)
-    monkeypatch.setattr("skyledger.worker.slots.count_cores", lambda: 1)
+    monkeypatch.setattr("skyledger.worker.processes.isolation.IDLE_CHECK_INTERVAL_S", 0.5)
     uvloop.run(run_lease())
     _, pids, running_counts = zip(*read_calls(), strict=True)
-    assert (len(recording_site.list_done_jobs()), len(set(pids)), max(running_counts)) == (100, 2, 20)
+    assert (len(recording_site.list_done_jobs()), len(set(pids)), max(running_counts)) == (99, 1, 40)
 
 
 def test_other_leases_are_isolated_only_beside_one_that_was_lost_in_isolation(recording_site):

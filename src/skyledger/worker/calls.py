@@ -48,9 +48,10 @@ class JobGroup(StageJobs):
 
     lease: LeaseState
     pipeline: Pipeline
+    has_crashed: bool = False  # A child process crashed during these jobs' last call.
 
     def select_jobs(self, indexes: IntArray) -> "JobGroup":
-        return JobGroup(self.stage, self.batch, indexes, self.lease, self.pipeline)
+        return JobGroup(self.stage, self.batch, indexes, self.lease, self.pipeline, self.has_crashed)
 
 
 ResultsCallback = Callable[["Call", Results], None]
@@ -60,6 +61,7 @@ class Call(ABC):
     """Runs a group in one slot, or in one slot per job if the function is an async generator."""
 
     is_cancellable = True
+    has_crashed = False  # Whether the jobs that `run` returns need a `BisectingCall`.
 
     def __init__(self, group: StageJobs, on_results: ResultsCallback) -> None:
         self.group = group
@@ -76,6 +78,10 @@ class Call(ABC):
     @abstractmethod
     async def run(self) -> list[IntArray]:
         """Pass results to `on_results`, and return the indexes of the jobs to run again, in groups."""
+
+    def list_pending_jobs(self) -> list[IntArray]:
+        pending = self.group.indexes[self._is_pending]
+        return [pending] if len(pending) else []
 
     def _isolate_error(self, error: BaseException) -> list[IntArray]:
         """Bisect a batch that raised. Only a job that raises in a batch of its own gets the error."""
@@ -118,8 +124,7 @@ class FunctionCall(Call):
         except BaseException as error:
             _reraise_interruption(error)
             return self._isolate_error(error)
-        pending = self.group.indexes[self._is_pending]
-        return [pending] if len(pending) else []
+        return self.list_pending_jobs()
 
     async def _run_in_thread(self) -> Results:
         loop = asyncio.get_running_loop()

@@ -4,18 +4,21 @@ import asyncio
 import math
 from collections import deque
 from contextlib import aclosing
+from dataclasses import replace
 from functools import partial
 from typing import Protocol
 
+import numpy as np
+
 from skyledger.pipeline.loader import Pipeline
 from skyledger.pipeline.versions import CodeMismatchError
-from skyledger.system.process import count_cores
 from skyledger.worker.calls import TIME_SLICE_S, Call, FunctionCall, JobGroup
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.outbox import Outbox
-from skyledger.worker.processes.calls import IsolatedCall, ProcessCall
+from skyledger.worker.processes.calls import ProcessCall
 from skyledger.worker.processes.functions import FunctionPool
+from skyledger.worker.processes.isolation import BisectingCall, CallProcess, SharedCall
 from skyledger.worker.results import Results
 
 MAX_CALL_JOBS = 4096
@@ -23,8 +26,7 @@ MAX_CALL_JOBS = 4096
 # together, at intervals of this share of a job's duration.
 REFILL_INTERVAL_SHARE = 0.02
 MAX_REFILL_INTERVAL_S = 0.008
-# The slots of isolated leases share this many child processes, or one per core if that is more.
-MIN_ISOLATED_CALL_LIMIT = 8
+MAX_BISECTING_CALLS = 8  # Each has a process of its own.
 
 
 class SlotListener(Protocol):
@@ -52,47 +54,45 @@ class SlotPool:
         self._functions = FunctionPool()
         self._urgent_queue: deque[JobGroup] = deque()
         self._normal_queue: deque[JobGroup] = deque()
-        self._isolated_queue: deque[JobGroup] = deque()  # Their turn has come, and they await a process.
-        self._isolated_functions = FunctionPool()
-        self._isolated_call_count = 0
-        self._isolated_call_limit = max(MIN_ISOLATED_CALL_LIMIT, count_cores())
+        self._crashed_queue: deque[JobGroup] = deque()
+        self._interrupted_groups: dict[LeaseState, list[JobGroup]] = {}
+        self._bisecting_call_count = 0
+        self._shared_processes: dict[tuple[Pipeline, str], CallProcess] = {}  # By version and stage name.
         self._calls: dict[Call, tuple[LeaseState, asyncio.Task[None]]] = {}
         self._has_changed = asyncio.Event()
         self._last_job_seconds = 0.0
 
     @property
     def queue_length(self) -> int:
-        return len(self._isolated_queue) + len(self._urgent_queue) + len(self._normal_queue)
+        return len(self._crashed_queue) + len(self._urgent_queue) + len(self._normal_queue)
 
     def enqueue_jobs(self, group: JobGroup, *, is_first: bool) -> None:
         queue = self._urgent_queue if group.lease.grant.is_urgent else self._normal_queue
+        if group.has_crashed:
+            queue = self._crashed_queue
         queue.insert(0 if is_first else len(queue), group)
         self._has_changed.set()
 
     def take_queued_jobs(self) -> list[JobGroup]:
-        groups = [*self._isolated_queue, *self._urgent_queue, *self._normal_queue]
-        self._isolated_queue.clear()
+        groups = [*self._crashed_queue, *self._urgent_queue, *self._normal_queue]
+        self._crashed_queue.clear()
         self._urgent_queue.clear()
         self._normal_queue.clear()
         return groups
 
     def drop_cancelled_jobs(self) -> None:
         """Free the slots of cancelled leases. A thread keeps its slot until its function returns."""
-        self._isolated_queue, self._urgent_queue, self._normal_queue = (
+        self._crashed_queue, self._urgent_queue, self._normal_queue = (
             deque(group for group in queue if not group.lease.is_cancelled)
-            for queue in (self._isolated_queue, self._urgent_queue, self._normal_queue)
+            for queue in (self._crashed_queue, self._urgent_queue, self._normal_queue)
         )
-        self._has_changed.set()  # Free slots may have been reserved for an isolated call.
+        self._has_changed.set()  # Free slots may have been reserved for a bisecting call.
         for call, (lease, task) in self._calls.items():
             if lease.is_cancelled and call.is_cancellable and not task.cancelling():
                 task.cancel()
 
     async def run(self) -> None:
-        async with (
-            aclosing(self._functions),
-            aclosing(self._isolated_functions),
-            asyncio.TaskGroup() as tasks,
-        ):
+        async with aclosing(self._functions), asyncio.TaskGroup() as tasks:
             while True:
                 await self._has_changed.wait()
                 await self._outbox.has_capacity.wait()
@@ -100,32 +100,22 @@ class SlotPool:
                 if self._start_calls(tasks):
                     interval_s = REFILL_INTERVAL_SHARE * self._last_job_seconds
                     await asyncio.sleep(min(interval_s, MAX_REFILL_INTERVAL_S))
-                if self._isolated_functions.has_idle_processes and not self._has_isolated_jobs():
-                    tasks.create_task(self._isolated_functions.aclose())
-
-    def _has_isolated_jobs(self) -> bool:
-        queues = (self._isolated_queue, self._urgent_queue, self._normal_queue)
-        return self._isolated_call_count > 0 or any(queue[0].lease.is_isolated for queue in queues if queue)
 
     def _start_calls(self, tasks: asyncio.TaskGroup) -> bool:
         """Fill the free slots, and return whether an async generator was started."""
         has_generator = False
         while self._free_slot_count:
-            queue = self._urgent_queue or self._normal_queue
-            if self._isolated_queue and self._isolated_call_count < self._isolated_call_limit:
-                if not self._start_isolated_call(tasks):
+            if self._crashed_queue and self._bisecting_call_count < MAX_BISECTING_CALLS:
+                if not self._start_bisecting_call(tasks):
                     break
-            elif not queue:
-                break
-            elif queue[0].lease.is_isolated and not queue[0].stage.config.runs_in_child:
-                self._isolated_queue.append(queue.popleft())
-            else:
-                job_count = (
-                    self._free_slot_count if queue[0].is_generator else self._count_slot_jobs(queue[0])
-                )
+            elif queue := self._urgent_queue or self._normal_queue:
+                is_generator = queue[0].is_generator
+                job_count = self._free_slot_count if is_generator else self._count_slot_jobs(queue[0])
                 group = _take_jobs(queue, min(job_count, MAX_CALL_JOBS))
-                self._start_call(tasks, self._create_call(group), group)
-                has_generator |= group.is_generator
+                self._start_call(tasks, self._create_call(group, tasks), group)
+                has_generator |= is_generator
+            else:
+                break
         return has_generator
 
     def _count_slot_jobs(self, group: JobGroup) -> int:
@@ -138,29 +128,34 @@ class SlotPool:
             return 1  # Further jobs would wait inside the call, where a drain cannot give them back.
         return max(1, len(group.indexes) // self._slot_count)
 
-    def _create_call(self, group: JobGroup) -> Call:
+    def _create_call(self, group: JobGroup, tasks: asyncio.TaskGroup) -> Call:
         on_results = partial(self._accept_results, group.lease)
         if group.stage.config.runs_in_child:
             return ProcessCall(group, self._functions, self._outbox, on_results)
-        return FunctionCall(group, self._executor, on_results)
+        if not group.lease.is_isolated:
+            return FunctionCall(group, self._executor, on_results)
+        self._shared_processes = {key: item for key, item in self._shared_processes.items() if item.is_open}
+        if (key := (group.pipeline, group.batch.stage_name)) not in self._shared_processes:
+            self._shared_processes[key] = CallProcess(*key, tasks)
+        return SharedCall(group, self._shared_processes[key], on_results)
 
-    def _start_isolated_call(self, tasks: asyncio.TaskGroup) -> bool:
-        """Return False until enough slots are free: a few processes with small calls would be slow."""
-        group = self._isolated_queue[0]
+    def _start_bisecting_call(self, tasks: asyncio.TaskGroup) -> bool:
+        """Return False until enough slots are free, since each call starts a process."""
+        group = self._crashed_queue[0]
         jobs_per_slot = self._count_slot_jobs(group)
-        max_slot_count = math.ceil(self._slot_count / self._isolated_call_limit)
+        max_slot_count = math.ceil(self._slot_count / MAX_BISECTING_CALLS)
         job_count = min(max_slot_count * jobs_per_slot, len(group.indexes), MAX_CALL_JOBS)
         if (slot_count := math.ceil(job_count / jobs_per_slot)) > self._free_slot_count:
             return False
-        group = _take_jobs(self._isolated_queue, job_count)
-        on_results = partial(self._accept_results, group.lease)
-        call = IsolatedCall(group, slot_count, self._isolated_functions, self._outbox, on_results)
-        self._isolated_call_count += 1
-        self._start_call(tasks, call, group).add_done_callback(self._end_isolated_call)
+        group = _take_jobs(self._crashed_queue, job_count)
+        process = CallProcess(group.pipeline, group.batch.stage_name, tasks)
+        call = BisectingCall(group, slot_count, process, partial(self._accept_results, group.lease))
+        self._bisecting_call_count += 1
+        self._start_call(tasks, call, group).add_done_callback(self._end_bisecting_call)
         return True
 
-    def _end_isolated_call(self, _task: asyncio.Task[None]) -> None:
-        self._isolated_call_count -= 1
+    def _end_bisecting_call(self, _task: asyncio.Task[None]) -> None:
+        self._bisecting_call_count -= 1
         self._has_changed.set()
 
     def _start_call(self, tasks: asyncio.TaskGroup, call: Call, group: JobGroup) -> asyncio.Task[None]:
@@ -174,13 +169,32 @@ class SlotPool:
     async def _run_call(self, call: Call, group: JobGroup) -> None:
         try:
             for indexes in reversed(await call.run()):
-                self._listener.enqueue_jobs(group.select_jobs(indexes), is_first=True)
+                unfinished = replace(group, indexes=indexes, has_crashed=call.has_crashed)
+                if call.has_crashed and not group.has_crashed:
+                    self._collect_interrupted_jobs(unfinished)
+                else:
+                    self._listener.enqueue_jobs(unfinished, is_first=True)
         except CodeMismatchError:
             self._listener.reject_pipeline(group.pipeline)
-            self._listener.return_jobs(group)
+            self._return_pending_jobs(call, group)
         except OSError as error:
             self._faults.suspend_worker(f"cannot start a job under TMPDIR: {error}")
-            self._listener.return_jobs(group)
+            self._return_pending_jobs(call, group)
+
+    def _return_pending_jobs(self, call: Call, group: JobGroup) -> None:
+        for indexes in call.list_pending_jobs():
+            self._listener.return_jobs(group.select_jobs(indexes))
+
+    def _collect_interrupted_jobs(self, group: JobGroup) -> None:
+        """Merge a lease's calls that one crash ends together, or each would start its own process."""
+
+        def enqueue_merged_jobs() -> None:
+            indexes = np.concatenate([item.indexes for item in self._interrupted_groups.pop(group.lease)])
+            self._listener.enqueue_jobs(group.select_jobs(indexes), is_first=True)
+
+        if group.lease not in self._interrupted_groups:
+            asyncio.get_running_loop().call_soon(enqueue_merged_jobs)
+        self._interrupted_groups.setdefault(group.lease, []).append(group)
 
     def _accept_results(self, lease: LeaseState, call: Call, results: Results) -> None:
         if lease.is_cancelled:

@@ -1,15 +1,14 @@
-"""Calls that run in a child process."""
+"""A slot's call of a stage that runs in a child process."""
 
 import asyncio
 
 from skyledger.pipeline import ExcludeJob
-from skyledger.pipeline.loader import CommandStage, FunctionStage
+from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.worker.calls import Call, JobGroup, ResultsCallback
 from skyledger.worker.failures import ProcessError
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.processes.commands import run_command
-from skyledger.worker.processes.function_server import SlotsReply, SlotsRequest
 from skyledger.worker.processes.functions import FunctionPool
 
 
@@ -28,17 +27,18 @@ class ProcessCall(Call):
         """Raises `CodeMismatchError` or `OSError` for a fault of this worker, which uses no attempt."""
         await self._verify_code()
         try:
-            return await self._run_process()
+            await self._run_process()
         except (ProcessError, ExcludeJob) as error:
             await self._verify_code()
             return self._isolate_error(error)
+        return []
 
-    async def _run_process(self) -> list[IntArray]:
+    async def _run_process(self) -> None:
         stage, batch = self.group.stage, self.group.batch.select_jobs(self.group.indexes)
         async with (
             run_command(stage, batch)
             if isinstance(stage, CommandStage)
-            else self._functions.run_function(batch.stage_name, stage, batch)
+            else self._functions.run_function(stage, batch)
         ) as read_results:
             await self._verify_code()
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
@@ -46,35 +46,6 @@ class ProcessCall(Call):
                 results = await asyncio.to_thread(read_results)
                 results.indexes = self.group.indexes[results.indexes]
                 self._emit_prefix(results)
-        return []
 
     async def _verify_code(self) -> None:
         await asyncio.to_thread(self._code.verify_digest)
-
-
-class IsolatedCall(ProcessCall):
-    """Runs a function without `timeout_s` in `slot_count` slots of one child process. A crash is bisected."""
-
-    def __init__(
-        self,
-        group: JobGroup,
-        slot_count: int,
-        functions: FunctionPool,
-        outbox: Outbox,
-        on_results: ResultsCallback,
-    ) -> None:
-        super().__init__(group, functions, outbox, on_results)
-        self.slot_count = slot_count
-
-    async def _run_process(self) -> list[IntArray]:
-        stage, indexes = self.group.stage, self.group.indexes
-        assert isinstance(stage, FunctionStage)
-        request = SlotsRequest(self.group.batch.select_jobs(indexes), self.slot_count)
-        async with self._functions.run_function(request.batch.stage_name, stage, request) as read_reply:
-            await self._verify_code()
-            async with self._outbox.reserve_capacity():
-                reply: SlotsReply = await asyncio.to_thread(read_reply)
-                for results in reply.results:
-                    results.indexes = indexes[results.indexes]
-                    self._on_results(self, results)
-        return [indexes[rows] for rows in reply.unfinished]

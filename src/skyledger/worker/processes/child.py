@@ -80,6 +80,24 @@ async def open_child(max_file_bytes: int, descriptors: Sequence[int] = ()) -> As
         yield ChildProcess(directory, log, reader, writer)
 
 
+@contextlib.asynccontextmanager
+async def open_server(module: str, max_file_bytes: int) -> AsyncIterator[tuple[ChildProcess, socket.socket]]:
+    """Run `main` of `module` in a child. Its `sys.argv[1]` is the other end of the yielded socket."""
+    async with contextlib.AsyncExitStack() as stack:
+        channel, child_channel = map(stack.enter_context, socket.socketpair())
+        channel.setblocking(False)
+        descriptor = child_channel.fileno()
+        child = await stack.enter_async_context(open_child(max_file_bytes, [descriptor]))
+        child_channel.close()
+        # The child has the worker's `sys.path`, so it imports the files whose digest the worker verifies.
+        script = f"import sys; sys.path[:] = sys.argv[2:]; from {module} import main; main()"
+        import_paths = map(os.path.abspath, sys.path)
+        child.start_program(
+            [sys.executable, "-u", "-X", "faulthandler", "-c", script, str(descriptor), *import_paths]
+        )
+        yield child, channel
+
+
 async def _stop_supervisor(
     process: subprocess.Popen[bytes], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
 ) -> None:

@@ -1,8 +1,7 @@
 """The main loop of a child process that calls one stage's function for its worker.
 
 Requests and replies are pickled into the process's private directory. One byte on a socket announces each.
-The first request is the stage's name, its configuration and the worker's working directory. Each later one is
-a batch if the stage has `timeout_s`, and otherwise a `SlotsRequest`.
+The first request is the stage's name and configuration, and each later one is a batch.
 """
 
 import asyncio
@@ -11,16 +10,12 @@ import pickle
 import shutil
 import sys
 import traceback
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
-from skyledger.plan.arrays import IntArray
-from skyledger.worker.calls import FunctionCall, StageJobs
 from skyledger.worker.failures import ProcessError, format_failure
 from skyledger.worker.results import ResultConverter, Results
 
@@ -28,60 +23,26 @@ REQUEST_NAME = "request.pickle"
 REPLY_NAME = "reply.pickle"
 
 
-class SlotsRequest(NamedTuple):
-    batch: ImageBatch | PatchBatch
-    slot_count: int
-
-
-class SlotsReply(NamedTuple):
-    results: list[Results]
-    unfinished: list[IntArray]  # Indexes in the batch, in the groups in which to run them again.
-
-
 def main() -> None:
     channel, scratch_directory, pid = int(sys.argv[1]), Path.cwd(), os.getpid()
     os.set_inheritable(channel, False)
     request_path = scratch_directory.with_name(REQUEST_NAME)
     os.read(channel, 1)
-    name, config, worker_directory = pickle.loads(request_path.read_bytes())
-    if not config.runs_in_child:
-        os.chdir(worker_directory)  # Relative paths mean the same as in the worker's own process.
-    stage = load_function(name, config)
+    stage = load_function(*pickle.loads(request_path.read_bytes()))
     os.write(channel, b"\n")
     with asyncio.Runner() as runner:
         while os.read(channel, 1):
-            request = pickle.loads(request_path.read_bytes())
-            reply = (
-                _call_function(stage, request, runner)
-                if config.runs_in_child
-                else runner.run(_run_slots(stage, *request))
-            )
+            batch = pickle.loads(request_path.read_bytes())
+            reply = _call_function(stage, batch, runner)
             if os.getpid() != pid:  # The function forked, and returned in both processes.
                 os._exit(0)
             with scratch_directory.with_name(REPLY_NAME).open("wb") as file:
                 pickle.dump(reply, file)
-            del request, reply
-            if config.runs_in_child:
-                shutil.rmtree(scratch_directory, ignore_errors=True)
-                scratch_directory.mkdir(exist_ok=True)
-                os.chdir(scratch_directory)
+            del batch, reply
+            shutil.rmtree(scratch_directory, ignore_errors=True)
+            scratch_directory.mkdir(exist_ok=True)
+            os.chdir(scratch_directory)
             os.write(channel, b"\n")
-
-
-async def _run_slots(stage: FunctionStage, batch: ImageBatch | PatchBatch, slot_count: int) -> SlotsReply:
-    """Make the concurrent calls that `slot_count` slots would make in the worker's own process."""
-    jobs = StageJobs(stage, batch, np.arange(len(batch)))
-    results: list[Results] = []
-    with ThreadPoolExecutor(slot_count, thread_name_prefix="slot") as executor:
-        calls = [
-            FunctionCall(StageJobs(stage, batch, indexes), executor, lambda _, item: results.append(item))
-            for indexes in np.array_split(jobs.indexes, 1 if jobs.is_generator else slot_count)
-        ]
-        remainders = await asyncio.gather(*(call.run() for call in calls))
-    unfinished = [indexes for groups in remainders for indexes in groups]
-    if unfinished and not stage.config.is_batch:  # Only the halves of a batch that raised must stay apart.
-        unfinished = [np.concatenate(unfinished)]
-    return SlotsReply(results, unfinished)
 
 
 def _call_function(

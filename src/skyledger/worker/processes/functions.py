@@ -1,25 +1,20 @@
-"""Calls functions in child processes that are reused until they crash or time out."""
+"""Calls functions that have a timeout, in child processes that are reused until they crash or time out."""
 
 import asyncio
-import os
 import pickle
 import socket
-import sys
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
-from typing import Any
 
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import FunctionStage
 from skyledger.worker.failures import ProcessError
 from skyledger.worker.processes import function_server
-from skyledger.worker.processes.child import ChildProcess, describe_exit, open_child
+from skyledger.worker.processes.child import ChildProcess, describe_exit, open_server
 from skyledger.worker.results import Results
 
 IMPORT_TIMEOUT_S = 600.0
-# The child has the worker's `sys.path`, so it imports the files whose digest the worker verifies.
-_BOOTSTRAP = f"import sys; sys.path[:] = sys.argv[2:]; from {function_server.__name__} import main; main()"
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -56,11 +51,11 @@ class _FunctionProcess:
             await _cancel_task(reply_task)
         raise child.build_error(f"{config.function or config.batch_function} {event}", child.log.take_text())
 
-    def read_reply(self, log: str) -> Results | function_server.SlotsReply:
+    def read_results(self, log: str) -> Results:
         """Blocks. Raises the function's `ExcludeJob`, or a `ProcessError` for any other exception."""
         path = self.child.directory / function_server.REPLY_NAME
         with path.open("rb") as file:
-            reply: Results | function_server.SlotsReply | Exception = pickle.load(file)
+            reply: Results | Exception = pickle.load(file)
         path.unlink()
         if isinstance(reply, ProcessError) or (isinstance(reply, Results) and reply.failures):
             reply.log = log
@@ -70,29 +65,23 @@ class _FunctionProcess:
 
 
 class FunctionPool:
-    """Holds at most one process per concurrent call, since a call replaces an idle one of another stage."""
+    """Holds at most one process for each slot, because a call replaces an idle process of another stage."""
 
     def __init__(self) -> None:
         self._idle_processes: list[_FunctionProcess] = []
 
-    @property
-    def has_idle_processes(self) -> bool:
-        return bool(self._idle_processes)
-
     @asynccontextmanager
     async def run_function(
-        self, name: str, stage: FunctionStage, request: ImageBatch | PatchBatch | function_server.SlotsRequest
-    ) -> AsyncIterator[Callable[[], Any]]:
-        """Yield a blocking function that reads the reply: `Results` for a batch, or a `SlotsReply`."""
+        self, stage: FunctionStage, batch: ImageBatch | PatchBatch
+    ) -> AsyncIterator[Callable[[], Results]]:
+        """Run `batch` in one call, and yield a blocking function that reads its results."""
         if (process := await self._take_idle_process(stage)) is None:
             process = await _start_process(stage)
-            await process.send_request(
-                (name, stage.config, os.getcwd()), IMPORT_TIMEOUT_S, "IMPORT_TIMEOUT_S"
-            )
-        await process.send_request(request, stage.config.timeout_s, "timeout_s")
+            await process.send_request((batch.stage_name, stage.config), IMPORT_TIMEOUT_S, "IMPORT_TIMEOUT_S")
+        await process.send_request(batch, stage.config.timeout_s, "timeout_s")
         log = process.child.log.take_text()
         try:
-            yield lambda: process.read_reply(log)
+            yield lambda: process.read_results(log)
         except asyncio.CancelledError:  # A thread may still be reading the reply.
             await process.resources.aclose()
             raise
@@ -100,9 +89,7 @@ class FunctionPool:
             self._idle_processes.append(process)
 
     async def aclose(self) -> None:
-        """End the idle processes. The pool remains usable."""
-        processes, self._idle_processes = self._idle_processes, []
-        await asyncio.gather(*(process.resources.aclose() for process in processes))
+        await asyncio.gather(*(process.resources.aclose() for process in self._idle_processes))
 
     async def _take_idle_process(self, stage: FunctionStage) -> _FunctionProcess | None:
         for process in reversed(self._idle_processes):
@@ -116,15 +103,8 @@ class FunctionPool:
 
 async def _start_process(stage: FunctionStage) -> _FunctionProcess:
     async with AsyncExitStack() as stack:
-        channel, child_channel = map(stack.enter_context, socket.socketpair())
-        channel.setblocking(False)
-        descriptor = child_channel.fileno()
-        child = await stack.enter_async_context(open_child(stage.config.max_file_bytes, [descriptor]))
-        child_channel.close()
-        import_paths = map(os.path.abspath, sys.path)
-        child.start_program(
-            [sys.executable, "-u", "-X", "faulthandler", "-c", _BOOTSTRAP, str(descriptor), *import_paths]
-        )
+        server = open_server(function_server.__name__, stage.config.max_file_bytes)
+        child, channel = await stack.enter_async_context(server)
         exit_task = asyncio.create_task(child.wait_for_exit())
         stack.push_async_callback(_cancel_task, exit_task)
         return _FunctionProcess(stage, child, channel, exit_task, stack.pop_all())
