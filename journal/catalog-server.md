@@ -22,8 +22,8 @@ on `SO_REUSEPORT` sockets scale, at the price of a divided cache.
 
 **A silent site cost a timeout for each store.** The store client learns about stores one by one, and probes them again
 with a caller's request. The server now polls each site's registry nodes in the background, and skips the stores of a
-site whose nodes are all silent. Requests that are in flight when a site fails still wait, for up to 4.6 s. Hedged reads
-would shorten that, and were not tried.
+site whose nodes are all silent. Requests that were in flight when a site failed still waited, for up to 4.6 s, until
+reads were [hedged](#a-new-server-and-a-site-that-fails-under-load).
 
 **Then the link was the limit.** A block is at two of three sites, so about a third of the reads are remote even without
 a fault, and 1 Gbit/s carries 280 whole leaves a second. Rows are sorted by `_healpix_29`, so a row group is a compact
@@ -44,3 +44,46 @@ and decoding its 36,922 records 236 ms and 40 MB.
 
 **VOTable version.** Simple Cone Search 1.03 names VOTable 1.0 and 1.1. With 1.1, astropy read a null integer as 0, which
 is a wrong answer. Replies use 1.3, as does the example in the standard's third erratum.
+
+## A new server, and a site that fails under load
+
+A new server's first 10,000 cones had a p99 of 1.25 to 2.4 s. Timing every dial, RPC and manifest load showed that nearly
+all slow cones began in the first second, or within a second of the failure:
+
+- **Handshakes.** A cold cone reads a manifest, a footer and a row group in sequence. Remote reads rotated over eight
+  lanes, so each of the three opened a connection, and took 0.53 s instead of 0.17 s.
+- **Timeouts.** All readers soon waited 2 s for a paused store, and some then waited for a second one.
+- **Misses.** Each remote read first asked the three local stores. These were 55% of all read requests.
+
+Imports and manifest decoding were wrong guesses: they are unchanged in the last row below. The options were:
+
+- **Holder first.** Start at a site that the ledger lists for the block.
+- **Lanes by load.** Open another lane to a store only beyond 2 MiB in flight.
+- **Pings.** Connect to every store at the start, and ping it before the idle timeout.
+- **Hedging.** Repeat a read at another holder when its site has completed none for 0.25 s, and send new reads there.
+
+The table has the p99 in seconds of three alternating runs at half size: 100 readers, two processes, 64 MiB of cache and
+5,000 cones, with the failure after 2.5 s. Everything ran on six cores of a shared machine with a load of up to 51.
+
+| Design | No fault | Own site fails | Another site fails | Own site down | Another site down |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1.36, 1.37, 1.37 | 2.42, 2.37, 2.44 | 2.35, 2.38, 2.31 | 1.46, 1.42, 1.29 | 1.27, 1.42, 1.21 |
+| Only holder first | 1.25, 1.32, 1.22 | 2.21, 2.20, 2.24 | | | |
+| Only lanes by load | 1.26, 1.03, 1.14 | | | | |
+| Only pings | 1.17, 1.44, 1.46 | | | | |
+| Holder first and hedging | | 1.16, 1.24, 1.10 | | | |
+| **All four** | 0.78, 0.76, 0.76 | 0.80, 0.75, 0.73 | 0.79, 0.78, 0.75 | 0.74, **1.14**, 0.75 | 0.78, 0.78, 0.71 |
+
+Pings alone gain nothing, because they open one lane of the eight. When the server's own site fails, the maximum fell
+from 4.76 to 1.06 s. Without a fault, throughput rose from 275-312 to 329-345 cones a second.
+
+The run with 1.14 s had its slow cones well after the start, and its cause was not found. That version could hedge at a
+site known to be down, which only repeated the read at the other holder. Three runs without that had 0.74, 0.71 and 0.77 s.
+
+**The hedge delay counts a site's silence, not a read's age.** Otherwise a congested link would double the load. The
+losing read is cancelled, unless it is the site's last: that one detects the recovery, or reaches the timeout that marks
+a store as down.
+
+**Costs.** With the own site down, where there are no misses to save, a cone's CPU time rose from 4.7-5.3 to 5.4-5.6 ms.
+Without a fault, the median rose from 0.16-0.20 to 0.21-0.23 s. Over 600 connections, each took 41 kB, 7 ms of CPU time
+to open and 0.14 ms to ping. For 1,200 stores that is an estimated 50 MB and 9 s in each process, spent in the background.
