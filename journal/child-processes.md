@@ -24,7 +24,7 @@ worker survives.
 | Command, one short run | 48 ms | 7.5 ms |
 
 Isolation costs about 200 times the plain path, so functions get it only with `timeout_s`. A plain function that
-crashes still ends its worker. The child's import has its own timeout, so that a slow import does not fail a short job.
+crashes [ends two workers](worker-crashes.md). The child's import has its own timeout, so that a slow import does not fail a short job.
 
 ## Memory
 

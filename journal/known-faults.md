@@ -14,7 +14,7 @@ Names omit `test_`. Those with no directory, or marked new, are in `tests/*/test
 | | Fault | Test | Finding |
 | --- | --- | --- | --- |
 | 1 | A stack succeeds although some reads were refused | `refused_reads_leave_no_hole_in_a_stack_and_use_no_attempt` | Passed |
-| 2 | One bad job stops the others in its batch | worker: `bad_jobs_leave_their_neighbours_done`, `batch_that_crashes_is_bisected`; new: `a_job_that_crashes_its_worker_runs_out_of_attempts` | **Failed** without `timeout_s`: a job crashed workers without limit, and was never listed as failed. Now bounded and reported |
+| 2 | One bad job stops the others in its batch | worker: `bad_jobs_leave_their_neighbours_done`, `batch_that_crashes_is_bisected`; new: `a_job_that_crashes_its_worker_runs_out_of_attempts` | **Failed** without `timeout_s`: a job crashed workers without limit, and was never listed as failed. Now [only that job fails](worker-crashes.md) |
 | 3 | Scheduling slows as results accumulate | `cost_per_shard_is_independent_of_plan_size_and_progress` | Passed: 2,363 Python trace events per shard at 1% and at 99% of 1,000 shards |
 | 4 | Dependency tracking is quadratic | The same | Passed: 2,346 events with 20 shards |
 | 5 | A long job is mistaken for a dead one | `a_long_job_keeps_its_lease_across_a_failover` | Passed |
@@ -53,13 +53,13 @@ Names omit `test_`. Those with no directory, or marked new, are in `tests/*/test
   The cost is that idle workers may repeat jobs while all of a site's stores are full.
   With real processes and a site's stores full for 20 s, `status` named the worker and the error, and the run published.
 - **Every third loss of a worker uses an attempt** (`registry/scheduling/losses.py`). Counting each loss would let
-  preemption exhaust long jobs. Moving suspect jobs into child processes automatically was rejected, because generators
-  cannot run there and a worker may have thousands of slots.
+  preemption exhaust long jobs. Moving suspect jobs into child processes was rejected at first, because generators
+  could not run there and a worker may have thousands of slots. It was [built later](worker-crashes.md).
 - **The site's state keeps each stage's latest job duration.** A new leader uses it only to find stragglers.
 
 ## What remains
 
-- Without `timeout_s`, a crashing job can exhaust the jobs that share its leases. Loss counts restart at a failover.
+- A job that ends its worker even from a child process can exhaust the jobs that share its leases. Loss counts restart at a failover.
 - A hung job gets no copy if its site has never finished a job of that stage. Only `timeout_s` or an operator ends it.
 - A sealed block that gets no receipt shows what it waits for, but not for how long or why.
 - The test of kinds 3, 4 and 10 covers the state machines and the scheduler, not the leader's periodic duties or stores.

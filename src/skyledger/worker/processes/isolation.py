@@ -94,7 +94,8 @@ class CallProcess:
         # After a broken connection, the exit code gives the cause.
         with contextlib.closing(writer), contextlib.suppress(ConnectionError, EOFError):
             writer.write(encode_message((self._stage_name, self._config, os.getcwd())))
-            await asyncio.wait_for(read_message(reader), IMPORT_TIMEOUT_S)
+            async with asyncio.timeout(IMPORT_TIMEOUT_S):  # `wait_for` can swallow a cancellation.
+                await read_message(reader)
             await asyncio.to_thread(self._code.verify_digest)
             tasks.create_task(self._send_requests(writer))
             while True:
