@@ -87,3 +87,19 @@ a store as down.
 **Costs.** With the own site down, where there are no misses to save, a cone's CPU time rose from 4.7-5.3 to 5.4-5.6 ms.
 Without a fault, the median rose from 0.16-0.20 to 0.21-0.23 s. Over 600 connections, each took 41 kB, 7 ms of CPU time
 to open and 0.14 ms to ping. For 1,200 stores that is an estimated 50 MB and 9 s in each process, spent in the background.
+
+### Hedges built a backlog on the slower link
+
+Cancelling a read frees only the caller: the store still sends its reply. When both links needed more than 0.25 s per read,
+every read went to both sites at the pace of the faster link, so the slower link's queue grew for as long as a download lasted.
+A read is now hedged only at a site that is not silent. If all holders are, it starts at the one that was heard last.
+
+In virtual time, with 100 reads of 50 kB over links of 100 and 30 kB/s:
+
+| Readers | Requests on the slower link, before | After | Replies still queued at the end, before | After |
+| ---: | ---: | ---: | ---: | ---: |
+| 1 | 100 | 50 | 43 | At most 1 |
+| 4 | 100 | 29 to 32 | 70 | At most 2 |
+
+The cost: a read that starts at the slower site can wait longer for its hedge. With one reader and that site listed first,
+the reads and their 0.3 s pauses took 108 s instead of 95 s. The other three cases took as long as before.

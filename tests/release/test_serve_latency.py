@@ -111,6 +111,23 @@ async def test_congested_link_causes_no_duplicate_reads():
     assert served.request_counts == {"westhaven": 100}
 
 
+@pytest.mark.parametrize("holders", [("westhaven", "northmoor"), ("northmoor", "westhaven")])
+@pytest.mark.parametrize("reader_count", [1, 4])
+@simulate_test
+async def test_hedges_build_no_backlog_on_a_slower_link(holders, reader_count):
+    async def download_file():
+        for _ in range(100 // reader_count):
+            await served.measure_read()
+            await asyncio.sleep(0.3)
+
+    served = await serve_file(holders, size=50_000)
+    served.cluster.fabric.set_bandwidth("lyra", "westhaven", 100_000)
+    served.cluster.fabric.set_bandwidth("lyra", "northmoor", 30_000)
+    duration_s, _ = await measure_duration(asyncio.gather(*(download_file() for _ in range(reader_count))))
+    backlog_count = served.request_counts["northmoor"] - duration_s * 30_000 / served.file.size
+    assert backlog_count <= reader_count
+
+
 @simulate_test
 async def test_slow_read_is_not_hedged_at_an_avoided_site():
     served = await serve_file(SITES[:2], size=MEGABYTE)

@@ -22,8 +22,8 @@ class _SiteReads:
         self._silent_since = 0.0
 
     def get_remaining_delay(self) -> float:
-        """Return the seconds until the site counts as silent, or 0 if it does."""
-        return max(0, self._silent_since + HEDGE_DELAY_S - get_time()) if self._tasks else HEDGE_DELAY_S
+        """Return the seconds until the site counts as silent. The result is negative once it does."""
+        return self._silent_since + HEDGE_DELAY_S - get_time() if self._tasks else HEDGE_DELAY_S
 
     def start_read(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
         if not self._tasks:
@@ -54,26 +54,26 @@ class HedgedReader:
     ) -> ResultT:
         """`read` takes the site to try first. It must fall back to the others, because its error is final."""
         attempts: dict[asyncio.Task[ResultT], _SiteReads] = {}
+        untried_sites = [site for site in sites if site != self._peers.avoided_site] or [self._peers.site]
         try:
-            for site in self._order_sites(sites):
-                reads = self._reads[site]
-                attempts[reads.start_read(read(site))] = reads
-                while delay_s := reads.get_remaining_delay():
-                    done, _ = await asyncio.wait(
-                        attempts, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED
-                    )
-                    if done:
-                        return done.pop().result()
-            done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
-            return done.pop().result()
+            while True:
+                delay_s = max((reads.get_remaining_delay() for reads in attempts.values()), default=0)
+                if delay_s <= 0 and untried_sites:
+                    site = min(untried_sites, key=self._rank_site)
+                    reads = self._reads[site]
+                    # Stores also answer cancelled reads, so hedges at a silent site would build a backlog.
+                    if not attempts or reads.get_remaining_delay() > 0:
+                        untried_sites.remove(site)
+                        attempts[reads.start_read(read(site))] = reads
+                        continue
+                timeout_s = delay_s if delay_s > 0 else HEDGE_DELAY_S
+                done, _ = await asyncio.wait(attempts, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                if done:
+                    return done.pop().result()
         finally:
             for task, reads in attempts.items():
                 reads.abandon_read(task)
 
-    def _order_sites(self, sites: Sequence[str]) -> list[str]:
-        """Prefer a site that is not silent, and then this one."""
-        own_site = self._peers.site
-        return sorted(
-            [site for site in sites if site != self._peers.avoided_site] or [own_site],
-            key=lambda site: (not self._reads[site].get_remaining_delay(), site != own_site),
-        )
+    def _rank_site(self, site: str) -> tuple[float, bool]:
+        """Prefer the site that has been silent for the shortest time, if at all, and then this one."""
+        return max(0, -self._reads[site].get_remaining_delay()), site != self._peers.site
