@@ -33,6 +33,12 @@ def test_numeric_options_reject_values_outside_their_range(run_command):
     assert checked_count >= 18
 
 
+@pytest.mark.parametrize(("timeout_s", "exit_code"), [(0, 0), (1e6, 0), (2**31 / 1000, 2)])
+def test_stop_timeout_must_fit_a_socket_timeout(run_command, tmp_path, timeout_s, exit_code):
+    result = run_command("cluster", "down", f"--cluster={tmp_path}/cluster.toml", f"--timeout={timeout_s}")
+    assert result.exit_code == exit_code
+
+
 def test_help_lists_all_commands(run_command):
     for key in COMMANDS:
         *group, command = key.split()

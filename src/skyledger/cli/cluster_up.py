@@ -16,7 +16,13 @@ from skyledger.cli.common import (
 )
 from skyledger.config.cluster import load_cluster
 from skyledger.deploy.assignment import list_commands, select_hosts
-from skyledger.deploy.control import ControlRequest, SupervisorStatus, call_supervisor, start_supervisor
+from skyledger.deploy.control import (
+    MAX_STOP_TIMEOUT_S,
+    ControlRequest,
+    SupervisorStatus,
+    call_supervisor,
+    start_supervisor,
+)
 from skyledger.deploy.supervisor import DEFAULT_STOP_TIMEOUT_S, Supervisor
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials
@@ -72,7 +78,10 @@ def start_machine(
 def stop_machine(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     timeout_s: Annotated[
-        float, create_duration_option("--timeout", "Seconds for workers to finish running jobs.")
+        float,
+        create_duration_option(
+            "--timeout", "Seconds for workers to finish running jobs.", max_s=MAX_STOP_TIMEOUT_S
+        ),
     ] = DEFAULT_STOP_TIMEOUT_S,
     as_json: JsonOption = False,
 ) -> None:

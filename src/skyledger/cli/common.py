@@ -49,9 +49,11 @@ HostOption = Annotated[str, typer.Option(help="Address to listen on. There is no
 PortOption = Annotated[int, typer.Option(min=0, max=65535, help="Port to listen on; 0 selects a free one.")]
 
 
-def create_duration_option(name: str, description: str, *, min_s: float = 0) -> Any:
+def create_duration_option(
+    name: str, description: str, *, min_s: float = 0, max_s: float = MAX_DURATION_S
+) -> Any:
     """Return an option in seconds. A range alone would accept NaN, for which every comparison is false."""
-    return typer.Option(name, min=min_s, max=MAX_DURATION_S, callback=_reject_nan, help=description)
+    return typer.Option(name, min=min_s, max=max_s, callback=_reject_nan, help=description)
 
 
 def _reject_nan(value: float | None) -> float | None:

@@ -20,6 +20,7 @@ from skyledger.deploy.processes import SKYLEDGER_COMMAND, read_log_tail
 from skyledger.system.errors import SkyledgerError
 
 REPLY_TIMEOUT_S = 60.0
+MAX_STOP_TIMEOUT_S = 1_000_000  # A socket's timeout overflows at 2**31 ms.
 START_POLL_INTERVAL_S = 0.05
 
 _PEER_CREDENTIALS = struct.Struct("iII")  # pid, uid, gid
