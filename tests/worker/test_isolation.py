@@ -7,7 +7,10 @@ import pytest
 import uvloop
 
 from skyledger.protocol.work import LOSSES_TO_ISOLATE_LEASE, LOSSES_TO_ISOLATE_WORKER
-from tests.worker.site import IMAGE_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
+from skyledger.worker.processes import isolation
+from skyledger.worker.processes.call_server import encode_message
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
+from tests.worker.test_inputs import compute_expected_inputs, join_images
 
 FUNCTIONS = """
 import asyncio, ctypes, os
@@ -30,6 +33,12 @@ async def record_process(job):
     await asyncio.sleep(1000 if job.detector == 50 else 0.06)
     running_count -= 1
     return calibrate_image(job)
+
+async def wait_for_resume(job):
+    open("started", "w").close()
+    while not os.path.exists("resume"):
+        await asyncio.sleep(0.01)
+    return patch(job)
 """
 
 
@@ -95,3 +104,35 @@ def test_other_leases_are_isolated_only_beside_one_that_was_lost_in_isolation(re
         1: False,
         2: True,
     }
+
+
+def test_inputs_fetched_before_isolation_are_not_copied_into_calls(install_pipeline, tmp_path, monkeypatch):
+    async def run_leases():
+        async with site.start_worker(1):
+            await site.run_block(IMAGE_BLOCK)
+            site.grant_lease(PATCH_BLOCK, range(1, site.plan.graph.patch_job_count))
+            await wait_until(Path("started").exists)
+            read_count = len(site.reads)
+            site.grant_lease(PATCH_BLOCK, [0], loss_count=LOSSES_TO_ISOLATE_WORKER)
+            await wait_until(lambda: len(site.reads) > read_count)
+            Path("resume").touch()
+            await site.wait_until_idle()
+
+    def record_message(value):
+        messages.append(message := encode_message(value))
+        return message
+
+    messages = []
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(isolation, "encode_message", record_message)
+    site = install_pipeline(
+        FUNCTIONS,
+        image={"function": f"{PIPELINE_MODULE}:calibrate_image"},
+        patch={"function": f"{PIPELINE_MODULE}:wait_for_resume"},
+    )
+    uvloop.run(run_leases())
+    site.seal_block(PATCH_BLOCK)
+    expected = compute_expected_inputs(site)
+    assert site.read_outputs(PATCH_BLOCK, "coadd") == join_images(expected)
+    assert len(messages) > 2  # The stage, job 0, and the rest of the first lease.
+    assert not any(expected[1][0]["image"] in message for message in messages)

@@ -6,6 +6,8 @@ network and cannot fail, in a thread or on the event loop.
 
 import mmap
 import os
+import tempfile
+import threading
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -21,6 +23,7 @@ from skyledger.plan.arrays import IntArray
 
 MAX_BATCH_INPUTS = 4096
 MAX_BATCH_BYTES = 16 << 20
+SPOOL_PREFIX = "skyledger-inputs-"
 
 
 class Spool:
@@ -40,6 +43,13 @@ def _open_spool(path: str) -> Spool:
         return Spool(file.fileno())
 
 
+def _write_spool(data: bytearray) -> Spool:
+    with tempfile.TemporaryFile(prefix=SPOOL_PREFIX) as file:
+        file.write(data)
+        file.flush()
+        return Spool(file.fileno())
+
+
 class InputColumn:
     """One output of many images. Image `i` has value `value_indexes[i]` of those that `offsets` delimit."""
 
@@ -50,9 +60,15 @@ class InputColumn:
         self._buffer = data.mapping if isinstance(data, Spool) else data
         self._values = build_binary_array(self._buffer, offsets)
         self.sizes = np.diff(offsets)[value_indexes]
+        self._pickled_data = data
+        self._spool_lock = threading.Lock()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return InputColumn, (self._data, self._offsets, self._value_indexes)
+        """Spool resident data once, or each call in a child process would get a copy. Raises `OSError`."""
+        with self._spool_lock:
+            if isinstance(self._pickled_data, bytearray) and self._pickled_data:
+                self._pickled_data = _write_spool(self._pickled_data)
+        return InputColumn, (self._pickled_data, self._offsets, self._value_indexes)
 
     def read_value(self, image: int) -> bytes:
         value = bytes(self._view_value(image))

@@ -16,7 +16,7 @@ from skyledger.formats.columns import build_binary_array, convert_to_arrow, get_
 from skyledger.formats.digests import hash_ranges
 from skyledger.formats.manifest import OutputColumns
 from skyledger.net.rpc import RpcError
-from skyledger.pipeline.inputs import InputColumn, Spool
+from skyledger.pipeline.inputs import SPOOL_PREFIX, InputColumn, Spool
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
 from skyledger.store.client import StoreClient
@@ -74,7 +74,7 @@ class InputFetcher:
         size = int(offsets[-1])
         resident_bytes = self._fetching_bytes + sum(self._resident_sizes.values())
         if size and (must_spool or resident_bytes + size > MAX_RESIDENT_BYTES):
-            with tempfile.TemporaryFile(prefix="skyledger-inputs-") as file:
+            with tempfile.TemporaryFile(prefix=SPOOL_PREFIX) as file:
                 await self._copy_chunks(packs, locations, chunks, file.write)
                 file.flush()
                 return InputColumn(Spool(file.fileno()), offsets, value_indexes)
