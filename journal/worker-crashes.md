@@ -53,3 +53,11 @@ and imports the pipeline. Preemption is the common case, and `timeout_s` avoids 
 
 One of the 44 exits was a bug: a task continued after its cancellation. The likely cause was `asyncio.wait_for`, which in
 Python 3.11 drops a cancellation that coincides with its result. `asyncio.timeout` replaced it.
+
+## Found in review
+
+- **Each call copied its lease's inputs.** A lease that became isolated after fetching still had its inputs in memory, and
+  every call pickled all of them: up to 1 GiB for each slot, in a worker whose jobs may have been lost for their memory use.
+  The first pickle now spools the column. Pickling 64 MiB for 32 calls gave 2.1 GB in 4.5 s, and now gives 9 kB in 0.17 s.
+- **An import that hung only in the child used no attempt.** `TimeoutError` is an `OSError`, so the worker blamed `TMPDIR`
+  and returned the jobs, however often that happened. It now fails the attempt, as it does with `timeout_s`.

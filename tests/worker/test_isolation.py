@@ -136,3 +136,16 @@ def test_inputs_fetched_before_isolation_are_not_copied_into_calls(install_pipel
     assert site.read_outputs(PATCH_BLOCK, "coadd") == join_images(expected)
     assert len(messages) > 2  # The stage, job 0, and the rest of the first lease.
     assert not any(expected[1][0]["image"] in message for message in messages)
+
+
+def test_import_that_hangs_in_the_child_fails_the_attempt(install_pipeline, monkeypatch):
+    async def run_lease():
+        async with site.start_worker(1):
+            grant_detectors(site, [0], LOSSES_TO_ISOLATE_LEASE)
+            await site.wait_until_idle()
+
+    monkeypatch.setattr(isolation, "IMPORT_TIMEOUT_S", 0.05)
+    site = install_pipeline(f"import os, time\ntime.sleep(1000 * (os.getpid() != {os.getpid()})){FUNCTIONS}")
+    uvloop.run(run_lease())
+    (message,) = site.get_failure_messages().values()
+    assert "exceeded IMPORT_TIMEOUT_S = 0.05" in message

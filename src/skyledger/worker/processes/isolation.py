@@ -22,7 +22,7 @@ from skyledger.worker.calls import Call, JobGroup, ResultsCallback
 from skyledger.worker.failures import ProcessError
 from skyledger.worker.processes import call_server
 from skyledger.worker.processes.call_server import encode_message, read_message
-from skyledger.worker.processes.child import describe_exit, open_server
+from skyledger.worker.processes.child import ChildProcess, describe_exit, open_server
 from skyledger.worker.processes.functions import IMPORT_TIMEOUT_S
 from skyledger.worker.results import Results
 
@@ -79,23 +79,30 @@ class CallProcess:
                 open_server(call_server.__name__, self._config.max_file_bytes) as (child, channel),
                 asyncio.TaskGroup() as tasks,
             ):
-                tasks.create_task(self._exchange_messages(channel, tasks))
+                tasks.create_task(self._exchange_messages(child, channel, tasks))
                 tasks.create_task(self._close_when_idle())
-                event = describe_exit(await child.wait_for_exit())
-                name = self._config.function or self._config.batch_function
-                raise child.build_error(f"{name} {event}", child.log.take_text())
+                raise self._build_error(child, describe_exit(await child.wait_for_exit()))
         except* (ProcessError, CodeMismatchError, OSError) as errors:
             self.is_open, self._error = False, find_first_error(errors)
             for replies in self._replies.values():
                 replies.put_nowait(self._error)
 
-    async def _exchange_messages(self, channel: socket.socket, tasks: asyncio.TaskGroup) -> None:
+    def _build_error(self, child: ChildProcess, event: str) -> ProcessError:
+        name = self._config.function or self._config.batch_function
+        return child.build_error(f"{name} {event}", child.log.take_text())
+
+    async def _exchange_messages(
+        self, child: ChildProcess, channel: socket.socket, tasks: asyncio.TaskGroup
+    ) -> None:
         reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=channel.detach()))
         # After a broken connection, the exit code gives the cause.
         with contextlib.closing(writer), contextlib.suppress(ConnectionError, EOFError):
             writer.write(encode_message((self._stage_name, self._config, os.getcwd())))
-            async with asyncio.timeout(IMPORT_TIMEOUT_S):  # `wait_for` can swallow a cancellation.
-                await read_message(reader)
+            try:
+                async with asyncio.timeout(IMPORT_TIMEOUT_S):  # `wait_for` can swallow a cancellation.
+                    await read_message(reader)
+            except TimeoutError:
+                raise self._build_error(child, f"exceeded IMPORT_TIMEOUT_S = {IMPORT_TIMEOUT_S:g}") from None
             await asyncio.to_thread(self._code.verify_digest)
             tasks.create_task(self._send_requests(writer))
             while True:
