@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from functools import cache
@@ -91,6 +92,7 @@ class FakeSite:
         self.manifests: dict[int, FileRef] = {}
         self.errors: dict[str, ErrorCode] = {}
         self.put_state = FileState.HELD
+        self.call_counts = Counter[str]()  # By method name.
         self.polls: list[PollRequest] = []
         self.reads: list[FileRanges] = []
         self._schemas = ProvisionalSchemas()
@@ -191,6 +193,7 @@ class FakeSite:
 
     async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE, via_site=None):
         assert method is not REPORT_WORK or lane != CONTROL_LANE
+        self.call_counts[method.name] += 1
         await asyncio.sleep(0.001)
         if method.name in self.errors:
             raise RpcError(self.errors[method.name], f"{target}: injected error")

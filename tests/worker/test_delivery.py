@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.store import PUT_PIECES, FileState
-from skyledger.protocol.work import MAX_COMPLETION_JOBS, POLL_WORK, REPORT_WORK
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, POLL_WORK, PROBE_LEADER, REPORT_WORK
 from skyledger.system.clock import get_time
 from skyledger.worker import outbox
 from tests.simulation.loop import run_simulation
@@ -99,6 +99,24 @@ def test_jobs_continue_through_a_registry_outage_and_stay_listed_until_reported(
     assert held.age_s == pytest.approx(50, abs=1)
     assert site.list_done_jobs() == [0, 1, 2]
     assert len(started_jobs) == 3
+
+
+def test_report_is_not_repeated_until_a_leader_answers(create_site):
+    async def run_lease():
+        async with site.start_worker(1):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await asyncio.sleep(1)
+            site.errors = {
+                method.name: ErrorCode.NOT_LEADER for method in (POLL_WORK, PROBE_LEADER, REPORT_WORK)
+            }
+            await asyncio.sleep(10)
+            site.errors.clear()
+            await site.wait_until_idle()
+
+    site = create_site(create_sleeping_function(5, []))
+    run_simulation(run_lease())
+    assert site.list_done_jobs() == [0]
+    assert site.call_counts[REPORT_WORK.name] == 1
 
 
 def test_full_stores_pause_the_worker_and_lose_nothing(create_site, monkeypatch):

@@ -11,7 +11,7 @@ from functools import partial
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.store import FIRST_BULK_LANE
-from skyledger.protocol.work import MAX_COMPLETION_JOBS, REPORT_WORK, ReportRequest, Verdict
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, PROBE_LEADER, REPORT_WORK, ReportRequest, Verdict
 from skyledger.system.backoff import Backoff
 from skyledger.worker.completions import CompletionBuffer, FailedJobs, build_failures
 from skyledger.worker.context import WorkerContext
@@ -174,6 +174,7 @@ class Outbox:
                 timeout_s=LEADER_TIMEOUT_S,
                 call_timeout_s=REPORT_TIMEOUT_S,
                 lane=FIRST_BULK_LANE,
+                probe=PROBE_LEADER,
             )
             verdicts.extend(reply.verdicts)
 
