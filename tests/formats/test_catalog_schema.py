@@ -33,7 +33,7 @@ def build_leaf(columns, metadata=None):
 )
 def test_converted_leaf_equals_one_written_with_the_schema(actual, expected):
     expected_leaf = build_leaf(expected, {"description": "kept"})
-    assert convert_leaf(build_leaf(actual), extract_schema(expected_leaf)) == expected_leaf
+    assert convert_leaf(build_leaf(actual), extract_schema(expected_leaf, 0)) == expected_leaf
 
 
 @pytest.mark.parametrize(
@@ -51,15 +51,21 @@ def test_converted_leaf_equals_one_written_with_the_schema(actual, expected):
 )
 def test_inexact_conversion_names_the_columns(actual, expected, metadata, message):
     with pytest.raises(ValueError, match=re.escape(message)):
-        convert_leaf(build_leaf(actual), extract_schema(build_leaf(expected, metadata)))
+        convert_leaf(build_leaf(actual), extract_schema(build_leaf(expected, metadata), 0))
 
 
-@pytest.mark.parametrize("value", [None, [], {"b": [None]}])
+@pytest.mark.parametrize("value", [None, []])
 def test_untyped_column_defines_no_schema(value):
     with pytest.raises(ValueError, match="column 'a' has no value from which to infer its type"):
-        extract_schema(build_leaf({"a": [value]}))
+        extract_schema(build_leaf({"a": [value]}), 0)
+
+
+@pytest.mark.parametrize("value", [{"b": 1, "unused": None}, [[]]])
+def test_column_with_a_nested_null_type_defines_a_schema(value):
+    leaf = build_leaf({"a": [value]})
+    assert convert_leaf(leaf, extract_schema(leaf, 0)) == leaf
 
 
 def test_oversized_schema_is_refused():
     with pytest.raises(ValueError, match=f"the limit is {MAX_CATALOG_SCHEMA_BYTES}"):
-        extract_schema(build_leaf({"a": [1]}, {"description": "x" * MAX_CATALOG_SCHEMA_BYTES}))
+        extract_schema(build_leaf({"a": [1]}, {"description": "x" * MAX_CATALOG_SCHEMA_BYTES}), 0)

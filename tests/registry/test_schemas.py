@@ -1,7 +1,10 @@
 """Which catalog schemas a site's log and the ledger admit."""
 
+import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
+from skyledger.protocol.control import UpdatePipeline
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.ledger import Checkpoint, CheckpointBlock, FixCatalogSchema, Receipt
 from skyledger.protocol.records import CatalogSchema
@@ -9,7 +12,7 @@ from skyledger.protocol.work import Completion
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1
 from tests.registry.fixtures import SiteHarness
 
-INTEGERS, FLOATS = CatalogSchema(1, b"integers"), CatalogSchema(2, b"floats")
+INTEGERS, FLOATS = CatalogSchema(1, b"", b"integers"), CatalogSchema(2, b"", b"floats")
 
 
 def create_site():
@@ -47,8 +50,8 @@ def test_ledger_accepts_only_blocks_with_the_first_proposed_schema():
 
     def propose_checkpoint(block):
         seal = site.seal_block(block)
-        schema_id = site.campaign.facts.schemas.get_schema_id(block)
-        item = CheckpointBlock(seal, Receipt(seal, LYRA, True), schema_id)
+        digest = site.campaign.facts.schemas.get_digest(block)
+        item = CheckpointBlock(seal, Receipt(seal, LYRA, True), digest)
         return site.ledger.apply_command(NORTHMOOR, Checkpoint(CAMPAIGN, [item]))
 
     assert propose_checkpoint(P1).refusal
@@ -58,3 +61,18 @@ def test_ledger_accepts_only_blocks_with_the_first_proposed_schema():
     assert site.ledger.campaign.build_delta(decision.sequence).catalog_schema is None
     site.copy_ledger()
     assert list(site.campaign.facts.schemas.schemas.values()) == [INTEGERS]
+
+
+@pytest.mark.parametrize(("is_converted", "expected"), [(True, []), (False, [P0])])
+def test_update_revokes_a_block_only_if_a_refused_job_has_failed(is_converted, expected):
+    site = create_site()
+    assert report_leaf(site, P0, 1, FLOATS).has_schema_conflict
+    if is_converted:
+        report_leaf(site, P0, 1, INTEGERS)
+    site.fail_jobs(P0, [2 if is_converted else 1], attempt=1)
+    site.machine.restore(site.machine.take_snapshot())
+    assert not site.ledger.commit_action(
+        UpdatePipeline(replace(site.campaign.ledger.pipeline, version="next"))
+    )
+    site.copy_ledger()
+    assert site.campaign.list_stale_schema_blocks() == expected

@@ -1,5 +1,7 @@
 """Patches with different catalog schemas end in one release, without `catalog_columns`."""
 
+import pyarrow as pa
+import pytest
 from msgspec.structs import replace
 
 from skyledger.client import triage
@@ -7,9 +9,11 @@ from skyledger.client.jobs import JobsClient
 from skyledger.config.campaign import Policy
 from skyledger.pipeline import PatchJob
 from skyledger.protocol.control import UpdatePipeline
-from skyledger.protocol.records import MoveReason
+from skyledger.protocol.records import CatalogSchema, MoveReason
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.schemas import ProvisionalSchemas
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
+from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign, wait_until_blocked
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN
 
@@ -89,3 +93,31 @@ async def test_update_replaces_schemas_on_which_no_shard_agreed(cluster: Simulat
     cluster.pipeline.build_columns = lambda job: {"flux": [1.5]}
     await update_pipeline(cluster)
     await cluster.finish_campaign()
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1, "exclusion_rate": 0.1})
+async def test_types_that_are_equal_in_parquet_revoke_no_block(cluster: SimulatedCluster) -> None:
+    cluster.pipeline.build_columns = lambda job: {
+        "fluxes": pa.FixedSizeListArray.from_arrays(pa.repeat(1.5, job.patch % 97 + 1), job.patch % 97 + 1)
+    }
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    assert MoveReason.SCHEMA not in list_move_reasons(cluster)
+
+
+@pytest.mark.parametrize(("rule", "schema"), [("P3", CatalogSchema(0, b"", b"")), ("R5", None)])
+def test_invariants_detect_a_registry_that_expects_a_wrong_schema_or_none(monkeypatch, rule, schema):
+    @simulate_cluster()
+    async def run_campaign(cluster: SimulatedCluster) -> None:
+        cluster.pipeline.build_columns = lambda job: {f"flux_{job.patch}": [1.5]}
+        await cluster.submit_campaign()
+        await cluster.finish_campaign()
+
+    admit_completion = ProvisionalSchemas.admit_completion
+    monkeypatch.setattr(
+        ProvisionalSchemas,
+        "admit_completion",
+        lambda schemas, completion, _: schema and admit_completion(schemas, completion, schema),
+    )
+    with pytest.raises(ViolationError, match=rule):
+        run_campaign()

@@ -80,6 +80,16 @@ def get_column_metadata(field: pa.Field) -> dict[str, str]:
     }
 
 
+def format_schema(schema: pa.Schema) -> str:
+    """Return what all leaves of a release must share: column names, order, types and units."""
+    return ", ".join(map(_format_column, schema))
+
+
+def _format_column(column: pa.Field) -> str:
+    unit = get_column_metadata(column).get("unit")
+    return f"{column.name}: {column.type}" + (f" [{unit}]" if unit else "")
+
+
 def _encode_column_metadata(schema: pa.Schema) -> bytes:
     return msgspec.json.encode({field.name: get_column_metadata(field) for field in schema if field.metadata})
 

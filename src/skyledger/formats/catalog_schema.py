@@ -2,18 +2,19 @@
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import xxhash
 
-from skyledger.formats.catalog import get_column_metadata, read_leaf_schema, rewrite_leaf
-from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES
+from skyledger.formats.catalog import format_schema, get_column_metadata, read_leaf_schema, rewrite_leaf
+from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES, CatalogSchema
 
 MAX_LISTED_COLUMNS = 20
 
 
-def extract_schema(leaf: bytes) -> bytes:
-    """Return the schema in Arrow's IPC format. Raises `ValueError` if other leaves could not adopt it."""
+def extract_schema(leaf: bytes, schema_id: int) -> CatalogSchema:
+    """Raises `ValueError` if other leaves could not adopt the schema."""
     schema = read_leaf_schema(leaf)
     for field in schema:
-        if _has_null_type(field.type):
+        if pa.types.is_null(getattr(field.type, "value_type", field.type)):
             raise ValueError(
                 f"column {field.name!r} has no value from which to infer its type; state the type in the "
                 "table or in pipeline.patch.catalog_columns, or retry once other patches are accepted"
@@ -21,12 +22,12 @@ def extract_schema(leaf: bytes) -> bytes:
     encoded = bytes(schema.serialize())
     if len(encoded) > MAX_CATALOG_SCHEMA_BYTES:
         raise ValueError(f"the schema has {len(encoded)} bytes; the limit is {MAX_CATALOG_SCHEMA_BYTES}")
-    return encoded
+    return CatalogSchema(schema_id, encoded, xxhash.xxh3_64_digest(format_schema(schema).encode()))
 
 
-def convert_leaf(leaf: bytes, encoded_schema: bytes) -> bytes:
-    """Return `leaf` with a schema from `extract_schema`. A `ValueError` names the columns that differ."""
-    expected, actual = pa.ipc.read_schema(pa.py_buffer(encoded_schema)), read_leaf_schema(leaf)
+def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
+    """Return `leaf` with `schema`. A `ValueError` names the columns that differ."""
+    expected, actual = pa.ipc.read_schema(pa.py_buffer(schema.columns)), read_leaf_schema(leaf)
     table = pq.ParquetFile(pa.BufferReader(leaf), pre_buffer=False).read(use_threads=False)
     errors = [f"column {name!r} is unexpected" for name in actual.names if expected.get_field_index(name) < 0]
     columns = []
@@ -70,8 +71,3 @@ def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:
         return bool(source.bit_width < target.bit_width)
     is_checked = types.is_integer(target) or target in (pa.float32(), pa.float64())
     return is_checked and bool(types.is_integer(source) or types.is_floating(source))
-
-
-def _has_null_type(column_type: pa.DataType) -> bool:
-    children = (column_type.field(index).type for index in range(column_type.num_fields))
-    return pa.types.is_null(column_type) or any(map(_has_null_type, children))

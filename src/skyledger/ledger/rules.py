@@ -56,7 +56,7 @@ def is_current(campaign: Campaign, site: str, item: CheckpointBlock) -> bool:
 def has_final_schema(campaign: Campaign, item: CheckpointBlock) -> bool:
     """R5: the block's leaves have the campaign's catalog schema."""
     schema = campaign.catalog_schema
-    return item.provisional_schema_id in (None, schema.schema_id if schema else None)
+    return item.schema_digest in (None, schema.digest if schema else None)
 
 
 def is_closed_upstream(campaign: Campaign, checkpoint: CheckpointBlocks, block: int) -> bool:

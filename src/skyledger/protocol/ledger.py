@@ -30,7 +30,7 @@ class CreateCampaign(Message, frozen=True, tag="create"):
 class CheckpointBlock(Message, frozen=True):
     seal: Seal
     receipt: Receipt
-    provisional_schema_id: int | None = None  # Of leaves that were done before the site knew the schema.
+    schema_digest: bytes | None = None  # Set if leaves were done before the site knew the ledger's schema.
 
 
 class Checkpoint(Message, frozen=True, tag="checkpoint"):

@@ -25,6 +25,7 @@ class CampaignSpec(Message, frozen=True):
 class CatalogSchema(Message, frozen=True):
     schema_id: int  # See `skyledger.formats.catalog.Leaf`.
     columns: bytes  # In Arrow's IPC format. Only workers decode it.
+    digest: bytes  # Of the stored names, types and units. Leaves with equal digests can share a release.
 
 
 class BlockRecord(Message, frozen=True):

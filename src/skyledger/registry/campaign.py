@@ -220,7 +220,7 @@ class SiteCampaign:
                 for block, progress in self.progress.items():
                     if failed_jobs := progress.find_failed_jobs():
                         progress.reset_attempts(failed_jobs)
-                        self.facts.schemas.record_pipeline_update(block)
+                        self.facts.schemas.record_pipeline_update(block, failed_jobs)
 
     def record_site_pause(self, pause: SitePause) -> None:
         if pause not in (pauses := self.facts.site_pauses):

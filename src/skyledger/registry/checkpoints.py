@@ -90,9 +90,9 @@ class CheckpointPlanner:
         self._receipts = {seal: self._receipts[seal] for seal in seals if seal in self._receipts}
         if self._failures:
             self._failures = {seal: self._failures[seal] for seal in seals if seal in self._failures}
-        get_schema_id = self.campaign.facts.schemas.get_schema_id
+        get_schema_digest = self.campaign.facts.schemas.get_digest
         candidates = {
-            seal.manifest.block: CheckpointBlock(seal, item, get_schema_id(seal.manifest.block))
+            seal.manifest.block: CheckpointBlock(seal, item, get_schema_digest(seal.manifest.block))
             for seal, item in self._receipts.items()
         }
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)

@@ -14,16 +14,16 @@ from skyledger.protocol.work import Completion, Verdict
 
 class BlockSchema(msgspec.Struct, array_like=True):
     schema_id: int
-    has_conflict: bool = False  # A leaf with another schema was refused.
-    is_outdated: bool = False  # The pipeline was updated while the conflict was unresolved.
+    refused_jobs: BitMap = msgspec.field(default_factory=BitMap)  # Reported with another schema.
+    is_outdated: bool = False  # The pipeline was updated while one of those jobs had failed.
 
 
 class ProvisionalSchemas(msgspec.Struct, array_like=True):
     blocks: dict[int, BlockSchema] = {}
     schemas: dict[int, CatalogSchema] = {}  # By id, because many blocks share one large schema.
 
-    def get_schema_id(self, block: int) -> int | None:
-        return self.blocks[block].schema_id if block in self.blocks else None
+    def get_digest(self, block: int) -> bytes | None:
+        return schema.digest if (schema := self.get_schema(block)) else None
 
     def get_schema(self, block: int) -> CatalogSchema | None:
         return self.schemas[self.blocks[block].schema_id] if block in self.blocks else None
@@ -33,7 +33,7 @@ class ProvisionalSchemas(msgspec.Struct, array_like=True):
         return [
             block
             for block, item in self.blocks.items()
-            if (item.schema_id != final_schema.schema_id if final_schema else item.is_outdated)
+            if (self.get_digest(block) != final_schema.digest if final_schema else item.is_outdated)
         ]
 
     def admit_completion(self, completion: Completion, final_schema: CatalogSchema | None) -> Verdict | None:
@@ -48,7 +48,7 @@ class ProvisionalSchemas(msgspec.Struct, array_like=True):
         if expected and completion.catalog_schema_ids == (expected.schema_id,):
             return None
         if block in self.blocks:
-            self.blocks[block].has_conflict = True
+            self.blocks[block].refused_jobs |= BitMap.deserialize(completion.jobs)
         return Verdict(
             is_revoked=True,
             duplicate_jobs=serialize_jobs(BitMap()),
@@ -57,10 +57,10 @@ class ProvisionalSchemas(msgspec.Struct, array_like=True):
             is_schema_final=final_schema is not None,
         )
 
-    def record_pipeline_update(self, block: int) -> None:
-        """`block` has failed jobs. After a conflict, its done jobs may be those with the wrong schema."""
-        if item := self.blocks.get(block):
-            item.is_outdated = item.has_conflict
+    def record_pipeline_update(self, block: int, failed_jobs: BitMap) -> None:
+        """If a refused leaf could not be converted, the done jobs may be those with the wrong schema."""
+        if (item := self.blocks.get(block)) and item.refused_jobs.intersect(failed_jobs):
+            item.is_outdated = True
 
     def remove_block(self, block: int) -> None:
         item = self.blocks.pop(block, None)

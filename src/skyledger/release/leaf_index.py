@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from skyledger.client.operator import OperatorClient
-from skyledger.formats.catalog import CATALOG_OUTPUT, get_column_metadata, read_leaf_schema
+from skyledger.formats.catalog import CATALOG_OUTPUT, format_schema, read_leaf_schema
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest
 from skyledger.protocol.files import FileRef
@@ -46,7 +46,7 @@ async def index_catalog(
     schemas: dict[str, tuple[int, pa.Schema]] = {}
     for sample in sorted(samples, key=lambda sample: sample.patch):
         schema = pa.ipc.read_schema(pa.py_buffer(sample.schema))
-        schemas.setdefault(_format_schema(schema), (sample.patch, schema))
+        schemas.setdefault(format_schema(schema), (sample.patch, schema))
     return patches, schemas
 
 
@@ -78,12 +78,3 @@ async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> 
 
 def _get_block_weight(accepted: AcceptedBlock) -> int:
     return max(accepted.seal.manifest.size, BATCH_BYTES // MAX_TASK_BLOCKS)
-
-
-def _format_schema(schema: pa.Schema) -> str:
-    return ", ".join(map(_format_column, schema))
-
-
-def _format_column(column: pa.Field) -> str:
-    unit = get_column_metadata(column).get("unit")
-    return f"{column.name}: {column.type}" + (f" [{unit}]" if unit else "")

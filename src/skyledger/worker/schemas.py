@@ -35,9 +35,9 @@ def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema |
     for row, schema_id in list(_iterate_leaves(results)):
         try:
             if schema is None:
-                extract_schema(leaves[row])
+                extract_schema(leaves[row], schema_id)
             elif schema_id != schema.schema_id:
-                leaves[row] = convert_leaf(leaves[row], schema.columns)
+                leaves[row] = convert_leaf(leaves[row], schema)
                 results.leaves[row] = (results.leaves[row][0], schema.schema_id)
         except (ValueError, pa.ArrowException) as error:
             patch = lease.provenance["patch"][results.indexes[row]]
@@ -62,7 +62,7 @@ def _select_candidate(parts: Sequence[Results], schema_ids: Sequence[int]) -> Ca
         samples.update((schema_id, leaves[row]) for row, schema_id in _iterate_leaves(results))
     for schema_id in schema_ids:
         with contextlib.suppress(ValueError):
-            return CatalogSchema(schema_id, extract_schema(samples[schema_id]))
+            return extract_schema(samples[schema_id], schema_id)
     return None
 
 

@@ -6,7 +6,7 @@ from skyledger.ledger.state import Ledger
 from skyledger.protocol.control import AuditRecord, Cancel, CommitAction, Pause, Resume
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.ledger import Checkpoint, Decision, Proposal, Reassign
-from skyledger.protocol.records import BlockRecord, CampaignSpec, Release
+from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, Release
 from tests.simulation.invariants.files import FileIndex, is_at_two_sites
 from tests.simulation.invariants.violations import check_rule
 
@@ -16,6 +16,7 @@ class CampaignFacts(NamedTuple):
     records: dict[int, BlockRecord]
     release: Release | None
     actions: tuple[AuditRecord, ...]
+    catalog_schema: CatalogSchema | None
 
     def get_manifest(self, block: int) -> FileRef | None:
         seal = self.records[block].seal
@@ -47,7 +48,11 @@ LedgerFacts = dict[str, CampaignFacts]
 def copy_facts(ledger: Ledger) -> LedgerFacts:
     return {
         name: CampaignFacts(
-            campaign.spec, dict(campaign.records), campaign.header.release, tuple(campaign.actions)
+            campaign.spec,
+            dict(campaign.records),
+            campaign.header.release,
+            tuple(campaign.actions),
+            campaign.catalog_schema,
         )
         for name, campaign in ledger.campaigns.items()
     }
@@ -104,6 +109,8 @@ class LedgerChecker:
             check_rule("R5", before == after or not decision.refusal, "refused %s had an effect", proposal)
             is_appended = after.actions[: len(before.actions)] == before.actions
             check_rule("audit", is_appended, "%s rewrote the audit log", proposal)
+            is_schema_kept = before.catalog_schema in (None, after.catalog_schema)
+            check_rule("R5", is_schema_kept, "%s replaced the catalog schema", proposal)
             if after.is_cancelled:
                 self._check_cancellation(proposal, before, after)
                 continue

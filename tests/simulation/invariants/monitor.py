@@ -100,6 +100,8 @@ class Monitor:
         self.event_counts[f"{command.reason} move"] += bool(command.moves)
         check_rule("P1", command.reason in self.allowed_moves, "the faults do not justify %s", command)
         self.control.check_recipients(command)
+        if command.reason == MoveReason.SCHEMA:
+            self.registry.schemas.check_revocation(previous[command.campaign], command)
         if command.reason in (MoveReason.REBALANCE, MoveReason.DRAIN):
             for block, record in previous[command.campaign].records.items():
                 if self.ledger.facts[command.campaign].records[block] != record:

@@ -13,6 +13,7 @@ from skyledger.registry.entries import Donation, Entry
 from skyledger.registry.machine import RegistryMachine
 from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.ledger import CampaignFacts, LedgerChecker, copy_facts
+from tests.simulation.invariants.schemas import SchemaChecker
 from tests.simulation.invariants.violations import check_rule
 
 VersionKey = tuple[str, int, int]  # Campaign, block and epoch.
@@ -53,6 +54,7 @@ class RegistryChecker:
         self.outcomes: defaultdict[VersionKey, dict[int, Outcome]] = defaultdict(dict)
         self.manifests: dict[VersionKey, FileRef] = {}
         self.entry_counts: Counter[str] = Counter()
+        self.schemas = SchemaChecker()
         self._donations: set[VersionKey] = set()
         self._files = files
         self._ledger = ledger
@@ -105,17 +107,14 @@ class RegistryChecker:
             view.records[completion.block],
         )
         is_owned = (record.owner, record.epoch) == (site, completion.epoch)
-        if verdict.has_schema_conflict:
-            expected_ids = (verdict.expected_schema.schema_id,) if verdict.expected_schema else ()
-            check_rule(
-                "P3", completion.catalog_schema_ids != expected_ids, "%s refused the schema of %s", site, key
-            )
-            return
-        if verdict.is_revoked:
+        if verdict.is_revoked and not verdict.has_schema_conflict:
             self.entry_counts["revoked completion"] += 1
             check_rule("P3", not is_owned or key in self._donations, "%s refused its own block %s", site, key)
             return
         check_rule("P2", is_owned, "%s recorded %s under %s", site, key, record)
+        self.schemas.check_verdict(view, completion, verdict)
+        if verdict.is_revoked:
+            return
         for pack in completion.packs:
             self._check_copies(site, pack)
         outcomes = _decode_outcomes(completion, view.spec)
