@@ -45,8 +45,8 @@ large published outputs, and workers at niceness 5 beside their stores, it had a
 
 **Faults at peak load** were in the run before that fix: two destroyed stores that were neighbours on the ring, five killed
 workers and Lyra's killed leader. The release verified. The election took 3.6 s, and the new leader stepped down after 2.1 s;
-the next one stayed. So failover took 6 s, against 1 s on one machine. I did not establish the cause. One follower of a
-saturated leader usually lags, and must catch up before the remaining two can commit.
+the next one stayed. So failover took 6 s, against 1 s on one machine. One follower of a saturated leader usually lags, and
+must catch up before the remaining two can commit. [Failover](failover.md) has the later profile.
 
 For the year I predicted 4.2 GB per store, 200 MB/s from a leader, 0.9 TB over the links, and 400 to 600 s.
 
@@ -62,6 +62,9 @@ disks and networks would allow about 300 s. No election happened. Three limits r
 2. **The leader's event loop.** Between those waits a leader used 1.1 to 1.25 cores for 250,000 to 320,000 jobs/s.
 3. **Leases shrink too early.** Their size assumes that slots are the limit, so from 600 s they became small while the
    leaders were saturated. The rate halved, and a store's mean number of descriptors rose from 200 to 490.
+   I later bounded the remaining time from below by the unleased jobs over 500,000 jobs/s. One site of 60 workers then
+   published 20.8M jobs in 41.0, 43.6 and 38.5 s, against 37.9, 39.4 and 42.7 s without, alternately under one leader.
+   That shows no gain, so it was dropped. It was not tried on 1,000 machines.
 
 Noisy duration estimates also made rebalancing move 162M jobs beyond the 93M that returned to Northmoor. It moves only
 untouched blocks, but each move adds borders.
