@@ -24,6 +24,15 @@ def finish_handoffs(planner, handoffs):
         )
 
 
+def run_with_idle_links(planner, duration_s):
+    handoffs = []
+    for now in range(duration_s):
+        for peer in PEERS:
+            planner.record_traffic(peer, 0, now)
+        handoffs += planner.start_handoffs(PEERS, now)
+    return handoffs
+
+
 def describe_handoffs(handoffs):
     return {handoff.offer.seal.manifest.block: handoff.offer.with_inputs for handoff in handoffs}
 
@@ -90,7 +99,7 @@ def test_overdue_handoff_is_hedged_once_and_either_receipt_counts():
     site, planner = build_planner([I0, I1, BORDER, P0])
     stuck, *others = planner.start_handoffs(PEERS, 0.0)
     finish_handoffs(planner, others)
-    (hedge,) = [handoff for now in range(60) for handoff in planner.start_handoffs(PEERS, now)]
+    (hedge,) = run_with_idle_links(planner, 60)
     assert hedge.offer == stuck.offer and hedge.site != stuck.site and hedge.started_at >= MIN_OVERDUE_AGE_S
     assert planner.describe_handoff(stuck.offer.seal, 60.0).count("is fetching") == 2
     assert [item.seal.manifest.block for item in planner.select_checkpoint()] == [BORDER]
@@ -106,7 +115,7 @@ def test_handoffs_that_are_queued_on_a_busy_link_are_not_hedged():
     planner.start_handoffs(PEERS, 0.0)
     for now in range(600):
         for peer in PEERS:
-            planner.record_traffic(peer, now, now)
+            planner.record_traffic(peer, 1 + now // 20, now - now % 20)  # One report arrives every 20 s.
         assert planner.start_handoffs(PEERS, now) == []
 
 
@@ -129,5 +138,5 @@ def test_frontier_behind_a_stuck_sites_full_window_goes_to_the_third_site():
         site.seal_block(block, input_bytes=5 << 20)
     planner = CheckpointPlanner(site.campaign, {LYRA: 3, WESTHAVEN: 30})
     planner._links[WESTHAVEN].offered_bytes = 100 << 20  # Keeps the stuck site the least loaded.
-    handoffs = [handoff for now in range(15) for handoff in planner.start_handoffs(PEERS, now)]
+    handoffs = run_with_idle_links(planner, 15)
     assert [each.site for each in handoffs if each.offer.with_inputs] == [LYRA, WESTHAVEN, WESTHAVEN]

@@ -58,9 +58,9 @@ class CheckpointPlanner:
             self._links[handoff.site].mark_if_overdue(handoff, now)
         return started
 
-    def record_traffic(self, site: str, received_bytes: int, now: float) -> None:
+    def record_traffic(self, site: str, received_bytes: int, reported_at: float) -> None:
         """Record the total that the stores of `site` report to have received from this site."""
-        self._links[site].record_traffic(received_bytes, now)
+        self._links[site].record_traffic(received_bytes, reported_at)
 
     def finish_handoff(self, handoff: Handoff, receipt: Receipt, now: float) -> None:
         self._remove_handoff(handoff)

@@ -39,7 +39,7 @@ class OutboundLink:
         self._recent_deliveries = (-math.inf, 0.0)  # Time, and a decaying sum of bytes.
         self._delivered_bytes = 0  # Of the offers that got a receipt.
         self._received_bytes = 0  # As reported by the site's stores, so it also rises during a transfer.
-        self._active_at = -math.inf
+        self._active_at = self._reported_at = -math.inf
 
     def has_capacity(self, now: float, *, is_windowed: bool) -> bool:
         # Busy stores make handoffs slow even on a fast link, so its proven rate overrides their duration.
@@ -53,9 +53,10 @@ class OutboundLink:
     def remove_handoff(self, handoff: Handoff) -> None:
         self._add_load(handoff, -1)
 
-    def record_traffic(self, received_bytes: int, now: float) -> None:
+    def record_traffic(self, received_bytes: int, reported_at: float) -> None:
+        self._reported_at = reported_at
         if received_bytes != self._received_bytes:
-            self._received_bytes, self._active_at = received_bytes, now
+            self._received_bytes, self._active_at = received_bytes, reported_at
 
     def record_delivery(self, handoff: Handoff, now: float) -> None:
         size = handoff.offer.size
@@ -75,7 +76,7 @@ class OutboundLink:
         if handoff.is_overdue or now - handoff.started_at < MIN_OVERDUE_AGE_S:
             return
         delivered_bytes = self._delivered_bytes - handoff.initial_delivered_bytes
-        is_idle = now - self._active_at > IDLE_TIMEOUT_S
+        is_idle = self._reported_at > self._active_at + IDLE_TIMEOUT_S  # A full link delays reports.
         if is_idle or delivered_bytes > OVERDUE_BACKLOG_RATIO * handoff.peak_backlog_bytes:
             handoff.is_overdue = True
             self.overdue_bytes += handoff.offer.size

@@ -58,7 +58,8 @@ class Checkpointer:
     async def _start_handoffs(self) -> None:
         if planner := self._get_planner():
             for site, aged in self._peers.get_reports().items():
-                planner.record_traffic(site, aged.report.sum_received_bytes(self._context.site), get_time())
+                received_bytes = aged.report.sum_received_bytes(self._context.site)
+                planner.record_traffic(site, received_bytes, get_time() - aged.age_s)
             for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time()):
                 self._context.start_task(self._run_handoff, planner, handoff)
             await asyncio.sleep(_compute_planning_interval(planner))
