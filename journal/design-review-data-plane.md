@@ -43,7 +43,6 @@ on 32 cores: 70, 82 and 61 µs of worker CPU per job before; 71, 75 and 78 after
 ## Left, worst first
 
 - `status` does not show a schema conflict. Seals would have to carry their schema ids.
-- A store keeps its retention entries, unnamed packs and empty block indexes until it restarts. They grow with campaigns.
 - `InstalledCode` lists a version's files once, so it misses a file that is added later.
 - `plan.tables.files` and `pipeline.catalog_files` both detect table formats, for different result types.
 - Exponential back-off is written in several modules, each with its own reset rule.

@@ -58,7 +58,7 @@ disks and networks would allow about 300 s. No election happened. Three limits r
 1. **A checkpoint waits for its slowest transfer.** One missing receipt leaves a whole connected target unaccepted, and
    some 105 MB patch blocks took 60 to 80 s. Lyra and Westhaven accepted in steps about 130 s apart, and stood at
    `max_unaccepted_jobs` before each. Offering an overdue block to the third site, or freezing a smaller target around
-   it, should remove this. Neither is built.
+   it, should remove this. The first was [built later](hedged-offers.md), and has not run at this scale.
 2. **The leader's event loop.** Between those waits a leader used 1.1 to 1.25 cores for 250,000 to 320,000 jobs/s.
 3. **Leases shrink too early.** Their size assumes that slots are the limit, so from 600 s they became small while the
    leaders were saturated. The rate halved, and a store's mean number of descriptors rose from 200 to 490.
