@@ -58,9 +58,27 @@ The tutorial's campaign, with 2,506 patches. Each release verified.
 | Column order alternates every 256 patches | No command needed; 55 results redone |
 | Integers in every second patch, fractions in the others | No command needed; 89 results redone |
 
+## Review
+
+| Defect | Fix |
+| --- | --- |
+| Blocks were compared by schema id, which also covers descriptions, and Arrow types that Parquet stores alike. A pipeline whose fixed-size lists vary in length, which publication accepts, lost done jobs to a `schema` move | Blocks and checkpoints are compared by a digest of what publication compares: stored names, order, types and units |
+| Any refusal marked its block as conflicting, even if the leaf was then converted. An update for an unrelated failure revoked that block | A block records its refused jobs, and an update revokes it only if one of them has failed |
+| A struct member of type `null`, or a list of empty lists, could not define a schema, so a pipeline that always returns one failed every patch job | Only an untyped column or list is refused, as before this design |
+| The simulation's P3 check took the expected schema from the verdict, so it allowed any refusal that named some other schema. It checked neither admissions nor the blocks of a `schema` move | It records each block's first schema itself, and checks all three, and that the ledger's schema never changes |
+
+These checks found nothing:
+
+| Check | Result |
+| --- | --- |
+| Extreme values between all pairs of 11 numeric types, also in lists | Each conversion kept the value or failed |
+| Fault seeds 0 to 99, with empty patches and Arrow types that are stored alike, after the fixes | All published, with no `schema` move |
+| 94 of those seeds, with differing column orders and numeric types | All published. 38 had `schema` moves, and no block had two |
+| The tutorial's cluster, stopped at `2c162ad` with 1,476 of 3,262 jobs accepted, and resumed with this design | Published and verified, with no refused result |
+
 ## What remains
 
 - A shard whose leaves are all atypical can seal first and fix, say, an integer type. Patches with fractions then fail
   at once, and only a new campaign widens the type. The smaller the shard, the likelier that is.
-- A completion with a converted leaf stores its packs twice. Caching the schema in the worker would avoid that.
+- A completion with a converted leaf stores its packs twice, even if only the schema id differs. Caching the schema in the worker would avoid that.
 - Publication still compares schemas, for leaves that an earlier version stored without ids in their completions.

@@ -61,6 +61,13 @@ between each node's last three machines.
 | Learned only from messages | 3 | 7 |
 | Also learned from entries and snapshots | 3, 5 and 3x3 | 0 each |
 
+## Review
+
+A later review found no defect. On a real cluster with data from `2c162ad`, it replaced a registry node at the same address
+and a store at a new one, and `cluster check` passed. With its predecessor's directory restored, the registry node exited
+with `was replaced by incarnation 2`. The number was 2 because each `replace-node` without `--address` raises it, which is
+harmless.
+
 ## Remaining limits
 
 - The number does not revoke keys. A malicious old machine is outside the fault model.
