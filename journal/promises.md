@@ -19,18 +19,19 @@ exported release. *Simulation* means invariants on the nodes' state under random
 | A drain repeats no running job | `simulation/test_operations.py`, without faults | Held |
 | A fenced site keeps its accepted results, and runs nothing until `site resume` | History `control`, `versions`; simulation | Held, allowing 2 s after the site learns of it |
 | An exclusion holds in later epochs, keeps its reason, and never changes a done job | History `control`, `durability` | Held |
-| `jobs retry` gives exhausted jobs new attempts, and ignores the others | `simulation/test_triage.py`. History runs retry only jobs that are not exhausted | Held |
+| `jobs retry` gives exhausted jobs new attempts, and ignores the others | History `attempts`; `simulation/test_triage.py` | Held |
 | Only the current pipeline version gets jobs, and each result names the one that ran | History `control` | Held, but see finding 3 |
 | The audit log has each command once, in one order at all sites and in the release | History `audit`; simulation | Findings 1 and 5 |
 | Commands are safe to repeat | History: repeated submissions, publications, exports and resent actions | Finding 4 |
-| `cancel` needs confirmation, deletes only that campaign's files, and prevents its release | Simulation; `simulation/test_operations.py`; by hand, below | Finding 2 |
+| `cancel` needs confirmation, deletes only that campaign's files, and prevents its release | History `cancellation`; simulation; `simulation/test_operations.py`; by hand, below | Finding 2 |
+| A command sends what its arguments select, and its exit code says whether it took effect | History `commands` | Held |
 | An earlier release stays intact | `simulation/test_operations.py`; by hand, below | Held |
-| No block moves to a site outside its `readable_at` | Simulation; `plan/test_readability.py` | Held |
+| No block moves to a site outside its `readable_at` | History `limits`; simulation; `plan/test_readability.py` | Held |
 | `verify` and `release verify` detect damage, and tell it from unreachable stores | `release/test_verify.py`, `simulation/test_verification.py`. Every history run must verify | Held |
 | `trace`, `jobs get` and `release serve` work with a site down | `simulation/test_tracing.py`, `simulation/test_catalog_server.py`, `release/test_serve.py` | Held |
 | `cluster up` forms a cluster in any order, and a wiped machine stays blank | `deploy/test_formation.py`; by hand, below | Held |
 | `cluster replace-node` moves a node without restarting the others | `cli/test_deployment.py` | Held |
-| Link caps bound each direction, also through a relay | `handoff/test_caps.py`, `net/test_caps.py` | Held |
+| Link caps bound each direction, also through a relay | History `limits`; `handoff/test_caps.py`, `net/test_caps.py` | Held |
 | A certificate limits its holder to a site and role; workers run only allowed pipelines | `net/test_guards.py`, `pipeline/test_loader.py`, `worker/test_versions.py` | Held |
 
 ## Decisions
@@ -94,7 +95,50 @@ of them was wiped and started blank, and then a whole site was killed. It passed
 A second campaign was then cancelled through the CLI while a site was down. 30 s after that site returned, only its plan
 remained in the stores, and the first release verified, traced and exported the same bytes.
 
+## Cancellation, exhausted jobs, limits and the command line
+
+The histories above had one campaign, no exhausted job, no `readable_at` and no link cap, and sent commands only through the
+client library. `tests/history/workload.py` now draws these for each seed with commands. Every seed keeps its faults.
+
+- **Command line.** Half of an operator's steps run the real command in a new process, with the recorder around its network.
+  The rest use the library, which alone can retry a job that is not exhausted.
+- **Cancellation.** The first campaign has the same blocks, epochs and jobs as the second, so only the name keeps a late result
+  out. One site is down or cut off when the cancellation is due, and the seed's other faults start that much later.
+- **Exhausted jobs.** One image job in 1,500 always fails, and another fails three times, with `max_attempts = 3`. A permanent
+  refusal is then legitimate, so the checker allows one that names a site where a job may have used all its attempts. A
+  cut-off site need not finish such a job, because no retry can reach it.
+- **Link caps.** A cap on one link did not detect a store that ignored it: that link carried 0.3 MB. At 1 Mbit/s, a busy link needed
+  over 40 s per run. One site now has 2 Mbit/s on both links. Counters ran at most 0.9 s ahead of a 1 Mbit/s cap in two runs; the
+  checker allows 2.5 s.
+- **Pauses.** Random operators end each other's pauses within seconds, so few polls are provably inside one. They now leave
+  a pause with any other reason alone. Two such pauses, on the 15-machine layout on loopback, gave 174 paused polls.
+
+Each of the eleven new checks rejects a planted violation in `test_checker.py`. A copy of the product with six defects still
+published and passed `verify`, on seeds 11 and 13:
+
+| Defect | Reported by |
+| --- | --- |
+| A job gets one attempt too many | `check_exhausted_leases` |
+| A retry gives only one attempt | `check_exhausted_jobs` |
+| Stores keep a cancelled campaign's files | `check_cancelled_files` |
+| `--detector` selects the next detector | `check_command_requests` |
+| `readable_at` is ignored | `check_readable_sites` |
+| Link caps are ignored | `check_link_caps`: 10.4 s ahead of the cap |
+
+| Run | Result |
+| --- | --- |
+| Histories, the 15 seeds with commands from 1 to 18, at commits from `7f67d99` to `0501054` | All passed. 119 faults, 310,320 acknowledged jobs, 364 command lines, 7 cancelled campaigns, 154 exhausted jobs, of which 77 were excluded, 197 moves of restricted blocks and 4,095 readings of capped links |
+| Simulation, seeds 200,000 to 200,299 at `7f67d99`, and 200,300 to 200,699 at `a66ff9c` | All passed |
+
+Makespans were 48 to 119 s, with a median of 60 s. Seeds 240 to 266, which include those without commands, had a median of 47 s.
+
+No promise was violated, but one run showed a limit of rebalancing. The first workload chose each exposure's sites at random, so
+restricted images were all over the sky. A donor offers only whole shards whose interior the recipient can read. In seed 7, Northmoor
+therefore stayed idle for over 70 s while Westhaven ran 12,000 jobs, although it could read 86% of the exposures. The
+workload's restrictions now follow the sky, which keeps runs short. The limit remains.
+
 ## Not covered
 
-Histories have one campaign, no exhausted job, no `readable_at` and no link cap. They issue commands through the client
-library, not the CLI. On separate machines, no poll provably fell inside a campaign-wide pause.
+In histories, no cancellation races with a publication that could succeed, and no drain, fence or local pause spans two campaigns.
+P1 to P3 are checked only for the released campaign. Link caps are judged by the stores' own handoff counters, which omit
+operators' reads and relayed bytes. On separate machines, no poll provably fell inside a campaign-wide pause.
