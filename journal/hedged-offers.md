@@ -5,6 +5,8 @@ was already proposed, but interior images do not cross a link, so one missing re
 
 ## Simulation
 
+These figures are for `IDLE_TIMEOUT_S = 5`. The product uses 60, for the reason under [Real processes](#real-processes).
+
 954 jobs in 179 blocks; one seed. In the fault rows, each site has 6 stores and `max_unaccepted_jobs` is 300. Lyra does all work,
 except in the last three rows. Cells are virtual seconds until all is accepted, with Lyra's seconds above the limit or the MB on links.
 
@@ -39,8 +41,13 @@ sites at times appeared silent, 175 offers became overdue (172 on an idle link),
 
 A late report then counted as an idle link. Idleness is now measured up to the report's time. All figures above precede that change.
 
+That did not suffice. With a tenth of the exposures, eight times the image size and five workers, one run took 119 s without
+hedging. One with it was stopped at about 160 s with 96.6% accepted: 20 offers were overdue, all on an idle link, and 6 with 58 MB
+were hedged. I did not establish why the link reported no traffic. `IDLE_TIMEOUT_S` is therefore 60, which was not timed.
+
 ## Limits
 
+- Unless later offers overtake it, a transfer that stalls for less than 60 s is not hedged, so most gains in the table do not apply.
 - A block that is slow at both receivers, or at its source, still blocks its target.
 - A site whose stores all receive steadily but slowly looks like a saturated link, and is not hedged.
 - The first transfer is not cancelled, so a hedged block may end up at all three sites.

@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from skyledger.protocol.ledger import Checkpoint, Receipt
 from skyledger.registry.checkpoints import CheckpointPlanner
-from skyledger.registry.outbound import MIN_OVERDUE_AGE_S, Handoff, OutboundLink
+from skyledger.registry.outbound import IDLE_TIMEOUT_S, MIN_OVERDUE_AGE_S, Handoff, OutboundLink
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1, WESTHAVEN, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph
 
@@ -24,11 +24,11 @@ def finish_handoffs(planner, handoffs):
         )
 
 
-def run_with_idle_links(planner, duration_s):
+def run_with_idle_links(planner):
     handoffs = []
-    for now in range(duration_s):
+    for now in range(int(IDLE_TIMEOUT_S) + 5):
         for peer in PEERS:
-            planner.record_traffic(peer, 0, now)
+            planner.record_traffic(peer, 1, now)
         handoffs += planner.start_handoffs(PEERS, now)
     return handoffs
 
@@ -99,8 +99,8 @@ def test_overdue_handoff_is_hedged_once_and_either_receipt_counts():
     site, planner = build_planner([I0, I1, BORDER, P0])
     stuck, *others = planner.start_handoffs(PEERS, 0.0)
     finish_handoffs(planner, others)
-    (hedge,) = run_with_idle_links(planner, 60)
-    assert hedge.offer == stuck.offer and hedge.site != stuck.site and hedge.started_at >= MIN_OVERDUE_AGE_S
+    (hedge,) = run_with_idle_links(planner)
+    assert hedge.offer == stuck.offer and hedge.site != stuck.site and hedge.started_at >= IDLE_TIMEOUT_S
     assert planner.describe_handoff(stuck.offer.seal, 60.0).count("is fetching") == 2
     assert [item.seal.manifest.block for item in planner.select_checkpoint()] == [BORDER]
     for handoff in (hedge, stuck):
@@ -138,5 +138,5 @@ def test_frontier_behind_a_stuck_sites_full_window_goes_to_the_third_site():
         site.seal_block(block, input_bytes=5 << 20)
     planner = CheckpointPlanner(site.campaign, {LYRA: 3, WESTHAVEN: 30})
     planner._links[WESTHAVEN].offered_bytes = 100 << 20  # Keeps the stuck site the least loaded.
-    handoffs = run_with_idle_links(planner, 15)
+    handoffs = run_with_idle_links(planner)
     assert [each.site for each in handoffs if each.offer.with_inputs] == [LYRA, WESTHAVEN, WESTHAVEN]

@@ -7,10 +7,10 @@ import pytest
 from skyledger.config.campaign import Policy
 from skyledger.handoff.link import InboundLink
 from skyledger.protocol.files import FileKind
-from tests.simulation.cluster import SimulatedCluster
+from skyledger.registry.outbound import IDLE_TIMEOUT_S
+from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.loop import get_current_process
-from tests.simulation.scripting import simulate_cluster
-from tests.simulation.settings import LYRA, ONLY_LYRA, WESTHAVEN
+from tests.simulation.settings import LYRA, ONLY_LYRA, WESTHAVEN, Settings
 
 
 @pytest.mark.parametrize("name_prefix", ["westhaven-store-0", WESTHAVEN])
@@ -21,7 +21,6 @@ def test_stuck_receiver_does_not_block_acceptance(name_prefix: str, monkeypatch:
             await asyncio.Event().wait()
         return await fetch_file(link, download)
 
-    @simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(), pipeline={"job_seconds": 0.1})
     async def run_script(cluster: SimulatedCluster) -> None:
         for _ in range(3):
             cluster.add_worker(LYRA, 10)
@@ -30,5 +29,12 @@ def test_stuck_receiver_does_not_block_acceptance(name_prefix: str, monkeypatch:
 
     fetch_file, stuck_files = InboundLink.fetch_file, []
     monkeypatch.setattr(InboundLink, "fetch_file", fetch_or_hang)
-    run_script()
+    settings = Settings(
+        worker_count=0,
+        shares=ONLY_LYRA,
+        policy=Policy(),
+        liveness_timeout_s=3 * IDLE_TIMEOUT_S,
+        pipeline={"job_seconds": 0.1},
+    )
+    run_cluster(run_script, settings)
     assert stuck_files

@@ -12,7 +12,7 @@ MAX_OFFERS_PER_SITE = 768  # Leaves room for other calls on the connection, whic
 WINDOW_S = 2.0
 MIN_WINDOW_BYTES_PER_STORE = 1_400_000  # A transfer can be slow because one store is, not the link.
 MIN_OVERDUE_AGE_S = 10.0  # Longer than a failover, or a store's own switch to another replica.
-IDLE_TIMEOUT_S = 5.0  # Stores report their traffic every 0.5 to 2 s.
+IDLE_TIMEOUT_S = 60.0  # A saturated link with resets can report no traffic for over 5 s.
 OVERDUE_BACKLOG_RATIO = 2.0
 
 
