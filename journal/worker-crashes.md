@@ -61,3 +61,11 @@ Python 3.11 drops a cancellation that coincides with its result. `asyncio.timeou
   The first pickle now spools the column. Pickling 64 MiB for 32 calls gave 2.1 GB in 4.5 s, and now gives 9 kB in 0.17 s.
 - **An import that hung only in the child used no attempt.** `TimeoutError` is an `OSError`, so the worker blamed `TMPDIR`
   and returned the jobs, however often that happened. It now fails the attempt, as it does with `timeout_s`.
+
+Repeating the last row at a load average near 60 gave 53 exits, all segmentation faults, and exceeded its 150 s timeout.
+
+## Without crashes, and niceness
+
+189,000 empty image jobs with one slot per site took 28.3, 26.0, 25.4 and 27.8 s before the change, and 26.6 s after it.
+With every worker at niceness 5 they took 35.8, 36.4 and 32.7 s. Workers therefore keep their niceness in a cluster of
+one host, where no other machine waits for a server.

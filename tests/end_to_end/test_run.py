@@ -113,7 +113,7 @@ def test_signal_leaves_no_process_and_no_node_data(tmp_path, signal_number):
         try:
             assert any("fault started" in line for line in runner.stderr), read_report(tmp_path / "output")
             assert len(list_session_processes(runner.pid)) > 20
-            assert count_lower_priority_processes(runner.pid) == 3  # The workers, which have no home store.
+            assert count_lower_priority_processes(runner.pid) == 0  # The cluster has one host.
             runner.send_signal(signal_number)
             assert "Traceback" not in runner.communicate(timeout=60)[1]
         finally:

@@ -118,12 +118,13 @@ def serve_worker(
     tune_process()
     if core is not None:
         pin_process(core)
-    os.nice(WORKER_NICENESS)
     faulthandler.enable()  # The log then shows where a pipeline function crashed.
     from skyledger.worker.service import run_worker
 
     cluster = load_cluster(cluster_path)
     cluster.check_site(site)
+    if len(cluster.list_hosts()) > 1:
+        os.nice(WORKER_NICENESS)
     if home_store is not None and home_store not in cluster.list_nodes(site, Role.STORE):
         raise InputError(f"--home-store: site {site} has no store {home_store!r}")
     worker_name = name or f"{site}-worker-{os.uname().nodename}"
