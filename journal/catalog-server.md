@@ -103,3 +103,4 @@ In virtual time, with 100 reads of 50 kB over links of 100 and 30 kB/s:
 
 The cost: a read that starts at the slower site can wait longer for its hedge. With one reader and that site listed first,
 the reads and their 0.3 s pauses took 108 s instead of 95 s. The other three cases took as long as before.
+One run of the half-size benchmark with real processes then had a p99 of 0.66 to 0.71 s in its four cases with stores.

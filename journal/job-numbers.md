@@ -57,3 +57,20 @@ was wrong. A test now compares estimates with exact boxes for four camera sizes.
 After the fix, the largest error over 3,000 random cameras and pointings was 74% of the tolerance. Job numbers equalled
 those of expansion on 213 random plans. For 300,000 random images of the year, the totals of all 26,470 blocks were
 right, as were the 17,066 numbers in the 1,500 blocks that were also expanded.
+
+## Independent comparison
+
+A review expanded every block of each plan below, and compared blocks and job numbers for random images and for whole
+exposures nearest to the poles and to RA 0 and 180. None differed.
+
+| Plan | Images | Numbers compared |
+| --- | ---: | ---: |
+| Rubin OpSim baseline v2.0, first year, with and without `readable_at` | 40.9M | 1.0M each |
+| High Cadence Transient Survey with DECam, with and without `readable_at` | 95,587 | 192,031 each |
+| The same pointings with Rubin's camera and `readable_at` | 296,163 | 594,335 |
+| Rubin Data Preview 1 sample, and ten ObsCore plates | 6,801 | 14,236 |
+| 135 random plans with scaled, off-centre and one-detector cameras, also at poles and face vertices | Up to about 10,000 each | 1.6M |
+
+One random plan was never built. With 9,885 exposures of one 0.03 by 8 degree detector on the north pole, planning had
+reached 31 GB when it was stopped. Such an image is subdivided into tens of thousands of quadrilaterals, and a chunk's
+size counts images and patches, not quadrilaterals. This is not fixed.

@@ -18,8 +18,6 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.outbound import Handoff, OutboundLink
 
 FAILURE_BACKOFF_S = 1.0
-MIN_HEDGE_DELAY_S = 10.0  # Longer than a failover, or a store's own switch to another replica.
-HEDGE_DELAY_FACTOR = 3.0
 
 
 @dataclass(frozen=True, slots=True)
