@@ -101,7 +101,8 @@ class Supervisor:
             stack.callback(writer.close)
             if not is_same_user(writer.get_extra_info("socket")):
                 return
-            line = await asyncio.wait_for(reader.readline(), REPLY_TIMEOUT_S)
+            async with asyncio.timeout(REPLY_TIMEOUT_S):
+                line = await reader.readline()
             request = msgspec.json.decode(line, type=ControlRequest)
             writer.write(msgspec.json.encode(self._get_status()))
             if request.stop_timeout_s is not None:

@@ -96,7 +96,8 @@ class _Worker:
         polling_task.cancel()
         # A last poll frees its jobs at once. Without an answer, the leader frees them after its timeout.
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._poll_leader(), POLL_TIMEOUT_S)
+            async with asyncio.timeout(POLL_TIMEOUT_S):
+                await self._poll_leader()
         self._switch_campaign(None, None)
 
     async def _poll_forever(self) -> None:

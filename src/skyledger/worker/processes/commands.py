@@ -37,7 +37,8 @@ async def run_command(
     async with open_child(config.max_file_bytes) as child:
         child.start_program(await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory)))
         try:
-            exit_code = await asyncio.wait_for(child.wait_for_exit(), timeout_s)
+            async with asyncio.timeout(timeout_s):
+                exit_code = await child.wait_for_exit()
         except TimeoutError:
             raise child.build_error(
                 f"{name} exceeded timeout_s = {timeout_s:g}", child.log.take_text()
