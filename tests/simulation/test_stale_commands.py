@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from skyledger.cli.control import cancel_confirmed_campaign
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.control import DrainSite, Pause
+from skyledger.protocol.control import Cancel, DrainSite, Pause
 from skyledger.protocol.ledger import LedgerDelta
 from skyledger.registry.entries import Entry
 from skyledger.registry.leader.context import LeaderContext
-from skyledger.registry.leader.ledger_link import COPY_TIMEOUT_S
+from skyledger.registry.leader.ledger_link import COPY_TIMEOUT_S, LedgerLink
 from skyledger.release.publish import publish_release
 from skyledger.system.errors import InputError
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
@@ -81,3 +81,18 @@ async def test_a_cut_off_site_cannot_confirm_a_pipeline_version(cluster: Simulat
     await asyncio.sleep(2 * STALE_AFTER_S)
     with pytest.raises(RpcError, match="no ledger quorum"):
         await cluster.operators[NORTHMOOR].update_pipeline(CAMPAIGN, pipeline)
+
+
+@simulate_cluster()
+async def test_a_stale_status_reflects_a_command_that_spans_an_outage(cluster: SimulatedCluster) -> None:
+    """The site admits the command, freezes its view, and gets the decision before the next confirmation."""
+    operator = cluster.operators[LYRA]
+    await cluster.submit_campaign()
+    await asyncio.sleep(STALE_AFTER_S)
+    with delay_ledger_copy(LYRA, COPY_TIMEOUT_S):
+        cancellation = asyncio.create_task(operator.commit_action(CAMPAIGN, Cancel()))
+        await asyncio.sleep(COPY_TIMEOUT_S / 2)
+        with mock.patch.object(LedgerLink, "is_fresh", False):
+            await cancellation
+            status = await operator.get_status()
+    assert (status.stale, status.state) == (True, "cancelled")

@@ -79,6 +79,9 @@ class QueryHandler:
         if self._link.is_fresh:
             self._last_views[campaign] = (ledger.sequence, status)
             return status
+        # After an outage, a command can succeed before the link is fresh. The frozen view must include it.
+        if campaign in self._last_views and self._last_views[campaign][0] < self._link.acknowledged_sequence:
+            del self._last_views[campaign]
         stored = campaign.facts.frozen_view if campaign else None
         if campaign not in self._last_views and stored and stored.ledger_sequence == ledger.sequence:
             view.set_done_counts(status, stored.done_job_counts)
