@@ -51,7 +51,7 @@ def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: W
             mock.patch("skyledger.testbed.faults.FaultAction", _create_action_class(history_directory)),
             mock.patch("skyledger.testbed.cluster.NodeCommand", _create_node_command),
             mock.patch("skyledger.testbed.cluster.write_cluster", partial(_write_capped_cluster, workload)),
-            mock.patch("skyledger.testbed.publication.FINAL_STATES", _list_final_states(scenario)),
+            mock.patch("skyledger.testbed.publication.FINAL_STATES", _list_final_states(scenario, workload)),
         ):
             run_coroutine(_record_scenario(scenario, output_directory, history_directory, workload))
     except SkyledgerError as error:
@@ -61,14 +61,13 @@ def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: W
     return RunResult(errors + find_violations(history, release), measure_coverage(history, release))
 
 
-def _list_final_states(scenario: Scenario) -> list[str]:
-    """If jobs fail by design, the run waits for the operators to end the state "blocked"."""
-    has_failing_jobs = "failing_job_period" in scenario.campaign.pipeline.parameters
-    return [
-        state
-        for state in FINAL_STATES
-        if state != "cancelled" and not (has_failing_jobs and state == "blocked")
-    ]
+def _list_final_states(scenario: Scenario, workload: Workload) -> list[str]:
+    """Omit the states that this run enters by design, and that its operators must end."""
+    is_expected = {
+        "blocked": "failing_job_period" in scenario.campaign.pipeline.parameters,
+        "cancelled": workload.cancel_after_s is not None,
+    }
+    return [state for state in FINAL_STATES if not is_expected.get(state)]
 
 
 def _write_capped_cluster(workload: Workload, cluster: ClusterConfig, path: Path) -> None:

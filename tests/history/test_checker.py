@@ -40,6 +40,18 @@ def fail_call(name: str, code: str) -> Callable[[Example], None]:
     return replace_reply
 
 
+def refuse_early_submission(example: Example) -> None:
+    example.requests["first submission"]["campaign"] = "second"
+    fail_call("first submission", "invalid")(example)
+
+
+def exhaust_job_after_isolation(example: Example) -> None:
+    remove_isolated_report(example)
+    failure = {"block": 1, "epoch": 1, "jobs": [1], "pipeline_version": "v1"}
+    request = {"completions": [], "failures": [failure | {"attempt": attempt} for attempt in (1, 2)]}
+    example.add_call("late failures", "lyra", "work.report", request, verdicts=[])
+
+
 def reassign_excluded_job(example: Example) -> None:
     blocks = [{"block": 0, "epoch": 1}]
     example.release.reassignments.append({"reason": "rebalance", "previous_owner": "lyra", "blocks": blocks})
@@ -118,7 +130,10 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "site is live": lambda example: example.replies["fence status"]["sites"]["lyra"].update(stale=False),
     },
     "check_frozen_views": {"stale view changes": edit_reply("second frozen status", done_job_count=0)},
-    "check_isolated_progress": {"cut-off site stops": remove_isolated_report},
+    "check_isolated_progress": {
+        "cut-off site stops": remove_isolated_report,
+        "job is exhausted only later": exhaust_job_after_isolation,
+    },
     "check_release_contents": {
         "missing block": lambda example: example.release.blocks.pop(0),
         "fewer jobs than submitted": lambda example: example.requests["submission"].update(job_count=4),
@@ -142,6 +157,11 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
             "early check", is_permanent=True, reasons=["1 job(s) at westhaven failed 2 times"]
         ),
         "submission refused after the cancellation": fail_call("submission", "invalid"),
+        "submission refused for another reason": refuse_early_submission,
+        "blocked with every block accepted": edit_request("blocked check", release="root"),
+        "lost file beside exhausted jobs": lambda example: example.replies["blocked check"]["reasons"].append(
+            "a manifest is gone from every site"
+        ),
         "refusal reaches the operator": lambda example: example.add_event(
             "lyra", "permanent_refusal", reasons=["published as root"]
         ),

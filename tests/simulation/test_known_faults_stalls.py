@@ -10,7 +10,6 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, Method
 from skyledger.protocol.store import PUT_PIECES, READ_LOCATIONS, READ_RANGES
 from skyledger.protocol.work import POLL_WORK, REPORT_WORK
-from skyledger.registry.scheduling.losses import LOSSES_PER_ATTEMPT
 from skyledger.system.clock import get_time
 from skyledger.worker.faults import STALL_TIMEOUT_S
 from skyledger.worker.outbox import LEADER_TIMEOUT_S
@@ -144,7 +143,6 @@ async def test_a_job_that_crashes_its_worker_runs_out_of_attempts(cluster: Simul
     cluster.pipeline.on_start = lambda key: key == (1, 0) and schedule_callback(get_time(), restart_worker)
     await cluster.submit_campaign()
     await wait_until_blocked(cluster)
-    # The job may be leased once more before its failure commits.
-    assert cluster.pipeline.start_counts[1, 0] in (LOSSES_PER_ATTEMPT, LOSSES_PER_ATTEMPT + 1)
+    assert cluster.pipeline.start_counts[1, 0] == 4  # The fourth loss is the first to use an attempt.
     (problem,) = (await cluster.operators[LYRA].get_status()).problems
     assert "workers were lost" in problem and "in a child process" in problem

@@ -112,8 +112,11 @@ def _list_unfinished_assignments(history: History, release: Release, fault: Faul
     for completion in _list_acknowledgements(history, fault.site):
         if is_before_end(completion.call):
             done_jobs[completion.assignment].update(completion.fingerprints)
-    for job, epoch in AttemptTable(history, release).list_failing_jobs():
-        if (assignment := Assignment(job.site, job.block, epoch)) in done_jobs:
+    table = AttemptTable(history, release)
+    isolated_calls = [call for call in _list_isolated_calls(history, fault, STALE_DELAY_S) if call.reply]
+    for job, epoch in table.list_failing_jobs():
+        assignment = Assignment(job.site, job.block, epoch)
+        if assignment in done_jobs and any(table.may_be_exhausted(job, call) for call in isolated_calls):
             done_jobs[assignment].add(job.job)  # A retry cannot reach the site.
     epochs = {
         block: epoch

@@ -72,28 +72,33 @@ def check_refusals(history: History, release: Release) -> Iterator[str]:
         if reply["is_permanent"] and not is_superseded and call not in blocked_calls:
             yield f"{call} was refused permanently: {reply['reasons']}"
     for call in history.calls["campaign.submit"]:
-        if (
-            call.error
-            and call.error.data["code"] == "invalid"
-            and not may_precede_cancellation(history, call.request)
-        ):
+        if call.error and call.error.data["code"] == "invalid" and not _awaits_cancellation(history, call):
             yield f"{call} was refused: {call.error.data['message']}"
 
 
 def list_blocked_publications(history: History, release: Release) -> list[Call]:
-    """Return the permanent refusals that name exhausted jobs, at a time when some may have existed."""
+    """Return the permanent refusals that name no lost file, but jobs that may have been exhausted."""
     table = AttemptTable(history, release)
     jobs = [job for job, _ in table.list_failing_jobs()]
     return [
         call
         for call, reply in history.list_replies("release.publish")
         if reply["is_permanent"]
+        and call.request.data["release"] is None  # A root digest implies that every block is accepted.
+        and not any("is gone from every site" in reason for reason in reply["reasons"])
         and any(
             f"at {job.site} failed" in reason and table.may_be_exhausted(job, call)
             for job in jobs
             for reason in reply["reasons"]
         )
     ]
+
+
+def _awaits_cancellation(history: History, submission: Call) -> bool:
+    return may_precede_cancellation(history, submission.request) and any(
+        f"{call.campaign!r} is not yet published or cancelled" in submission.error.data["message"]
+        for call in history.cancellations
+    )
 
 
 def _list_release_observations(history: History) -> list[tuple[Event, str]]:
