@@ -33,6 +33,16 @@ exported release. *Simulation* means invariants on the nodes' state under random
 | `cluster replace-node` moves a node without restarting the others | `cli/test_deployment.py` | Held |
 | Link caps bound each direction, also through a relay | History `limits`; `handoff/test_caps.py`, `net/test_caps.py` | Held |
 | A certificate limits its holder to a site and role; workers run only allowed pipelines | `net/test_guards.py`, `pipeline/test_loader.py`, `worker/test_versions.py` | Held |
+| A catalog is converted only if no value can change; otherwise its attempt fails and names the columns | `formats/test_catalog_schema.py`, `simulation/test_catalog_schemas.py` | Added [later](catalog-schemas.md) |
+| After two lost workers, a crashing function fails only its own job, and the failure names the signal | `worker/test_isolation.py` | Added [later](worker-crashes.md) |
+| A job's losses 4, 7, 10, ... each use one attempt | `registry/test_failures.py`, `simulation/test_known_faults_stalls.py` | Added later |
+| `skyledger run` restarts a crashed worker until it keeps exiting without progress | `testbed/test_nodes.py` | Added later |
+| A replaced registry machine never counts beside its replacement | `raft/test_replacement.py`, `raft/test_mutations.py` | Added [later](replaced-machines.md) |
+| A replaced store exits, and the site's copies are audited again | `simulation/test_replacement.py` | Added later |
+| An overdue offer also goes to the third site, and either receipt counts; a queued one does not | `registry/test_checkpoints.py`, `simulation/test_hedged_offers.py` | Added [later](hedged-offers.md) |
+| The catalog server repeats a silent site's reads at another holder, unless that is silent too | `release/test_serve_latency.py` | Added [later](catalog-server.md) |
+| A store keeps only a summary of earlier campaigns, and still refuses their deleted files | `simulation/test_retention.py` | Added [later](store-retention.md) |
+| Numeric options other than identifiers reject NaN, infinity and values out of range with exit code 2 | `cli/test_main.py` | Added later |
 
 ## Decisions
 
@@ -137,7 +147,36 @@ restricted images were all over the sky. A donor offers only whole shards whose 
 therefore stayed idle for over 70 s while Westhaven ran 12,000 jobs, although it could read 86% of the exposures. The
 workload's restrictions now follow the sky, which keeps runs short. The limit remains.
 
+## A frozen status after a cancellation
+
+Histories ran from seed 100 at `4e46ad4`, 13 at a time. They were stopped for this fix after 26 had passed and seed 106 had failed.
+
+In that seed, Lyra admitted `cancel` 1.1 s after it was cut off, while its copy of the ledger still counted as fresh. It then
+froze its view. The command succeeded 1.1 s after the links returned, before the next confirmation of the copy. Four status
+replies in the next 0.1 s therefore showed the cancelled campaign as `running`, marked stale. No lease or result was affected.
+
+A frozen view is now replaced if it is older than a command that the site has acknowledged. Waiting for freshness before the
+reply would not suffice, because it can lapse before the next view is built: this run was stale again 0.26 s after a fresh reply.
+The test in `simulation/test_stale_commands.py` fails without the fix.
+
+A review of the changes to fault tests since `2c162ad` found five allowances that were wider than their reasons:
+
+| Test | It accepted | It now requires |
+| --- | --- | --- |
+| `check_isolated_progress` | A job that was exhausted at any time in the run | Possible exhaustion during the cut |
+| `check_refusals`, publications | Any refusal that also named exhausted jobs | No lost file among the recorded reasons, and no root digest in the request |
+| `check_refusals`, submissions | Any refusal before the cancellation | A refusal that names the earlier campaign |
+| The history runner | The state `cancelled` in every run | A run with a cancellation |
+| The simulated crashing job | Three or four starts | Exactly four |
+
+The three checker changes each have a planted violation, and changed no verdict on 14 of the histories above.
+
 ## Not covered
+
+Random histories and whole-cluster simulation seeds include no schema conflict, crashing function or replaced machine.
+The simulation disables child processes, so the registry's loss counts and the worker's isolation are tested separately.
+`check_refusals` does not know when another site has applied a retry, so it accepts any later refusal that names that
+site's exhausted jobs.
 
 In histories, no cancellation races with a publication that could succeed, and no drain, fence or local pause spans two campaigns.
 P1 to P3 are checked only for the released campaign. Link caps are judged by the stores' own handoff counters, which omit
