@@ -28,7 +28,8 @@ def test_done_counts_neither_revoked_blocks_nor_accepted_blocks_twice():
 def test_view_without_a_quorum_keeps_its_global_counts():
     ledger = LedgerHarness()
     earlier, later = (build_status(ledger, done_blocks=((I0, 1, count),)) for count in (10, 90))
-    view.freeze_status(later, earlier)
+    done_job_counts = {name: site.done_job_count for name, site in earlier.sites.items()}
+    view.freeze_status(later, view.summarize_status(earlier), done_job_counts)
     assert (later.stale, later.done_job_count, later.sites[NORTHMOOR].done_job_count) == (True, 10, 10)
 
 

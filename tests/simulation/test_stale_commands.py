@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.cli.control import cancel_confirmed_campaign
+from skyledger.config.campaign import Policy
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.control import Cancel, DrainSite, Pause
@@ -96,3 +97,49 @@ async def test_a_stale_status_reflects_a_command_that_spans_an_outage(cluster: S
             await cancellation
             status = await operator.get_status()
     assert (status.stale, status.state) == (True, "cancelled")
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.01})
+async def test_a_stale_status_reflects_a_repeated_publication(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(COPY_TIMEOUT_S)
+    with delay_ledger_copy(NORTHMOOR, 2 * STALE_AFTER_S):
+        await publish_release(cluster.operators[LYRA])
+        await asyncio.sleep(STALE_AFTER_S / 4)
+        cluster.isolate_site(NORTHMOOR)
+        await asyncio.sleep(3 * STALE_AFTER_S)
+    release = await publish_release(cluster.operators[NORTHMOOR])
+    status = await cluster.operators[NORTHMOOR].get_status()
+    assert (status.stale, status.release) == (True, release.root_digest.hex())
+
+
+@simulate_cluster(policy=Policy(fence_after_s=60), worker_count=1, pipeline={"job_seconds": 0.8})
+async def test_a_failover_keeps_a_frozen_view_that_is_older_than_the_copy(cluster: SimulatedCluster) -> None:
+    async def get_frozen_accepted_count() -> int:
+        cluster.isolate_site(NORTHMOOR)
+        await asyncio.sleep(2 * STALE_AFTER_S)
+        before = await operator.get_status()
+        leader = cluster.find_leader(NORTHMOOR)
+        leader.kill()
+        after = await operator.get_status()
+        leader.start()
+        assert before.stale and after.stale
+        assert after.accepted_job_count == before.accepted_job_count
+        assert after.done_job_count == before.done_job_count
+        return after.accepted_job_count
+
+    operator = cluster.operators[NORTHMOOR]
+    await cluster.submit_campaign()
+    await asyncio.sleep(STALE_AFTER_S)
+    cluster.isolate_site(NORTHMOOR)
+    await asyncio.sleep(4 * STALE_AFTER_S)
+    records = await operator.get_records()
+    cluster.heal_site(NORTHMOOR)
+    await asyncio.sleep(0.4)  # Long enough to receive ledger entries, but not to confirm the copy.
+    assert (await operator.get_status()).stale and await operator.get_records() != records
+    frozen_count = await get_frozen_accepted_count()
+    cluster.heal_site(NORTHMOOR)
+    await asyncio.sleep(2 * STALE_AFTER_S)
+    fresh_count = (await operator.get_status()).accepted_job_count
+    assert frozen_count < fresh_count <= await get_frozen_accepted_count()

@@ -4,12 +4,22 @@ from collections.abc import Mapping
 
 from skyledger.ledger import outages
 from skyledger.ledger.state import Campaign, Ledger, SiteTotals
+from skyledger.protocol.files import Message
 from skyledger.protocol.ledger import CampaignHeader
 from skyledger.protocol.operator import CampaignState, SiteStatus, SlotUsage, Status
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import AgedReport
 
 STALE_AFTER_S = 2.0
+
+
+class LedgerSummary(Message, frozen=True):
+    """The fields of a `Status` that a frozen view keeps, except for the provisional done counts."""
+
+    state: CampaignState
+    release: str | None
+    owned_job_counts: dict[str, int]
+    accepted_job_counts: dict[str, int]
 
 
 def build_status(
@@ -48,21 +58,22 @@ def build_status(
     )
 
 
-def freeze_status(current: Status, frozen: Status) -> None:
-    """Mark `current` as served without a ledger quorum, and give it the global counts of `frozen`."""
-    current.stale = True
-    current.state, current.release = frozen.state, frozen.release
-    current.accepted_job_count = frozen.accepted_job_count
-    for name, site in current.sites.items():
-        site.owned_job_count = frozen.sites[name].owned_job_count
-        site.accepted_job_count = frozen.sites[name].accepted_job_count
-    set_done_counts(current, {name: site.done_job_count for name, site in frozen.sites.items()})
+def summarize_status(status: Status) -> LedgerSummary:
+    owned_job_counts = {name: site.owned_job_count for name, site in status.sites.items()}
+    accepted_job_counts = {name: site.accepted_job_count for name, site in status.sites.items()}
+    return LedgerSummary(status.state, status.release, owned_job_counts, accepted_job_counts)
 
 
-def set_done_counts(status: Status, job_counts: Mapping[str, int]) -> None:
-    status.done_job_count = sum(job_counts.values())
+def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mapping[str, int]) -> None:
+    """Mark `status` as served without a ledger quorum, and give it an earlier view's global counts."""
+    status.stale = True
+    status.state, status.release = summary.state, summary.release
+    status.accepted_job_count = sum(summary.accepted_job_counts.values())
+    status.done_job_count = sum(done_job_counts.values())
     for name, site in status.sites.items():
-        site.done_job_count = job_counts[name]
+        site.owned_job_count = summary.owned_job_counts[name]
+        site.accepted_job_count = summary.accepted_job_counts[name]
+        site.done_job_count = done_job_counts[name]
 
 
 def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:

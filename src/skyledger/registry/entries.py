@@ -1,5 +1,6 @@
 """The entries of a site's log."""
 
+from skyledger.ledger.view import LedgerSummary
 from skyledger.protocol.codec import Codec
 from skyledger.protocol.control import SitePause
 from skyledger.protocol.files import Message, Seal
@@ -42,11 +43,17 @@ class StoresAudited(Message, frozen=True, tag="audited"):
 
 
 class ViewFrozen(Message, frozen=True, tag="frozen"):
-    """Each site's done jobs when the ledger quorum was lost, so that the next leader shows the same (R9)."""
+    """The global view when the ledger quorum was lost, so that the next leader shows the same (R9)."""
 
     campaign: str
     ledger_sequence: int
     done_job_counts: dict[str, int]
+    summary: LedgerSummary | None = None  # An entry without it is ignored.
+    action_count: int = 0
+
+
+class ViewUnfrozen(Message, frozen=True, tag="unfrozen"):
+    campaign: str
 
 
 class Relocation(Message, frozen=True, tag="relocation"):
@@ -68,6 +75,7 @@ Entry = (
     | WorkerChange
     | StoresAudited
     | ViewFrozen
+    | ViewUnfrozen
     | Relocation
     | SitePause
 )

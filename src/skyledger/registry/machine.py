@@ -77,6 +77,8 @@ class RegistryMachine:
                 self.audited_tokens = tokens
             case entries.ViewFrozen():
                 self.campaigns[entry.campaign].facts.frozen_view = entry
+            case entries.ViewUnfrozen(campaign):
+                self.campaigns[campaign].facts.frozen_view = None
             case entries.Relocation(previous_index, completion):
                 self.campaigns[completion.campaign].relocate_rows(completion.block, previous_index, index)
             case SitePause(is_paused):

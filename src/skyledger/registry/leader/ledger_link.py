@@ -27,7 +27,6 @@ class LedgerLink:
             [node for site in sites for node in context.cluster.list_nodes(site, Role.REGISTRY)],
             fallback=context.node,
         )
-        self.acknowledged_sequence = 0  # Of the latest operator's command that the site's copy has.
         self._confirmed_at = float("-inf")
         self._copied = context.watch_entries(LedgerDelta)
         replica_changed = asyncio.Event()
@@ -50,9 +49,7 @@ class LedgerLink:
     async def commit_operator_command(self, command: Command) -> Decision:
         """Return only once the site's copy has the decision, which the operator's next query must see."""
         decision = await self.propose_command(command)
-        if await self._wait_for_copy(decision.sequence, PROPOSAL_TIMEOUT_S):
-            self.acknowledged_sequence = max(self.acknowledged_sequence, decision.sequence)
-        elif not decision.refusal:
+        if not await self._wait_for_copy(decision.sequence, PROPOSAL_TIMEOUT_S) and not decision.refusal:
             message = f"the ledger committed the command, but site {self._context.site} has not received it"
             raise RpcError(ErrorCode.UNAVAILABLE, message)
         return decision

@@ -1,5 +1,6 @@
 """Answers operators' queries about the whole campaign (R9)."""
 
+import asyncio
 import itertools
 import time
 
@@ -11,8 +12,8 @@ from skyledger.protocol.ledger import LedgerDelta
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, FenceCost, Status
 from skyledger.protocol.sites import AgedReport
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.freezing import ViewFreezer
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.reporting import Reporter
 
@@ -22,8 +23,8 @@ class QueryHandler:
         self._context = context
         self._link = link
         self._reporter = reporter
-        # The view to serve without a ledger quorum, with its ledger sequence.
-        self._last_views: dict[SiteCampaign | None, tuple[int, Status]] = {}
+        self._freezer = ViewFreezer(context)
+        self._status_lock = asyncio.Lock()  # Keeps the logged views in the order of the replies.
         context.start_task(repeat_step, lambda: self.build_status(context.machine.latest_campaign))
 
     async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
@@ -73,21 +74,17 @@ class QueryHandler:
         return estimate_fence_cost(campaign.ledger, report, status.sites)
 
     async def build_status(self, campaign: SiteCampaign | None) -> Status:
-        ledger, reports = self._context.machine.ledger, self._reporter.collect_reports()
-        records = campaign.ledger if campaign else None
-        status = view.build_status(ledger, records, reports, self._context.site, time.time())
-        if self._link.is_fresh:
-            self._last_views[campaign] = (ledger.sequence, status)
+        async with self._status_lock:
+            is_fresh = self._link.is_fresh
+            if campaign and is_fresh:
+                await self._freezer.unfreeze_view(campaign)
+            ledger, reports = self._context.machine.ledger, self._reporter.collect_reports()
+            records = campaign.ledger if campaign else None
+            status = view.build_status(ledger, records, reports, self._context.site, time.time())
+            if campaign is None:
+                status.stale = not is_fresh
+            elif is_fresh:
+                self._freezer.record_fresh_status(campaign, status)
+            else:
+                await self._freezer.freeze_status(campaign, status)
             return status
-        # After an outage, a command can succeed before the link is fresh. The frozen view must include it.
-        if campaign in self._last_views and self._last_views[campaign][0] < self._link.acknowledged_sequence:
-            del self._last_views[campaign]
-        stored = campaign.facts.frozen_view if campaign else None
-        if campaign not in self._last_views and stored and stored.ledger_sequence == ledger.sequence:
-            view.set_done_counts(status, stored.done_job_counts)
-        sequence, last_status = self._last_views.setdefault(campaign, (ledger.sequence, status))
-        view.freeze_status(status, last_status)
-        counts = {name: site.done_job_count for name, site in status.sites.items()}
-        if campaign and (entry := ViewFrozen(campaign.name, sequence, counts)) != stored:
-            await self._context.commit_entry(entry)
-        return status
