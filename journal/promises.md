@@ -171,6 +171,28 @@ A review of the changes to fault tests since `2c162ad` found five allowances tha
 
 The three checker changes each have a planted violation, and changed no verdict on 14 of the histories above.
 
+## A frozen status after a failover
+
+A review of that fix (`7f2e89c`) confirmed it for a pause, a cancellation and a publication. It left two defects, which scripted
+simulations reproduced. No random run had shown either: histories from seed 300 at `75091fe` were stopped after 16 had passed.
+
+1. **A failover could change a frozen view (R9).** The log held only the done counts, and a new leader used them only if the site's
+   copy of the ledger had not advanced. Reconnections of 0.2, 0.3 and 0.5 s advanced the copy without confirming it. In the last
+   two, a failover then changed the cut-off site's accepted count from 6 to 51. No count fell, and no result was affected.
+2. A `release publish` that only found an existing release succeeded while the stale status showed no release. The manual listed
+   this as an exception, which is now removed.
+
+`a401e85` logs the whole view, and deletes it before the next fresh reply, so that no later leader serves a lower accepted count.
+The view is replaced when the site's copy of the audit log gains a record of that site, a cancellation or a publication. Replacing it
+at every advance of the copy would be simpler, but a stale view's counts would then change while a site catches up. Each defect has a
+test in `simulation/test_stale_commands.py` that fails without the fix.
+
+| Run at `a401e85`, on one machine with 32 cores | Result |
+| --- | --- |
+| Histories, seeds 300 to 351, 13 at a time | All passed. 410 faults, 1,086,289 acknowledged jobs, 78 drains, 67 fences, 80 pauses, 95 local pauses, 141 updates, 396 retries, 430 exclusions, 14 cancelled campaigns, 1,113 command lines and 3,478 stale statuses. 29 commands got no answer, and 3 of those took effect |
+| Simulation, seeds 20,000 to 22,999, beside the histories at idle priority | All passed. 505 had a drain, 297 an operator's fence, 306 a pause, 187 a cancellation, 157 an exclusion, 170 a retry, 184 a pipeline update and 2,831 a frozen view |
+| Raft simulator, seeds 500,000 to 500,999 on each of three topologies | All passed. 82,078 restarts and 362,090 commits |
+
 ## Not covered
 
 Random histories and whole-cluster simulation seeds include no schema conflict, crashing function or replaced machine.
@@ -181,3 +203,5 @@ site's exhausted jobs.
 In histories, no cancellation races with a publication that could succeed, and no drain, fence or local pause spans two campaigns.
 P1 to P3 are checked only for the released campaign. Link caps are judged by the stores' own handoff counters, which omit
 operators' reads and relayed bytes. On separate machines, no poll provably fell inside a campaign-wide pause.
+
+Only scripted simulations require a frozen view to stay the same across a failover; `check_frozen_views` compares replies of one leader.
