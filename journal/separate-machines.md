@@ -48,6 +48,53 @@ Both passed `release verify`, `skyledger verify` of the export, and the history 
 got no answer and took no effect. Only the wiped node logged warnings, which said that it was starting blank. Neither history
 has a poll that provably fell inside a campaign-wide pause, so these runs did not test that such a pause stops leases.
 
+## Cancellation and pauses under faults
+
+The same layout, BBR and random operators, with about 86,400 jobs. The campaigns also had `readable_at`, jobs that exhaust
+their attempts, and a 4 Mbit/s cap on one link.
+
+| Seconds | Event |
+| --- | --- |
+| 0 | A first campaign is submitted |
+| 12 to 27 | Northmoor cut off. Westhaven cancels the first campaign, and at 21 submits the one that is published |
+| 34 to 58 | Power loss of one server per site, Westhaven's with its disk wiped |
+| 68 to 80 | Campaign-wide pause from Lyra, ended from Northmoor |
+| 85 to 117 | Power loss of all of Northmoor |
+| 113 to 136 | Campaign-wide pause from Westhaven, during which Northmoor restarts |
+| 145 to 185 | Lyra cut off |
+
+Packet loss was 3%, with 30 ms of jitter, on all three links. Seed 1 published just as its packet loss began, so only its
+exports and later reads were exposed. The later runs start it earlier and keep it until the end.
+
+| Seed | Commit | Packet loss | Published after | Jobs acknowledged | Results refused | Statuses (stale) | Polls inside pauses | Drains | Operators' fences | Exclusions | Retries | Updates |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | `4e46ad4` | 200 to 254 s | 179 s | 114,563 | 28,196 | 5,053 (387) | 175 | 3 | 5 | 42 | 54 | 24 |
+| 2 | `75091fe` | From 45 s | 208 s | 109,938 | 23,559 | 5,577 (397) | 174 | 5 | 7 | 52 | 58 | 10 |
+
+Each ran once and passed `release verify`, `skyledger verify` of the export, and the history checker (seed 1 that of `75091fe`,
+seed 2 that of `a401e85`). No store kept a block file of the cancelled campaign. Only the wiped node logged warnings, about its blank start.
+
+## Replacing a machine under load
+
+One run at `a401e85`, seed 3, with 171,475 jobs, a 16th machine as the spare, and the same random operators and packet loss
+throughout. The old machine had Westhaven's registry leader and a store, and kept running with its disk, keys and old cluster
+file. One *stale peer* also kept the old file, so that by that file the two were a majority of the site.
+
+| Seconds | Event | Result |
+| --- | --- | --- |
+| 20 | `cluster replace-node` while the node answers | Refused with exit code 1 |
+| 21 | The old machine is cut off, and both of its nodes are replaced in one copy of the file | Another node leads. Each command takes 2 to 3 s |
+| 79 | All machines but those two get the file, and the spare runs `cluster up` | Its registry node starts blank. `cluster check` names only the stale peer's two nodes |
+| 97 to 122 | The old machine and the stale peer reach each other, and no other machine | The old registry node exits with code 1 within a second and after each restart. Neither node leads. The leader and the replacement form a quorum: the site's done count rises by 6,057 in 17 s |
+| 122 | The partition ends | The old store exits with code 1 within a second |
+| 137 | The stale peer gets the file | It applies both addresses without a restart |
+| 147 | Power loss and restart of the old machine | Its registry node runs without effect, because no peer sends to it. Its store exits after each start. `cluster check` passes |
+| 228 | Publication | |
+
+It passed both verifications and the history checker, with 178,812 acknowledged jobs. None of the 7,337 refused results was
+Westhaven's. Only the old machine's supervisor and the blank node logged warnings. That supervisor keeps restarting a replaced
+node, with a delay of up to 30 s. A replacement at the same address was not run on separate machines.
+
 ## Handoff
 
 300 x 20 MB from three 4-core machines to three 6-core machines, one store each, MTU 9,000. The 1 Gbit/s cap is shared
