@@ -202,6 +202,6 @@ site's exhausted jobs.
 
 In histories, no cancellation races with a publication that could succeed, and no drain, fence or local pause spans two campaigns.
 P1 to P3 are checked only for the released campaign. Link caps are judged by the stores' own handoff counters, which omit
-operators' reads and relayed bytes. On separate machines, no poll provably fell inside a campaign-wide pause.
+operators' reads and relayed bytes.
 
 Only scripted simulations require a frozen view to stay the same across a failover; `check_frozen_views` compares replies of one leader.

@@ -70,9 +70,11 @@ exports and later reads were exposed. The later runs start it earlier and keep i
 | --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | 1 | `4e46ad4` | 200 to 254 s | 179 s | 114,563 | 28,196 | 5,053 (387) | 175 | 3 | 5 | 42 | 54 | 24 |
 | 2 | `75091fe` | From 45 s | 208 s | 109,938 | 23,559 | 5,577 (397) | 174 | 5 | 7 | 52 | 58 | 10 |
+| 4 | `a401e85` | Throughout | 178 s | 102,999 | 16,621 | 4,910 (431) | 205 | 4 | 7 | 39 | 52 | 12 |
 
-Each ran once and passed `release verify`, `skyledger verify` of the export, and the history checker (seed 1 that of `75091fe`,
-seed 2 that of `a401e85`). No store kept a block file of the cancelled campaign. Only the wiped node logged warnings, about its blank start.
+Each ran once and passed `release verify`, `skyledger verify` of the export, and the history checker (at `75091fe` for seed 1,
+and `a401e85` for the others). Four commands in each run got no answer; one of them, in seed 4, took effect.
+No store kept a block file of the cancelled campaign. Only the wiped node logged warnings, about its blank start.
 
 ## Replacing a machine under load
 
