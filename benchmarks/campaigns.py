@@ -30,20 +30,22 @@ def replace_pipeline(scenario: Scenario, pipeline: PipelineConfig) -> Scenario:
     return replace(scenario, campaign=campaign, directory=str(REPOSITORY))
 
 
-def restrict_to_first_site(scenario: Scenario, worker_count: int) -> Scenario:
+def restrict_to_first_site(scenario: Scenario, worker_count: int, slot_count: int = 1) -> Scenario:
     """The other sites get no jobs and no workers. They still vote in the ledger and issue receipts."""
     shares = {site: int(site == scenario.sites[0]) for site in scenario.sites}
     workers = {site: share * worker_count for site, share in shares.items()}
-    testbed = replace(scenario.testbed, workers=workers, slots_per_worker=1)
+    testbed = replace(scenario.testbed, workers=workers, slots_per_worker=slot_count)
     return replace(scenario, campaign=replace(scenario.campaign, shares=shares), testbed=testbed)
 
 
-def isolate_image_stage(scenario: Scenario, image: StageConfig, worker_count: int) -> Scenario:
+def isolate_image_stage(
+    scenario: Scenario, image: StageConfig, worker_count: int, slot_count: int = 1
+) -> Scenario:
     """Return a one-site scenario whose patch jobs fetch one small output of each image and ignore it."""
     patch = StageConfig(("empty",), batch_function="benchmarks.pipelines:skip_patches", inputs=("psf",))
     parameters = resolve_pipeline(scenario.campaign.pipeline).parameters
     pipeline = PipelineConfig(image=image, patch=patch, parameters=parameters)
-    return restrict_to_first_site(replace_pipeline(scenario, pipeline), worker_count)
+    return restrict_to_first_site(replace_pipeline(scenario, pipeline), worker_count, slot_count)
 
 
 async def wait_for_status(operator: OperatorClient, condition: Callable[[Status], bool]) -> Status:

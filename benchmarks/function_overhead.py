@@ -20,6 +20,7 @@ from skyledger.plan.builder import build_plan
 STAGES = {
     "function": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job"),
     "batch_function": StageConfig(IMAGE_OUTPUTS, batch_function="benchmarks.pipelines:echo_batch"),
+    "async_sleep": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job_after_sleep"),
     "timeout_s": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job", timeout_s=60),
     "command": StageConfig(IMAGE_OUTPUTS, command=("touch", *IMAGE_OUTPUTS)),
 }
@@ -39,7 +40,8 @@ def measure_overhead(scenario: Scenario, directory: Path) -> Metrics:
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--workers", type=int, default=4, help="workers, with one slot each")
+    parser.add_argument("--workers", type=int, default=4, help="worker processes")
+    parser.add_argument("--slots", type=int, default=1, help="slots of each worker")
     parser.add_argument(
         "--stages", nargs="+", choices=STAGES, default=["function", "batch_function"], help="stages to time"
     )
@@ -47,7 +49,9 @@ def main() -> None:
     options = parser.parse_args()
     scenario = load_scaled_scenario(options.scenario, options.scale)
     contenders = {
-        name: partial(measure_overhead, isolate_image_stage(scenario, STAGES[name], options.workers))
+        name: partial(
+            measure_overhead, isolate_image_stage(scenario, STAGES[name], options.workers, options.slots)
+        )
         for name in options.stages
     }
     compare_contenders(contenders, options)

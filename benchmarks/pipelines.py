@@ -1,6 +1,8 @@
 """Pipeline functions that the benchmarks' workers import."""
 
+import asyncio
 import os
+import random
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -14,6 +16,11 @@ START_DTYPE = np.dtype([("job", "i8"), ("attempt", "i2")])
 
 def echo_job(job: ImageJob) -> dict[str, bytes]:
     return dict.fromkeys(IMAGE_OUTPUTS, (job.exposure_id << 16 | job.detector).to_bytes(8, "little"))
+
+
+async def echo_job_after_sleep(job: ImageJob) -> dict[str, bytes]:
+    await asyncio.sleep(random.uniform(1, 3))  # Jobs that end together would share event loop iterations.
+    return echo_job(job)
 
 
 def echo_batch(batch: ImageBatch) -> BatchResult:
