@@ -25,3 +25,6 @@ the three pairs. They compare the versions, but overstate both makespans. No sit
 
 652.7 s, an efficiency of 0.914, with 332,004 results refused; one verified run, at a load average of about 100 from other
 work. It ran at `c8b5762`, whose source differs from the tag only in how stores confirm that a file is lost.
+
+At `1c3faa4`, `edge.toml` took 74.0, 73.9 and 74.8 s, alternating with 101.9, 91.7 and 84.9 s for the baseline.
+Input traffic was 370 MB, against 419 to 459 MB.

@@ -95,6 +95,9 @@ as when the disk is throttled. Disk rates were not recorded there, and the final
 At `1c3faa4`, runs took 44.5, 49.3 and 38.8 s, against 65.2 (first run), 46.7 and 45.7 s for the baseline. Runs of `edge.toml`
 lay between them, which may have let the disk return to its higher rate.
 
+At `a401e85`, they took 38.3, 41.7 and 33.7 s. The bare pool was 32% faster than before too, so this shows a quieter host,
+not a faster system. The share of the pool's rate fell from 33% to 29%.
+
 ## Tunings that had shown no gain
 
 | Tuning | Measured by itself | Decision |
@@ -110,4 +113,5 @@ The last two ran alternately with 4 s jobs on three workers of 5,000 slots, and 
 ## Rubin's first year
 
 `rubin-year-one.toml` took 124 s and 39.4 GB of disk before the changes for 1,000 machines and for operators, and 140.5 s and
-42 GB at `1c3faa4`. Each is one run, and the difference was not investigated.
+42 GB at `1c3faa4`. At `a401e85` it took 109.0 s with no change aimed at it, so the host's load probably explains the differences.
+Each is one run.
