@@ -18,6 +18,7 @@ ACTION_WEIGHTS = dict.fromkeys(Action, 1.0) | {
     Action.ISOLATE_SITE: 2,
     Action.KILL: 3,
     Action.DESTROY_SITE: 0.7,
+    Action.HANG_DISK: 0,
 }
 LAST_TRIGGER_S = 28.0
 MAX_DURATION_S = 14.0  # Twice `fence_after_s`.
@@ -86,7 +87,7 @@ def _draw_fault(random: Random, action: Action, sites: list[str], minority_count
     if action in LINK_ACTIONS:
         keys["peer"] = peer
     elif action not in SITE_ACTIONS:
-        needs_disk = action in (*DATA_LOSS_ACTIONS, Action.FILL_DISK)
+        needs_disk = action in (*DATA_LOSS_ACTIONS, Action.FILL_DISK, Action.HANG_DISK)
         role = random.choice([role for role in FaultRole if not (needs_disk and role == FaultRole.WORKER)])
         keys.update(
             role=role, count=random.randint(1, minority_count) if role.node_role == Role.REGISTRY else 1

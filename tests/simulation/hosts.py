@@ -1,8 +1,9 @@
 """The simulated machines. Each runs the real entry point of one node."""
 
 import asyncio
+import contextlib
 import contextvars
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from random import Random
 from typing import Any
 
@@ -29,12 +30,15 @@ class Host:
         self.process: SimulatedProcess | None = None
         self.boot_count = 0
         self.is_destroyed = False
+        self.disk_hang_count = 0
         self._fabric = fabric
         self._random = random
 
     def start(self) -> None:
         if self.process is None and not self.is_destroyed:
             process = self.process = SimulatedProcess(self.name)
+            if self.disk_hang_count:
+                process.block_threads()
             network = self._fabric.connect(self.name, Identity(self.site, self.role), process)
             task = process.create_task(self._run_node(network, Random(self._random.getrandbits(64))))
             task.add_done_callback(lambda _: self._report_exit(process, task), context=contextvars.Context())
@@ -54,6 +58,19 @@ class Host:
     def wipe_disk(self) -> None:
         self.kill(reboot=True)
         self.disk.wipe()
+
+    @contextlib.contextmanager
+    def hang_disk(self) -> Iterator[None]:
+        """Block the executor calls of this host's processes, while their event loops keep running."""
+        self.disk_hang_count += 1
+        if self.process:
+            self.process.block_threads()
+        try:
+            yield
+        finally:
+            self.disk_hang_count -= 1
+            if self.process and not self.disk_hang_count:
+                self.process.unblock_threads()
 
     def destroy(self) -> None:
         self.wipe_disk()

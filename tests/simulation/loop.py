@@ -53,6 +53,7 @@ class SimulatedProcess:
         self.is_killed = False
         self.state_listeners: list[Callable[[], None]] = []
         self.deferred_handles: list[_Handle] = []
+        self.blocked_calls: list[_Handle] | None = None  # Executor calls, while its threads are blocked.
         self.context = contextvars.Context()
         self.context.run(_current_process.set, self)
 
@@ -68,6 +69,15 @@ class SimulatedProcess:
         asyncio.get_running_loop().requeue_handles(self.deferred_handles)
         self.deferred_handles.clear()
         self._notify_listeners()
+
+    def block_threads(self) -> None:
+        """Defer all executor calls, as when every thread of the pool waits for a hung disk."""
+        self.blocked_calls = self.blocked_calls or []
+
+    def unblock_threads(self) -> None:
+        handles, self.blocked_calls = self.blocked_calls, None
+        if handles and not self.is_killed:
+            asyncio.get_running_loop().requeue_handles(handles)
 
     def kill(self) -> None:
         """Drop timers and executor calls, and cancel all tasks. They unwind without disk or network."""
@@ -147,6 +157,10 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         future = self.create_future()
 
         def run_function() -> None:
+            process = get_current_process()
+            if process is not None and process.blocked_calls is not None:
+                process.blocked_calls.append(_Handle(run_function, (), contextvars.copy_context()))
+                return
             try:
                 outcome, set_outcome = func(*args), future.set_result
             except Exception as error:

@@ -31,11 +31,22 @@ while True:
     time.sleep(0.0001)
 """
 
+LOCAL_DISK_SCRIPT = """
+import itertools, pathlib, sys, time
+from skyledger.system.disk import LocalDisk
+from skyledger.testbed.disk_hang import install_disk_hang
+install_disk_hang(pathlib.Path(sys.argv[1]))
+file = LocalDisk(pathlib.Path(sys.argv[1])).open_file("second", create=True)
+for offset in itertools.count():
+    file.write(offset, b"x")
+    time.sleep(0.001)
+"""
+
 
 @contextlib.asynccontextmanager
-async def open_node(directory: Path) -> AsyncIterator[LocalNode]:
+async def open_node(directory: Path, script: str = NODE_SCRIPT) -> AsyncIterator[LocalNode]:
     async with asyncio.timeout(60), open_process_group(directory / "logs") as group:
-        process = group.add_process("lyra-store-0", [sys.executable, "-c", NODE_SCRIPT, f"{directory}/data"])
+        process = group.add_process("lyra-store-0", [sys.executable, "-c", script, f"{directory}/data"])
         node = LocalNode("lyra", Role.STORE, process, directory / "data", directory / "runtime")
         process.start()
         await wait_for_write(node)
@@ -89,6 +100,18 @@ def test_full_disk_fails_writes_but_not_the_log(tmp_path):
             await wait_until(lambda: "write failed" in node.process.log_path.read_text())
             await assert_no_write(node)
             node.remove_effect(Effect.DISK_FULL)
+            await wait_for_write(node)
+
+    asyncio.run(run_test())
+
+
+def test_hung_disk_blocks_calls_until_the_fault_ends(tmp_path):
+    async def run_test():
+        async with open_node(tmp_path, LOCAL_DISK_SCRIPT) as node:
+            node.add_effect(Effect.DISK_HUNG)
+            await asyncio.sleep(0.1)  # A write that has already started completes.
+            await assert_no_write(node)
+            node.remove_effect(Effect.DISK_HUNG)
             await wait_for_write(node)
 
     asyncio.run(run_test())

@@ -28,6 +28,7 @@ class Action(enum.StrEnum):
     ROLLBACK_DISK = "rollback_disk"
     CORRUPT_DISK = "corrupt_disk"
     FILL_DISK = "fill_disk"
+    HANG_DISK = "hang_disk"
     ISOLATE_NODE = "isolate_node"
 
 
@@ -61,6 +62,7 @@ _ACTION_KEYS = {
     Action.ROLLBACK_DISK: _NODE_KEYS,
     Action.CORRUPT_DISK: _NODE_KEYS,
     Action.FILL_DISK: _NODE_KEYS,
+    Action.HANG_DISK: _NODE_KEYS,
     Action.ISOLATE_NODE: _NODE_KEYS,
 }
 
@@ -104,6 +106,8 @@ class Fault(Section, frozen=True):
                 raise ValueError(f'action = "{self.action}" does not accept the key {key}')
         if self.duration_s is not None and self.until_done_jobs is not None:
             raise ValueError("set at most one of duration_s and until_done_jobs")
+        if self.action == Action.HANG_DISK and self.role == FaultRole.WORKER:
+            raise ValueError('action = "hang_disk" needs a data directory, which role = "worker" lacks')
         if self.peer == self.site:
             raise ValueError(f"peer = {self.peer!r} must differ from site")
 

@@ -96,6 +96,7 @@ class LocalFile:
 class LocalDisk:
     def __init__(self, root: Path) -> None:
         root.mkdir(parents=True, exist_ok=True)
+        self.root = root
         self._prefix = f"{root}/"
 
     def open_file(self, path: str, *, create: bool = False) -> File:

@@ -21,6 +21,7 @@ _NODE_EFFECTS = {
     Action.ROLLBACK_DISK: Effect.DOWN,
     Action.PAUSE: Effect.PAUSED,
     Action.FILL_DISK: Effect.DISK_FULL,
+    Action.HANG_DISK: Effect.DISK_HUNG,
     Action.ISOLATE_NODE: Effect.ISOLATED,
 }
 

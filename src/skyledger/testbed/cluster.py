@@ -15,12 +15,18 @@ from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfi
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Action, Scenario
 from skyledger.deploy.assignment import NodeCommand
-from skyledger.deploy.processes import SKYLEDGER_COMMAND, ProcessGroup, open_process_group
+from skyledger.deploy.processes import (
+    PYTHON_MODULE_COMMAND,
+    SKYLEDGER_COMMAND,
+    ProcessGroup,
+    open_process_group,
+)
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
 from skyledger.node.formation import SEED_DIRECTORY
 from skyledger.node.setup import initialize_cluster
 from skyledger.system.clock import get_time
+from skyledger.testbed import disk_hang
 from skyledger.testbed.disks import measure_disk_usage, remove_path, remove_subdirectories
 from skyledger.testbed.links import Link, open_link
 from skyledger.testbed.nodes import LocalNode
@@ -174,6 +180,8 @@ def _start_node(
         settings["runtime_directory"] = runtime_directory
     arguments = NodeCommand(name, site, role, testbed.paths.cluster_file, **settings).format_arguments()
     program = options.worker_command if role == Role.WORKER else SKYLEDGER_COMMAND
+    if role != Role.WORKER and any(fault.action == Action.HANG_DISK for fault in scenario.faults):
+        program = (*PYTHON_MODULE_COMMAND, disk_hang.__name__, str(data_directory))
     process = group.add_process(name, [*program, *arguments])
     process.start()
     return LocalNode(site, role, process, data_directory, runtime_directory)

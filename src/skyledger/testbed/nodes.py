@@ -11,6 +11,7 @@ from random import Random
 
 from skyledger.config.cluster import Role
 from skyledger.deploy.processes import Process
+from skyledger.testbed.disk_hang import get_flag_path
 from skyledger.testbed.disks import corrupt_files, mirror_directory, remove_path
 from skyledger.testbed.tasks import run_uninterrupted
 
@@ -23,6 +24,7 @@ class Effect(enum.Enum):
     DOWN = enum.auto()
     PAUSED = enum.auto()
     DISK_FULL = enum.auto()
+    DISK_HUNG = enum.auto()
     ISOLATED = enum.auto()  # The link emulators enforce it.
 
 
@@ -125,6 +127,10 @@ class LocalNode:
             self.process.send_signal(signal.SIGKILL)
         elif effect == Effect.PAUSED:
             self.process.send_signal(signal.SIGSTOP if is_active or self._is_copying_disk else signal.SIGCONT)
+        elif effect == Effect.DISK_HUNG and is_active:
+            get_flag_path(self.data_directory).touch()
+        elif effect == Effect.DISK_HUNG:
+            get_flag_path(self.data_directory).unlink()
         elif effect == Effect.DISK_FULL and self.process.pid is not None:
             soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_FSIZE)
             resource.prlimit(
