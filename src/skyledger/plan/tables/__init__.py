@@ -1,1 +1,1 @@
-"""Reads exposure tables and camera corner tables from the files that surveys publish."""
+"""Interprets the columns of exposure tables and camera corner tables."""

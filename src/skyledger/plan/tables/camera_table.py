@@ -8,9 +8,9 @@ import numpy as np
 from skyledger.config.campaign import CameraConfig
 from skyledger.plan.arrays import FloatArray
 from skyledger.plan.camera import Camera, build_lsstcam, build_single_detector_camera
-from skyledger.plan.tables.columns import DEGREES_PER_UNIT, Column, Table, parse_number
-from skyledger.plan.tables.files import read_table
 from skyledger.system.errors import InputError
+from skyledger.tables.columns import DEGREES_PER_UNIT, Column, Table, parse_number
+from skyledger.tables.reader import read_table
 
 _COLUMN_NAMES = ("detector", "x", "y")
 _MAX_DETECTOR_COUNT = np.iinfo(np.int16).max

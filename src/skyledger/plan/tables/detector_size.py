@@ -7,8 +7,8 @@ import numpy as np
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.sphere import compute_dot_products, compute_unit_vectors, quantize_angles
 from skyledger.plan.tables import selection
-from skyledger.plan.tables.columns import DEGREES_PER_UNIT, Column, Table, parse_number
 from skyledger.system.errors import InputError
+from skyledger.tables.columns import DEGREES_PER_UNIT, Column, Table, parse_number
 
 
 def infer_detector_size(table: Table, id_column: Column, exposures: Exposures) -> tuple[float, float] | None:

@@ -18,7 +18,6 @@ from skyledger.plan.rows import ExposureRows, compress_rows
 from skyledger.plan.sphere import quantize_angles
 from skyledger.plan.tables import selection
 from skyledger.plan.tables.camera_table import load_camera
-from skyledger.plan.tables.columns import Column, Table
 from skyledger.plan.tables.detector_size import infer_detector_size
 from skyledger.plan.tables.grouping import combine_ids, find_detector_rows, find_distinct_rows
 from skyledger.plan.tables.readability import parse_site_sets
@@ -30,6 +29,7 @@ from skyledger.plan.tables.values import (
     parse_mjd,
 )
 from skyledger.system.errors import InputError
+from skyledger.tables.columns import Column, Table
 
 _ANGLE_KEYS = ("ra", "dec", "rotation")
 

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.camera import Camera
-from skyledger.plan.tables.columns import Column, Table
 from skyledger.plan.tables.values import parse_id
 from skyledger.system.errors import InputError
+from skyledger.tables.columns import Column, Table
 
 
 def find_distinct_rows(

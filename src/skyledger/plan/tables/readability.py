@@ -6,7 +6,7 @@ from functools import cache, partial
 from typing import Any
 
 from skyledger.config.campaign import ReadabilityRule
-from skyledger.plan.tables.columns import Column, Table
+from skyledger.tables.columns import Column, Table
 
 
 def parse_site_sets(

@@ -3,9 +3,9 @@
 from pathlib import Path
 
 from skyledger.config.campaign import ExposuresConfig
-from skyledger.plan.tables.columns import Column, Table
-from skyledger.plan.tables.files import read_table
 from skyledger.system.errors import InputError
+from skyledger.tables.columns import Column, Table
+from skyledger.tables.reader import read_table
 
 MAX_KEPT_VALUES = 20_000_000  # About 150 MB of plan, which every worker fetches.
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyledger.plan.tables.columns import DEGREES_PER_UNIT, Column, Table, clean_value, parse_number
+from skyledger.tables.columns import DEGREES_PER_UNIT, Column, Table, clean_value, parse_number
 
 _SEXAGESIMAL = re.compile(
     r"([+-]?)(\d{1,3})([:hd° ])\s*([0-5]?\d)(?:[:m' ]\s*([0-5]?\d(?:[.,]\d*)?|60(?:[.,]0*)?))?[ms'\"]?",

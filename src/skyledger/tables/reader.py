@@ -13,8 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from skyledger.plan.tables.columns import DEGREES_PER_UNIT, Column, Table, normalize_name
 from skyledger.system.errors import InputError
+from skyledger.tables.columns import DEGREES_PER_UNIT, Column, Table, normalize_name
 
 _DELIMITERS = ",;\t| "
 _MAX_HEADER_LINE = 200

@@ -8,16 +8,10 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from skyledger.system.errors import InputError
+from skyledger.tables.units import DEGREES_PER_UNIT as DEGREES_PER_UNIT
+from skyledger.tables.units import compute_unit_scale
 
 ValueT = TypeVar("ValueT")
-
-DEGREES_PER_UNIT = {
-    **dict.fromkeys(("deg", "degree", "degrees", "°"), 1.0),
-    **dict.fromkeys(("rad", "radian", "radians"), 180 / math.pi),
-    **dict.fromkeys(("h", "hr", "hour", "hours", "hourangle"), 15.0),
-    "arcmin": 1 / 60,
-    "arcsec": 1 / 3600,
-}
 
 _UNIT_SUFFIX = re.compile(r"[(\[]([^()\[\]]*)[)\]]$")
 _NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "-", "--"))
@@ -67,6 +61,18 @@ class Table:
     def find_columns(self, names: Sequence[str]) -> list[Column]:
         normalized_names = [normalize_name(name) for name in names]
         return [column for column in self.columns if normalize_name(column.name) in normalized_names]
+
+    def get_unit_scale(self, column: Column, target_unit: str) -> float | None:
+        """Return the factor that converts the column to `target_unit`, or None if it states no unit."""
+        try:
+            return compute_unit_scale(column.unit, target_unit) if column.unit else None
+        except ValueError:
+            if not column.declared_unit:  # A name's suffix need not be a unit: "RA (J2000)".
+                return None
+            raise InputError(
+                f"{self.path}: column {column.name!r} declares the unit {column.declared_unit!r}, "
+                f"which cannot be converted to {target_unit}"
+            ) from None
 
     def describe_row(self, row: int) -> str:
         return f"line {self.line_numbers[row]}" if self.line_numbers else f"row {row + 1}"
