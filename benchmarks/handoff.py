@@ -17,7 +17,7 @@ from store_cluster import SOURCE, TARGET, make_pack, open_client, start_stores
 
 from skyledger.config.cluster import Role
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import process_items
@@ -74,7 +74,7 @@ async def measure_handoff(
     total_bytes = arguments.file_count * arguments.file_bytes
     async with open_client(cluster_path, TARGET, Role.REGISTRY) as client:
         started_at = time.monotonic()
-        handoff = asyncio.create_task(client.hold_files(files, Sourcing((SOURCE,), Purpose.INPUT)))
+        handoff = asyncio.create_task(client.ensure_replicas(files, FetchOptions((SOURCE,), Purpose.INPUT)))
         while link and (await asyncio.wait([handoff], timeout=arguments.reset_every_s))[1]:
             await link.reset_connections()
         if (results := set(await handoff)) != {Availability.HELD}:

@@ -10,7 +10,7 @@ import uvloop
 from store_cluster import RELAY, SOURCE, TARGET, make_pack, open_client, start_stores
 
 from skyledger.config.cluster import Role
-from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.testbed.emulator.messages import Conditions
 from skyledger.testbed.links import Link
 
@@ -43,7 +43,7 @@ async def run_benchmark(arguments: argparse.Namespace) -> dict[str, float]:
             await stores.link.add_conditions(Conditions(cut_sources=(SOURCE, TARGET)))
         samples = [await take_sample(stores.link)]
         files = [file for file, _ in packs]
-        handoff = asyncio.create_task(client.hold_files(files, Sourcing((SOURCE,), Purpose.INPUT)))
+        handoff = asyncio.create_task(client.ensure_replicas(files, FetchOptions((SOURCE,), Purpose.INPUT)))
         while (await asyncio.wait([handoff], timeout=SAMPLE_INTERVAL_S))[1]:
             samples.append(await take_sample(stores.link))
         last_sample = await take_sample(stores.link)

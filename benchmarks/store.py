@@ -8,13 +8,13 @@ import uvloop
 from store_cluster import SOURCE, make_pack, open_client, start_stores
 
 from skyledger.config.cluster import Role
-from skyledger.protocol.storage import Purpose, Sourcing
+from skyledger.protocol.storage import FetchOptions, Purpose
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import process_items
 
 SMALL_FILE_COUNT, SMALL_FILE_BYTES = 6000, 20_000
 LARGE_FILE_COUNT, LARGE_FILE_BYTES = 50, 20_000_000
-LOCAL = Sourcing((), Purpose.REPAIR)
+LOCAL = FetchOptions((), Purpose.REPAIR)
 
 
 async def measure_rate(count: float, operation: Awaitable[object]) -> int:
@@ -35,9 +35,9 @@ async def measure_operations(worker: StoreClient, registry: StoreClient) -> dict
         "put_mb_per_s": await measure_rate(large_mb, process_items(worker.put_files, large, 4)),
         "read_mb_per_s": await measure_rate(large_mb, process_items(worker.read_ranges, whole_files, 4)),
         "read_ranges_per_s": await measure_rate(len(ranges), worker.read_ranges(ranges)),
-        "held_files_per_s": await measure_rate(len(files), registry.hold_files(files, LOCAL)),
+        "held_files_per_s": await measure_rate(len(files), registry.ensure_replicas(files, LOCAL)),
         "held_calls_per_s": await measure_rate(
-            len(files), process_items(lambda file: registry.hold_files([file], LOCAL), files, 256)
+            len(files), process_items(lambda file: registry.ensure_replicas([file], LOCAL), files, 256)
         ),
     }
 

@@ -5,7 +5,7 @@ import pytest
 from skyledger.config.cluster import Role
 from skyledger.handoff import locator
 from skyledger.protocol.files import FileKind
-from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Retention, Sourcing
+from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose, Retention
 from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, Piece
 from skyledger.store.layout import format_path
 from tests.formats.builders import complete_jobs
@@ -27,7 +27,7 @@ HELD, DEGRADED, UNREACHABLE, LOST = Availability
 async def test_concurrent_requests_share_one_transfer_and_give_two_copies(size):
     cluster = await start_cluster(store_count=5)
     file, contents = await cluster.put_file(size)
-    results = await asyncio.gather(*(cluster.hold_files("westhaven", [file]) for _ in range(3)))
+    results = await asyncio.gather(*(cluster.ensure_replicas("westhaven", [file]) for _ in range(3)))
     assert results == [[HELD]] * 3
     assert len(cluster.list_holders(file, "westhaven")) == 2
     assert await cluster.connect_client("westhaven").read_file(file) == contents
@@ -44,7 +44,7 @@ async def test_repair_notices_deleted_copies_and_finds_the_last_one():
     await cluster.restart_stores(ranking[:7])
     for store in ranking[7:9]:
         cluster.disks[store].remove_file(format_path(file))
-    assert await cluster.hold_files("lyra", [file], LOCAL) == [HELD]
+    assert await cluster.ensure_replicas("lyra", [file], LOCAL) == [HELD]
     assert cluster.list_holders(file) == [*ranking[:2], ranking[9]]
 
 
@@ -55,7 +55,7 @@ async def test_full_stores_pass_the_transfer_to_the_next_store():
     ranking = cluster.rank_stores(file, "westhaven")
     for store in ranking[:2]:
         cluster.disks[store].set_full()
-    assert await cluster.hold_files("westhaven", [file]) == [DEGRADED]
+    assert await cluster.ensure_replicas("westhaven", [file]) == [DEGRADED]
     assert cluster.list_holders(file, "westhaven") == ranking[2:]
 
 
@@ -65,10 +65,10 @@ async def test_corrupt_source_copies_are_skipped_until_none_remains():
     file, _ = await cluster.put_file(MEGABYTE)
     for site, expected in [("westhaven", HELD), ("northmoor", LOST)]:
         cluster.disks[cluster.list_holders(file)[0]].flip_bytes(format_path(file), 900_000)
-        assert await cluster.hold_files(site, [file]) == [expected]
-    assert await cluster.hold_files("northmoor", [file], Sourcing(("lyra", "westhaven"), Purpose.REPAIR)) == [
-        HELD
-    ]
+        assert await cluster.ensure_replicas(site, [file]) == [expected]
+    assert await cluster.ensure_replicas(
+        "northmoor", [file], FetchOptions(("lyra", "westhaven"), Purpose.REPAIR)
+    ) == [HELD]
 
 
 @pytest.mark.parametrize("delay_s", [step / 10 for step in range(12)])
@@ -76,10 +76,10 @@ async def test_corrupt_source_copies_are_skipped_until_none_remains():
 async def test_two_sites_that_fetch_a_lost_file_from_each_other_confirm_the_loss(delay_s):
     cluster = await start_cluster()
     file, _ = make_file(1000)
-    first_hold = asyncio.create_task(cluster.hold_files("westhaven", [file]))
+    first_hold = asyncio.create_task(cluster.ensure_replicas("westhaven", [file]))
     await asyncio.sleep(delay_s)
-    sourcing = Sourcing(("westhaven", "northmoor"), Purpose.CHECKPOINT)
-    assert [*await cluster.hold_files("lyra", [file], sourcing), *await first_hold] == [LOST, LOST]
+    options = FetchOptions(("westhaven", "northmoor"), Purpose.CHECKPOINT)
+    assert [*await cluster.ensure_replicas("lyra", [file], options), *await first_hold] == [LOST, LOST]
 
 
 @pytest.mark.parametrize("store", ["lyra-store-1", "westhaven-store-1"])
@@ -87,9 +87,9 @@ async def test_two_sites_that_fetch_a_lost_file_from_each_other_confirm_the_loss
 async def test_lost_requires_an_answer_from_every_store(store):
     cluster = await start_cluster()
     file, _ = make_file(10)
-    assert await cluster.hold_files("westhaven", [file]) == [LOST]
+    assert await cluster.ensure_replicas("westhaven", [file]) == [LOST]
     cluster.processes[store].pause()
-    duration_s, result = await measure_duration(cluster.hold_files("westhaven", [file]))
+    duration_s, result = await measure_duration(cluster.ensure_replicas("westhaven", [file]))
     assert result == [UNREACHABLE]
     assert duration_s < 8
 
@@ -109,7 +109,7 @@ async def test_copy_that_arrives_during_the_search_is_not_lost(monkeypatch):
     monkeypatch.setattr(locator, "search_site", search_and_move_copy)
     cluster = await start_cluster(sites=["lyra"])
     network = cluster.connect_network()
-    assert await cluster.hold_files("lyra", [file], LOCAL) == [UNREACHABLE]
+    assert await cluster.ensure_replicas("lyra", [file], LOCAL) == [UNREACHABLE]
 
 
 @simulate_test
@@ -117,10 +117,10 @@ async def test_file_that_the_source_dropped_is_not_lost_even_after_a_restart():
     cluster = await start_cluster()
     file, _ = await cluster.put_file(10)
     await cluster.apply_retention("lyra", Retention("dr1", 1, 1, None, True))
-    assert await cluster.hold_files("westhaven", [file]) == [UNREACHABLE]
+    assert await cluster.ensure_replicas("westhaven", [file]) == [UNREACHABLE]
     cluster.fabric.disconnect("lyra-registry-0")
     await cluster.restart_stores(cluster.list_stores(), loses_power=False)
-    assert await cluster.hold_files("westhaven", [file]) == [UNREACHABLE]
+    assert await cluster.ensure_replicas("westhaven", [file]) == [UNREACHABLE]
 
 
 @simulate_test
@@ -128,7 +128,7 @@ async def test_isolated_source_ends_a_long_backlog_within_seconds():
     cluster = await start_cluster()
     cluster.fabric.set_bandwidth("lyra", "westhaven", MEGABYTE)
     files = await cluster.put_many_files(100, 100_000)
-    holding = asyncio.create_task(cluster.hold_files("westhaven", files))
+    holding = asyncio.create_task(cluster.ensure_replicas("westhaven", files))
     await asyncio.sleep(2)
     cluster.fabric.isolate_site("lyra")
     duration_s, results = await measure_duration(holding)
@@ -136,7 +136,7 @@ async def test_isolated_source_ends_a_long_backlog_within_seconds():
     assert duration_s < 7
     cluster.fabric.heal_all()
     await asyncio.sleep(1)
-    assert set(await cluster.hold_files("westhaven", files)) == {HELD}
+    assert set(await cluster.ensure_replicas("westhaven", files)) == {HELD}
 
 
 @simulate_test
@@ -144,7 +144,7 @@ async def test_revocation_cancels_a_transfer_and_deletes_its_chunks():
     cluster = await start_cluster(sites=["lyra", "westhaven"])
     cluster.fabric.set_bandwidth("lyra", "westhaven", MEGABYTE)
     file, _ = await cluster.put_file(10 * MEGABYTE)
-    holding = asyncio.create_task(cluster.hold_files("westhaven", [file]))
+    holding = asyncio.create_task(cluster.ensure_replicas("westhaven", [file]))
     await asyncio.sleep(1)
     await cluster.apply_retention("westhaven", Retention("dr1", 1, 2, None, False))
     assert await holding == [UNREACHABLE]
@@ -167,7 +167,7 @@ async def test_block_is_fetched_by_kind_without_a_round_trip_per_pack(completion
     seal = await cluster.seal_completions(completions, 4 * completion_count)
     client = cluster.connect_client("westhaven", Role.REGISTRY)
     blocks = [BlockFiles(seal.manifest, (FileKind.INPUT,), FROM_LYRA)]
-    duration_s, result = await measure_duration(client.hold_blocks(blocks))
+    duration_s, result = await measure_duration(client.ensure_block_replicas(blocks))
     assert result == [HELD]
     assert duration_s < (0.45 if completion_count == 10 else 1.5)
     for pack in packs:
@@ -176,7 +176,10 @@ async def test_block_is_fetched_by_kind_without_a_round_trip_per_pack(completion
     pack = next(pack for pack in packs if pack.kind == FileKind.INPUT)
     for disk in cluster.disks.values():
         disk.remove_file(format_path(pack))
-    assert await client.hold_blocks([*blocks, BlockFiles(seal.manifest, (), FROM_LYRA)]) == [LOST, HELD]
+    assert await client.ensure_block_replicas([*blocks, BlockFiles(seal.manifest, (), FROM_LYRA)]) == [
+        LOST,
+        HELD,
+    ]
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -190,7 +193,7 @@ async def test_random_faults_never_give_lost_or_wrong_bytes(seed):
 
     async def hold_until_done(file):
         await asyncio.sleep(random.uniform(0, 10))
-        while (result := await cluster.hold_files("westhaven", [file])) != [HELD]:
+        while (result := await cluster.ensure_replicas("westhaven", [file])) != [HELD]:
             assert result != [LOST]
             await asyncio.sleep(0.5)
 

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.store.inventory import Inventory
 from tests.simulation.loop import get_current_process
 from tests.store.harness import MEGABYTE, measure_duration, simulate_test, start_cluster, wait_for_heartbeats
@@ -18,7 +18,7 @@ async def start_linked_sites(bytes_per_s):
 
 async def time_transfer(cluster, files, purpose=Purpose.INPUT, priority=0.0) -> float:
     duration_s, results = await measure_duration(
-        cluster.hold_files("westhaven", files, Sourcing(("lyra",), purpose, priority))
+        cluster.ensure_replicas("westhaven", files, FetchOptions(("lyra",), purpose, priority))
     )
     assert set(results) == {Availability.HELD}
     return duration_s

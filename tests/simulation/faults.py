@@ -25,7 +25,7 @@ TRIGGER_TIMEOUT_S = 2.0
 TRIGGER_METHODS = (
     store.PUT_PIECES,
     store.SEAL_BLOCK,
-    store.HOLD_BLOCKS,
+    store.ENSURE_BLOCK_REPLICAS,
     work.REPORT_WORK,
     sites.OFFER_BLOCK,
     sites.CONFIRM_FILES,

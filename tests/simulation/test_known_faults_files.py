@@ -14,7 +14,7 @@ from skyledger.protocol.files import FileKind
 from skyledger.protocol.operator import PUBLISH_RELEASE
 from skyledger.protocol.records import BlockRecord, MoveReason
 from skyledger.protocol.storage import SEND_HEARTBEAT
-from skyledger.protocol.store import HOLD_BLOCKS, PUT_PIECES, READ_RANGES, FileState, Piece
+from skyledger.protocol.store import ENSURE_BLOCK_REPLICAS, PUT_PIECES, READ_RANGES, FileState, Piece
 from skyledger.release.publish import publish_release
 from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.cluster import SimulatedCluster
@@ -58,7 +58,7 @@ async def accept_input_without_its_reader(cluster: SimulatedCluster) -> tuple[Bl
     cluster.fabric.refusals.append(
         (
             lambda event: (
-                event.method is HOLD_BLOCKS
+                event.method is ENSURE_BLOCK_REPLICAS
                 and get_site(event.target) == reader.owner
                 and event.request[0].manifest.block == block
             ),

@@ -13,7 +13,7 @@ from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import PROPOSE_COMMAND, Checkpoint, CheckpointBlock, Proposal, Receipt
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import CONFIRM_FILES, OFFER_BLOCK, PREFETCH_PACKS, Offer
-from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.store import PUT_PIECES, Piece
 from skyledger.store.client import StoreClient
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
@@ -62,7 +62,9 @@ async def test_a_fenced_site_that_has_not_read_the_ledger_is_refused(cluster: Si
         )
     assert refusal.value.code == ErrorCode.FORBIDDEN
     stores = StoreClient(cluster.connect_client(LYRA, Role.REGISTRY), cluster.config)
-    assert await stores.hold_files([pack], Sourcing((NORTHMOOR,), Purpose.CHECKPOINT)) != [Availability.HELD]
+    assert await stores.ensure_replicas([pack], FetchOptions((NORTHMOOR,), Purpose.CHECKPOINT)) != [
+        Availability.HELD
+    ]
     assert await count_refused_files() == initial_count + 3
     assert list(cluster.monitor.files.count_intact_copies(pack)) == [NORTHMOOR]
 

@@ -15,11 +15,11 @@ from skyledger.protocol.storage import (
     HEARTBEAT_INTERVAL_S,
     READ_ROWS,
     SEND_HEARTBEAT,
+    FetchOptions,
     Purpose,
     Retention,
     RetentionUpdate,
     RowsReply,
-    Sourcing,
 )
 from skyledger.store.client import StoreClient
 from skyledger.store.layout import format_path
@@ -31,8 +31,8 @@ from tests.simulation.loop import SimulatedProcess, run_simulation
 from tests.simulation.network import SimulatedFabric
 
 SITES = ("lyra", "westhaven", "northmoor")
-LOCAL = Sourcing((), Purpose.REPAIR)
-FROM_LYRA = Sourcing(("lyra",), Purpose.INPUT)
+LOCAL = FetchOptions((), Purpose.REPAIR)
+FROM_LYRA = FetchOptions(("lyra",), Purpose.INPUT)
 MEGABYTE = 1_000_000
 
 
@@ -137,8 +137,8 @@ class StoreCluster:
         await self.connect_client().put_files(items)
         return [file for file, _ in items]
 
-    async def hold_files(self, site, files, sourcing=FROM_LYRA):
-        return await self.connect_client(site, Role.REGISTRY).hold_files(files, sourcing)
+    async def ensure_replicas(self, site, files, options=FROM_LYRA):
+        return await self.connect_client(site, Role.REGISTRY).ensure_replicas(files, options)
 
     async def seal_completions(self, completions, job_count) -> Seal:
         """Store the packs at lyra and seal them. The first registry node of the request is down."""

@@ -49,7 +49,7 @@ async def test_unsynced_file_found_at_start_is_durable_once_held(seed):
         with open_container(cluster.disks[store], format_path(file), file, create=True) as container:
             container.write_chunks(0, contents)
     await cluster.restart_stores(holders, loses_power=False)
-    assert await cluster.hold_files("lyra", [file], LOCAL) == [Availability.HELD]
+    assert await cluster.ensure_replicas("lyra", [file], LOCAL) == [Availability.HELD]
     await cluster.restart_stores(holders)
     assert await cluster.connect_client().read_file(file) == contents
     assert cluster.list_holders(file) == holders
@@ -85,7 +85,7 @@ async def test_full_disks_lose_nothing_and_recover():
     await wait_for_heartbeats()
     assert not any(heartbeat.is_writable for heartbeat in heartbeats.values())
     assert await client.read_file(file) == contents
-    assert await cluster.hold_files("lyra", [file], LOCAL) == [Availability.HELD]
+    assert await cluster.ensure_replicas("lyra", [file], LOCAL) == [Availability.HELD]
 
     for disk in cluster.disks.values():
         disk.set_full(False)

@@ -13,7 +13,7 @@ from skyledger.protocol.storage import Availability, Retention
 from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, Piece
 from skyledger.store.peers import StorePeers
 from skyledger.store.placement import SMALL_FILE_BYTES
-from skyledger.store.search import WAVE_SIZE
+from skyledger.store.search import SEARCH_BATCH_SIZE
 from tests.store.harness import make_file, simulate_test, start_cluster
 
 STORE_COUNT = 30
@@ -50,10 +50,10 @@ async def test_no_store_sends_the_plan_to_more_than_a_few_readers(calls):
 async def test_search_ends_with_the_wave_that_finds_the_file(calls):
     cluster = await start_cluster(store_count=STORE_COUNT, sites=["lyra"])
     file, contents = make_file(10)
-    holder = cluster.rank_stores(file)[WAVE_SIZE + 1]
+    holder = cluster.rank_stores(file)[SEARCH_BATCH_SIZE + 1]
     await cluster.connect_network().call(holder, PUT_PIECES, [Piece(file, 0, contents)], timeout_s=1)
     assert await cluster.connect_client().read_file(file) == contents
-    assert len(calls[CHECK_FILES.name]) == 2 * WAVE_SIZE
+    assert len(calls[CHECK_FILES.name]) == 2 * SEARCH_BATCH_SIZE
 
 
 @simulate_test
@@ -63,7 +63,7 @@ async def test_search_for_a_dropped_file_ends_with_the_first_wave(calls):
     await cluster.apply_retention("lyra", Retention("dr1", 1, 1, None, True))
     with pytest.raises(RpcError, match="no store of lyra has"):
         await cluster.connect_client().read_file(file)
-    assert len(calls[CHECK_FILES.name]) == WAVE_SIZE
+    assert len(calls[CHECK_FILES.name]) == SEARCH_BATCH_SIZE
 
 
 @simulate_test
@@ -73,5 +73,5 @@ async def test_file_with_a_home_survives_a_restart_and_a_handoff():
     file = replace(file, home=0)
     await cluster.connect_client().put_files([(file, contents)])
     await cluster.restart_stores(cluster.list_stores())
-    assert await cluster.hold_files("westhaven", [file]) == [Availability.HELD]
+    assert await cluster.ensure_replicas("westhaven", [file]) == [Availability.HELD]
     assert cluster.list_holders(file, "westhaven") == cluster.rank_stores(file, "westhaven")[:2]

@@ -39,7 +39,7 @@ async def run_disk_faults() -> None:
             process.start()
 
         async with open_client(stores.cluster_path, SOURCE, Role.REGISTRY) as registry:
-            assert await registry.hold_files(files, LOCAL) == [Availability.HELD] * 2
+            assert await registry.ensure_replicas(files, LOCAL) == [Availability.HELD] * 2
             assert await registry.read_files(files) == [contents for _, contents in items]
         for pattern, (_, contents) in zip(patterns, items, strict=True):
             assert (

@@ -25,7 +25,7 @@ async def test_revoked_epoch_is_deleted_refused_and_counted():
     assert (
         sum(heartbeat.refused_file_count for heartbeat in cluster.registries["lyra"].heartbeats.values()) == 4
     )
-    assert await cluster.hold_files("lyra", [revoked], LOCAL) == [Availability.UNREACHABLE]
+    assert await cluster.ensure_replicas("lyra", [revoked], LOCAL) == [Availability.UNREACHABLE]
 
 
 @simulate_test
@@ -51,7 +51,7 @@ async def test_sweep_deletes_unnamed_packs_only_after_acceptance():
     await asyncio.sleep(30)
     assert not any(map(cluster.list_holders, unnamed))
     assert all(len(cluster.list_holders(file)) == 2 for file in (seal.manifest, *named))
-    assert set(await cluster.hold_files("lyra", unnamed, LOCAL)) == {Availability.UNREACHABLE}
+    assert set(await cluster.ensure_replicas("lyra", unnamed, LOCAL)) == {Availability.UNREACHABLE}
 
 
 @simulate_test

@@ -4,7 +4,7 @@ from itertools import islice
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.storage import Availability, BlockFiles, Sourcing
+from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions
 from skyledger.store.client import StoreClient
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.server import validate_files
@@ -18,23 +18,23 @@ class BlockCoordinator:
         self._client = client
         self._pack_lists = pack_lists
 
-    async def hold_blocks(self, _caller: Identity, blocks: list[BlockFiles]) -> list[Availability]:
+    async def ensure_block_replicas(self, _caller: Identity, blocks: list[BlockFiles]) -> list[Availability]:
         validate_files([block.manifest for block in blocks])
-        groups: dict[Sourcing, list[BlockFiles]] = {}
+        groups: dict[FetchOptions, list[BlockFiles]] = {}
         for block in blocks:
-            groups.setdefault(block.sourcing, []).append(block)
+            groups.setdefault(block.options, []).append(block)
         results: dict[BlockFiles, Availability] = {}
-        for group_results in await gather_results(map(self._hold_group, groups.values())):
+        for group_results in await gather_results(map(self._replicate_group, groups.values())):
             results |= group_results
         return [results[block] for block in blocks]
 
-    async def _hold_group(self, blocks: list[BlockFiles]) -> dict[BlockFiles, Availability]:
-        """Hold the manifests of blocks with equal sourcing in one call, then their packs in another."""
-        sourcing = blocks[0].sourcing
-        manifest_results = await self._client.hold_files([block.manifest for block in blocks], sourcing)
+    async def _replicate_group(self, blocks: list[BlockFiles]) -> dict[BlockFiles, Availability]:
+        """Hold the manifests of blocks with equal options in one call, then their packs in another."""
+        options = blocks[0].options
+        manifest_results = await self._client.ensure_replicas([block.manifest for block in blocks], options)
         expansions = await gather_results(map(self._expand_block, blocks, manifest_results))
         pack_results = iter(
-            await self._client.hold_files([pack for _, packs in expansions for pack in packs], sourcing)
+            await self._client.ensure_replicas([pack for _, packs in expansions for pack in packs], options)
         )
         return {
             block: max([availability, *islice(pack_results, len(packs))])
@@ -54,7 +54,7 @@ class BlockCoordinator:
                 if error.code == ErrorCode.INVALID:
                     raise
                 # The read may have revealed that the manifest's copies are corrupt.
-                [availability] = await self._client.hold_files([block.manifest], block.sourcing)
+                [availability] = await self._client.ensure_replicas([block.manifest], block.options)
             else:
                 return availability, [pack for pack in packs if pack.kind in block.kinds]
         return Availability.UNREACHABLE, []

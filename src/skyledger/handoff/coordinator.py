@@ -8,14 +8,14 @@ from skyledger.handoff.fetcher import Fetcher
 from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.storage import Availability, Sourcing
-from skyledger.protocol.store import HoldRequest
+from skyledger.protocol.storage import Availability, FetchOptions
+from skyledger.protocol.store import ReplicaRequest
 from skyledger.store.concurrency import SingleFlight
 from skyledger.store.inventory import Inventory
 from skyledger.store.peers import StorePeers
 from skyledger.store.reader import RangeReader
 from skyledger.store.receiver import FileReceiver
-from skyledger.store.search import is_search_affordable
+from skyledger.store.search import should_search_all_stores
 from skyledger.store.server import validate_files
 from skyledger.store.writer import Upload, write_copies
 from skyledger.system.concurrency import gather_results, process_items
@@ -28,7 +28,7 @@ MAX_CONCURRENT_REREADS = 4
 REREAD_BYTES = 2 << 20
 
 
-class HoldCoordinator:
+class FileReplicator:
     def __init__(
         self,
         tasks: asyncio.TaskGroup,
@@ -48,18 +48,18 @@ class HoldCoordinator:
         self._replications: SingleFlight[Availability | None] = SingleFlight(tasks)
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
 
-    async def hold_files(self, _caller: Identity, request: HoldRequest) -> list[Availability | None]:
-        files, sourcing = request.files, request.sourcing
+    async def ensure_replicas(self, _caller: Identity, request: ReplicaRequest) -> list[Availability | None]:
+        files, options = request.files, request.options
         validate_files(files)
-        if unknown_sites := [site for site in sourcing.sites if site not in self._peers.placements]:
+        if unknown_sites := [site for site in options.sites if site not in self._peers.placements]:
             raise RpcError(ErrorCode.INVALID, f"source sites {unknown_sites} are not in the cluster")
-        if sourcing.rereads_copy:
+        if options.rereads_copy:
             await process_items(self._reread_file, files, MAX_CONCURRENT_REREADS)
-        copy_count = self._get_copy_count(sourcing)
+        copy_count = self._get_copy_count(options)
         holders = await self._locator.find_likely_holders(files, copy_count)
         indexes = [index for index, stores in enumerate(holders) if len(stores) < copy_count]
         outcomes = await gather_results(
-            self._restore_copies(files[index], sourcing, holders[index]) for index in indexes
+            self._restore_copies(files[index], options, holders[index]) for index in indexes
         )
         results: list[Availability | None] = [Availability.HELD] * len(files)
         for index, outcome in zip(indexes, outcomes, strict=True):
@@ -73,36 +73,36 @@ class HoldCoordinator:
             for offset in range(0, file.size, REREAD_BYTES):
                 await self._reader.read_ranges([(file, offset, min(REREAD_BYTES, file.size - offset))])
 
-    def _get_copy_count(self, sourcing: Sourcing) -> int:
+    def _get_copy_count(self, options: FetchOptions) -> int:
         pack_copies = self._peers.cluster.get_pack_copies(self._peers.site)
-        return min(pack_copies, SHARED_FILE_COPIES) if sourcing.sites else pack_copies
+        return min(pack_copies, SHARED_FILE_COPIES) if options.sites else pack_copies
 
     async def _restore_copies(
-        self, file: FileRef, sourcing: Sourcing, holders: list[str]
+        self, file: FileRef, options: FetchOptions, holders: list[str]
     ) -> Availability | None:
         """Start from the likely stores, and search all stores only if that fails."""
         site = self._peers.site
-        remote_sites = [source for source in sourcing.sites if source != site]
+        remote_sites = [source for source in options.sites if source != site]
         sources = {source: self._peers.list_likely_holders(file, source) for source in remote_sites}
         for _ in range(MAX_ATTEMPTS):
             needs_fetch = not holders and any(sources.values())
             if (
                 needs_fetch
                 and self._receiver.is_writable
-                and await self._fetcher.fetch_file(file, sourcing, sources)
+                and await self._fetcher.fetch_file(file, options, sources)
             ):
                 holders = [self._name]
             if self._inventory.retention.is_refused(file):
                 break
             if holders:
-                replicate = partial(self._replicate_file, file, holders, self._get_copy_count(sourcing))
-                result = await self._replications.share_call((file, bool(sourcing.sites)), replicate)
+                replicate = partial(self._replicate_file, file, holders, self._get_copy_count(options))
+                result = await self._replications.share_call((file, bool(options.sites)), replicate)
                 if result is not None:
                     return result
             elif needs_fetch and not self._receiver.is_writable:
                 return None
             live_sites = [source for source in remote_sites if not self._fetcher.links[source].is_down]
-            if not is_search_affordable(self._peers, has_silent_source=live_sites != remote_sites):
+            if not should_search_all_stores(self._peers, has_silent_source=live_sites != remote_sites):
                 break
             search = await self._locator.search_sites(file, [site, *live_sites])
             holders = self._peers.placements[site].drop_colocated(search[site].holders)

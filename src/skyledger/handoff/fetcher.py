@@ -11,7 +11,7 @@ from skyledger.handoff.queue import Download
 from skyledger.net.caps import Direction, create_budgets
 from skyledger.net.rpc import Network
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.storage import Purpose, Sourcing
+from skyledger.protocol.storage import FetchOptions, Purpose
 from skyledger.protocol.store import FileState
 from skyledger.store.concurrency import start_call
 from skyledger.store.inventory import Inventory
@@ -63,16 +63,18 @@ class Fetcher:
             ranking = Placement(self._cluster, site).rank_stores(home)
             link.open_connections(ranking[:EAGER_CONNECTION_COUNT])
 
-    async def fetch_file(self, file: FileRef, sourcing: Sourcing, sources: Mapping[str, list[str]]) -> bool:
+    async def fetch_file(
+        self, file: FileRef, options: FetchOptions, sources: Mapping[str, list[str]]
+    ) -> bool:
         """Try the stores in `sources`, site by site. Return whether this store now holds `file`."""
         while True:
             transfer = self._transfers.get(file)
             if transfer is None:
                 result = start_call(self._tasks, partial(self._run_transfer, file))
                 transfer = self._transfers[file] = _Transfer(result, sources)
-            previous = transfer.priorities.get(sourcing.purpose)
-            if previous is None or sourcing.priority > previous:
-                transfer.priorities[sourcing.purpose] = sourcing.priority
+            previous = transfer.priorities.get(options.purpose)
+            if previous is None or options.priority > previous:
+                transfer.priorities[options.purpose] = options.priority
                 if transfer.attempt:
                     link, download = transfer.attempt
                     link.update_priorities(download)

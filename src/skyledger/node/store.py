@@ -6,13 +6,19 @@ from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.handoff.blocks import BlockCoordinator
-from skyledger.handoff.coordinator import HoldCoordinator
+from skyledger.handoff.coordinator import FileReplicator
 from skyledger.handoff.fetcher import Fetcher
 from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.storage import SEND_HEARTBEAT, StoreHeartbeat, compute_heartbeat_interval
-from skyledger.protocol.store import CACHE_DOCUMENT, HOLD_BLOCKS, HOLD_FILES, READ_LOCATIONS, SEAL_BLOCK
+from skyledger.protocol.store import (
+    CACHE_DOCUMENT,
+    ENSURE_BLOCK_REPLICAS,
+    ENSURE_REPLICAS,
+    READ_LOCATIONS,
+    SEAL_BLOCK,
+)
 from skyledger.protocol.trace import EXTRACT_ROWS
 from skyledger.release.service import ReleaseService
 from skyledger.release.trace.extraction import RowExtractor
@@ -47,11 +53,13 @@ async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: D
         pack_lists = PackLists(tasks, client)
         cleaner = Cleaner(inventory, receiver, pack_lists)
         fetcher = Fetcher(tasks, cluster, network, inventory, receiver)
-        coordinator = HoldCoordinator(tasks, name, client.peers, inventory, receiver, fetcher)
+        coordinator = FileReplicator(tasks, name, client.peers, inventory, receiver, fetcher)
         FileServer(network, cluster, inventory, receiver).register_handlers(network)
         network.register_handler(RESERVE_LINK, LinkArbiter(cluster).reserve_link)
-        network.register_handler(HOLD_FILES, coordinator.hold_files)
-        network.register_handler(HOLD_BLOCKS, BlockCoordinator(client, pack_lists).hold_blocks)
+        network.register_handler(ENSURE_REPLICAS, coordinator.ensure_replicas)
+        network.register_handler(
+            ENSURE_BLOCK_REPLICAS, BlockCoordinator(client, pack_lists).ensure_block_replicas
+        )
         network.register_handler(SEAL_BLOCK, BlockSealer(tasks, network, client).seal_block)
         network.register_handler(READ_LOCATIONS, LocationServer(tasks, client).read_locations)
         documents = DocumentCache(tasks, name, client, inventory, receiver)

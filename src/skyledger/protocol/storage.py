@@ -18,7 +18,7 @@ class Purpose(enum.StrEnum):
     REPAIR = "repair"
 
 
-class Sourcing(Message, frozen=True):
+class FetchOptions(Message, frozen=True):
     """Where and how urgently to fetch files that the site lacks."""
 
     sites: tuple[str, ...]  # In order of preference. Empty: repair from this site's own copies only.
@@ -41,7 +41,7 @@ class BlockFiles(Message, frozen=True):
 
     manifest: FileRef
     kinds: tuple[FileKind, ...]
-    sourcing: Sourcing
+    options: FetchOptions
 
 
 class SealRequest(Message, frozen=True):

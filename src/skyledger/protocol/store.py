@@ -5,7 +5,7 @@ import enum
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileKind, FileRef, Message, Seal
-from skyledger.protocol.storage import Availability, BlockFiles, SealRequest, Sourcing
+from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, SealRequest
 
 CHUNK_BYTES = 32 << 10  # The unit of checksums, and of resuming a transfer.
 MAX_READ_BYTES = 16 << 20
@@ -49,9 +49,9 @@ class CheckReply(Message, frozen=True):
     contents_token: int | None
 
 
-class HoldRequest(Message, frozen=True):
+class ReplicaRequest(Message, frozen=True):
     files: list[FileRef]
-    sourcing: Sourcing
+    options: FetchOptions
 
 
 class LocationsRequest(Message, frozen=True):
@@ -83,6 +83,10 @@ CHECK_FILES = Method("store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMO
 READ_LOCATIONS = Method("store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES)
 CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES)
 # None: the file must be fetched, and this store's disk is full.
-HOLD_FILES = Method("store.hold_files", HoldRequest, list[Availability | None], (Role.REGISTRY, Role.STORE))
-HOLD_BLOCKS = Method("store.hold_blocks", list[BlockFiles], list[Availability], (Role.REGISTRY,))
+ENSURE_REPLICAS = Method(
+    "store.ensure_replicas", ReplicaRequest, list[Availability | None], (Role.REGISTRY, Role.STORE)
+)
+ENSURE_BLOCK_REPLICAS = Method(
+    "store.ensure_block_replicas", list[BlockFiles], list[Availability], (Role.REGISTRY,)
+)
 SEAL_BLOCK = Method("store.seal", SealRequest, Seal, (Role.REGISTRY,))

@@ -9,18 +9,18 @@ from typing import TypeVar
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef, Seal
-from skyledger.protocol.storage import Availability, BlockFiles, SealRequest, Sourcing
+from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, SealRequest
 from skyledger.protocol.store import (
     CACHE_DOCUMENT,
+    ENSURE_BLOCK_REPLICAS,
+    ENSURE_REPLICAS,
     FIRST_BULK_LANE,
-    HOLD_BLOCKS,
-    HOLD_FILES,
     MAX_REQUEST_FILES,
     READ_LOCATIONS,
     SEAL_BLOCK,
-    HoldRequest,
     LocationsReply,
     LocationsRequest,
+    ReplicaRequest,
 )
 from skyledger.store.concurrency import split_batches
 from skyledger.store.peers import StorePeers
@@ -31,11 +31,11 @@ from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
 ItemT = TypeVar("ItemT")
-_HoldReply = Sequence[Availability | None] | RpcError
+_ReplicaReply = Sequence[Availability | None] | RpcError
 
 # Keepalives detect a dead store, and a store ends a transfer that has stalled, so this is only a bound.
-HOLD_TIMEOUT_S = 24 * 3600.0
-HOLD_PIPELINE_DEPTH = 4
+REPLICATION_TIMEOUT_S = 24 * 3600.0
+REPLICATION_PIPELINE_DEPTH = 4
 SEAL_TIMEOUT_S = 300.0
 MAX_COORDINATOR_ATTEMPTS = 8
 DOCUMENT_FAN_OUT = 3
@@ -110,30 +110,34 @@ class StoreClient:
         """
         return await self._reader.read_ranges(ranges, sites, first_site=first_site)
 
-    async def hold_files(self, files: Sequence[FileRef], sourcing: Sourcing) -> list[Availability]:
+    async def ensure_replicas(self, files: Sequence[FileRef], options: FetchOptions) -> list[Availability]:
         """Make this site hold the required copies of `files`. Waits as long as transfers progress."""
 
-        async def send_request(store: str, batch: list[FileRef]) -> _HoldReply:
-            request = HoldRequest(batch, sourcing)
-            return await self.peers.call_store(store, HOLD_FILES, request, timeout_s=HOLD_TIMEOUT_S)
+        async def send_request(store: str, batch: list[FileRef]) -> _ReplicaReply:
+            request = ReplicaRequest(batch, options)
+            return await self.peers.call_store(
+                store, ENSURE_REPLICAS, request, timeout_s=REPLICATION_TIMEOUT_S
+            )
 
-        return await self._hold_items(files, [get_file_key(file) for file in files], send_request)
+        return await self._replicate_items(files, [get_file_key(file) for file in files], send_request)
 
-    async def hold_blocks(self, blocks: Sequence[BlockFiles]) -> list[Availability]:
-        """Do as `hold_files` for each manifest and the packs of the given kinds that it names."""
+    async def ensure_block_replicas(self, blocks: Sequence[BlockFiles]) -> list[Availability]:
+        """Do as `ensure_replicas` for each manifest and the packs of the given kinds that it names."""
 
-        async def send_request(store: str, batch: list[BlockFiles]) -> _HoldReply:
-            return await self.peers.call_store(store, HOLD_BLOCKS, batch, timeout_s=HOLD_TIMEOUT_S)
+        async def send_request(store: str, batch: list[BlockFiles]) -> _ReplicaReply:
+            return await self.peers.call_store(
+                store, ENSURE_BLOCK_REPLICAS, batch, timeout_s=REPLICATION_TIMEOUT_S
+            )
 
-        return await self._hold_items(
+        return await self._replicate_items(
             blocks, [get_file_key(block.manifest) for block in blocks], send_request
         )
 
-    async def _hold_items(
+    async def _replicate_items(
         self,
         items: Sequence[ItemT],
         keys: list[PlacementKey],
-        send_request: Callable[[str, list[ItemT]], Awaitable[_HoldReply]],
+        send_request: Callable[[str, list[ItemT]], Awaitable[_ReplicaReply]],
     ) -> list[Availability]:
         """Send each item to the first working store for its key, where requests for one file meet."""
         results = [Availability.UNREACHABLE] * len(items)
@@ -147,7 +151,7 @@ class StoreClient:
                 process_items(
                     partial(send_batch, store, tried),
                     split_batches(group, MAX_REQUEST_FILES),
-                    HOLD_PIPELINE_DEPTH,
+                    REPLICATION_PIPELINE_DEPTH,
                 )
                 for store, group in by_store.items()
             )

@@ -8,7 +8,7 @@ from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
 from skyledger.store.placement import get_file_key
 from skyledger.system.concurrency import process_items
 
-WAVE_SIZE = 12  # The number of stores that one search asks at a time.
+SEARCH_BATCH_SIZE = 12  # The number of stores that one search asks at a time.
 
 _Answers = dict[str, tuple[FileState, int | None]]  # A file's state and the contents token, by store.
 
@@ -23,20 +23,20 @@ class SearchResult:
     is_in_flight: bool
 
 
-def is_search_affordable(peers: StorePeers, *, has_silent_source: bool) -> bool:
+def should_search_all_stores(peers: StorePeers, *, has_silent_source: bool) -> bool:
     """A silent source site fails every fetch, and searching after each would connect all pairs of stores."""
-    return not has_silent_source or len(peers.placements[peers.site].stores) <= WAVE_SIZE
+    return not has_silent_source or len(peers.placements[peers.site].stores) <= SEARCH_BATCH_SIZE
 
 
 async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> list[SearchResult]:
-    """Ask the stores in waves, in each file's order of preference. Only an absent file involves them all."""
+    """Ask the stores in batches, in each file's ranking order. Only an absent file involves them all."""
     placement = peers.placements[site]
     answers: dict[FileRef, _Answers] = {file: {} for file in files}
     unresolved = list(answers)
-    for start in range(0, len(placement.stores), WAVE_SIZE):
+    for start in range(0, len(placement.stores), SEARCH_BATCH_SIZE):
         by_store: dict[str, list[FileRef]] = {}
         for file in unresolved:
-            for store in placement.rank_stores(get_file_key(file))[start : start + WAVE_SIZE]:
+            for store in placement.rank_stores(get_file_key(file))[start : start + SEARCH_BATCH_SIZE]:
                 by_store.setdefault(store, []).append(file)
         await _ask_stores(peers, by_store, answers)
         unresolved = [
@@ -57,7 +57,7 @@ async def _ask_stores(
             for file, state in zip(by_store[store], reply.states, strict=True):
                 answers[file][store] = (state, reply.contents_token)
 
-    await process_items(ask_store, by_store, WAVE_SIZE)
+    await process_items(ask_store, by_store, SEARCH_BATCH_SIZE)
 
 
 def _summarize_answers(answers: _Answers, store_count: int) -> SearchResult:

@@ -11,9 +11,9 @@ from skyledger.protocol.storage import Availability
 from skyledger.registry.checkpoints import CheckpointPlanner
 from skyledger.registry.entries import BlockSealed
 from skyledger.registry.leader.context import LeaderContext, log_failed_step, repeat_step
-from skyledger.registry.leader.holding import FAILURE_CAUSES
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import POLL_INTERVAL_S, Peers
+from skyledger.registry.leader.replication import FAILURE_CAUSES
 from skyledger.registry.outbound import Handoff
 from skyledger.system.clock import get_time
 

@@ -10,7 +10,6 @@ from skyledger.registry.leader.control import Controller
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.documents import DocumentFetcher
 from skyledger.registry.leader.explaining import JobExplainer
-from skyledger.registry.leader.holding import Holder
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.outcomes import OutcomeRecorder
 from skyledger.registry.leader.peers import Peers
@@ -20,6 +19,7 @@ from skyledger.registry.leader.queries import QueryHandler
 from skyledger.registry.leader.reassignment import Reassigner
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.repair import Repairer
+from skyledger.registry.leader.replication import BlockReplicator
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.leader.schemas import SchemaProposer
 from skyledger.registry.leader.sealing import Sealer
@@ -33,16 +33,16 @@ class Duties:
         self.context = context
         link = LedgerLink(context, ledger_replica)
         peers = Peers(context)
-        holder = Holder(context, peers)
+        replicator = BlockReplicator(context, peers)
         self.monitor = StoreMonitor(context)
-        repairer = Repairer(context, link, holder, self.monitor)
+        repairer = Repairer(context, link, replicator, self.monitor)
         self.dispatcher = Dispatcher(context, link, repairer.suspect_blocks)
         self.recorder = OutcomeRecorder(context)
-        DocumentFetcher(context, holder)
-        self.receiver = Receiver(context, holder, self.dispatcher.get_input_priority)
-        self.reporter = Reporter(context, peers, self.monitor, holder, self.dispatcher, self.receiver)
+        DocumentFetcher(context, replicator)
+        self.receiver = Receiver(context, replicator, self.dispatcher.get_input_priority)
+        self.reporter = Reporter(context, peers, self.monitor, replicator, self.dispatcher, self.receiver)
         self.queries = QueryHandler(context, link, self.reporter)
-        self.publisher = Publisher(context, link, peers, holder, self.queries)
+        self.publisher = Publisher(context, link, peers, replicator, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)
         Sealer(context)
         SchemaProposer(context, link)

@@ -11,13 +11,13 @@ from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.ledger import CreateCampaign, Publish
 from skyledger.protocol.operator import PublishReply, PublishRequest, SubmitRequest
 from skyledger.protocol.sites import CONFIRM_FILES, ConfirmRequest
-from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext, attempt_step
-from skyledger.registry.leader.holding import Holder, describe_block_files, describe_loss
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.queries import QueryHandler
+from skyledger.registry.leader.replication import BlockReplicator, describe_block_files, describe_loss
 from skyledger.registry.validation import validate_submission
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import process_items
@@ -35,12 +35,17 @@ Findings = defaultdict[FileRef, dict[str, Availability]]
 
 class Publisher:
     def __init__(
-        self, context: LeaderContext, link: LedgerLink, peers: Peers, holder: Holder, queries: QueryHandler
+        self,
+        context: LeaderContext,
+        link: LedgerLink,
+        peers: Peers,
+        replicator: BlockReplicator,
+        queries: QueryHandler,
     ) -> None:
         self._context = context
         self._link = link
         self._peers = peers
-        self._holder = holder
+        self._replicator = replicator
         self._queries = queries
 
     async def submit_campaign(self, _caller: Identity, request: SubmitRequest) -> None:
@@ -82,11 +87,11 @@ class Publisher:
         return PublishReply([decision.refusal], is_permanent=True) if decision.refusal else reply
 
     async def confirm_files(self, _caller: Identity, request: ConfirmRequest) -> list[Availability]:
-        sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.CHECKPOINT, rereads_copy=True)
-        blocks = [describe_block_files(seal, sourcing, with_inputs=False) for seal in request.seals]
+        options = FetchOptions(tuple(self._peers.list_live_sites()), Purpose.CHECKPOINT, rereads_copy=True)
+        blocks = [describe_block_files(seal, options, with_inputs=False) for seal in request.seals]
         document_results, block_results = await asyncio.gather(
-            self._holder.hold_documents(request.documents, rereads_copy=True),
-            self._context.stores.hold_blocks(blocks),
+            self._replicator.replicate_documents(request.documents, rereads_copy=True),
+            self._context.stores.ensure_block_replicas(blocks),
         )
         return document_results + block_results
 

@@ -12,10 +12,10 @@ from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.operator import Transfer
 from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.sites import OFFER_HOLD_S, Offer, OfferReply
-from skyledger.protocol.storage import Availability, Purpose, Sourcing
+from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext, repeat_step
-from skyledger.registry.leader.holding import FAILURE_CAUSES, Holder
+from skyledger.registry.leader.replication import FAILURE_CAUSES, BlockReplicator
 from skyledger.store.placement import SMALL_FILE_BYTES
 from skyledger.system.clock import get_time
 
@@ -31,9 +31,11 @@ class FailedTransfer(NamedTuple):
 
 
 class Receiver:
-    def __init__(self, context: LeaderContext, holder: Holder, get_priority: Callable[[int], float]) -> None:
+    def __init__(
+        self, context: LeaderContext, replicator: BlockReplicator, get_priority: Callable[[int], float]
+    ) -> None:
         self._context = context
-        self._holder = holder
+        self._replicator = replicator
         self._get_priority = get_priority
         self._transfers: dict[Purpose, dict[Offer, asyncio.Task[Availability | None]]] = {
             purpose: {} for purpose in Purpose
@@ -91,9 +93,9 @@ class Receiver:
             self._admit_file(caller, pack)
         for block, group in itertools.groupby(packs, key=lambda pack: pack.block):
             if self._prefetch_count < MAX_PREFETCHES:
-                sourcing = Sourcing((caller.site,), Purpose.INPUT, self._get_priority(block))
+                options = FetchOptions((caller.site,), Purpose.INPUT, self._get_priority(block))
                 self._prefetch_count += 1
-                self._context.start_task(self._hold_packs, list(group), sourcing)
+                self._context.start_task(self._replicate_packs, list(group), options)
 
     def _admit_file(self, caller: Identity, file: FileRef) -> SiteCampaign:
         campaign = self._context.get_campaign_of_block(file.campaign, file.block)
@@ -105,9 +107,9 @@ class Receiver:
             raise RpcError(ErrorCode.FORBIDDEN, f"{file} belongs to site {record.owner}, not {caller.site}")
         return campaign
 
-    async def _hold_packs(self, packs: list[FileRef], sourcing: Sourcing) -> None:
+    async def _replicate_packs(self, packs: list[FileRef], options: FetchOptions) -> None:
         try:
-            await self._context.stores.hold_files(packs, sourcing)
+            await self._context.stores.ensure_replicas(packs, options)
         finally:
             self._prefetch_count -= 1
 
@@ -124,7 +126,7 @@ class Receiver:
         priority = self._get_priority(block) if purpose == Purpose.INPUT else _rank_offer(offer)
         self._started_at[purpose, offer] = get_time()
         try:
-            result = await self._holder.hold_block(
+            result = await self._replicator.replicate_block(
                 campaign, seal, purpose, priority, with_inputs=offer.with_inputs
             )
             if result == Availability.HELD:

@@ -7,13 +7,13 @@ from collections.abc import Iterable
 from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import Reassign, Receipt
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Sourcing
+from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry, StoresAudited, decode_completion
 from skyledger.registry.leader.context import LeaderContext, repeat_step
-from skyledger.registry.leader.holding import Holder
 from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.replication import BlockReplicator
 from skyledger.registry.leader.stores import StoreMonitor
 
 logger = logging.getLogger(__name__)
@@ -21,24 +21,24 @@ logger = logging.getLogger(__name__)
 AUDIT_INTERVAL_S = 1.0
 AUDIT_CONCURRENCY = 32
 READ_BATCH_BYTES = 8 << 20
-LOCAL_SOURCING = Sourcing((), Purpose.REPAIR)
+LOCAL_FETCH_OPTIONS = FetchOptions((), Purpose.REPAIR)
 SETTLED = (Availability.HELD, Availability.LOST)
 
 
 class Repairer:
     def __init__(
-        self, context: LeaderContext, link: LedgerLink, holder: Holder, monitor: StoreMonitor
+        self, context: LeaderContext, link: LedgerLink, replicator: BlockReplicator, monitor: StoreMonitor
     ) -> None:
         self._context = context
         self._link = link
-        self._holder = holder
+        self._replicator = replicator
         self._monitor = monitor
         self._audit_tokens = context.machine.audited_tokens
         self._unaudited: dict[tuple[SiteCampaign, int], int] = {}  # The log index at which each was added.
         # An earlier leader may have seen a store change.
         self._has_store_changed = bool(context.machine.audited_tokens)
         self.suspect_blocks: set[int] = set()  # Of the latest campaign: a read or a handoff of them failed.
-        context.start_task(repeat_step, self._audit_stores, None, AUDIT_INTERVAL_S)
+        context.start_task(repeat_step, self._check_replicas, None, AUDIT_INTERVAL_S)
         context.start_task(repeat_step, self._repair_suspect_blocks)
         context.machine.observers.append(self._observe_entry)
         # The previous leader's list of unaudited blocks is lost.
@@ -62,7 +62,7 @@ class Repairer:
             if is_obsolete or await self._repair_block(campaign, block) <= Availability.DEGRADED:
                 self.suspect_blocks.discard(block)
 
-    async def _audit_stores(self) -> None:
+    async def _check_replicas(self) -> None:
         machine, tokens = self._context.machine, self._monitor.get_contents_tokens()
         if tokens == machine.audited_tokens and not self._unaudited:
             return
@@ -73,7 +73,9 @@ class Repairer:
             for campaign in campaigns:
                 self._schedule_audit(campaign, campaign.ledger.records)
         documents = [document for campaign in campaigns for document in campaign.ledger.list_documents()]
-        has_documents = all(result in SETTLED for result in await self._holder.hold_documents(documents))
+        has_documents = all(
+            result in SETTLED for result in await self._replicator.replicate_documents(documents)
+        )
         pending = iter(list(self._unaudited.items()))
 
         async def audit_blocks() -> None:
@@ -91,7 +93,7 @@ class Repairer:
         if block in campaign.progress:
             return await self._repair_unaccepted_block(campaign, block)
         if record.seal is not None and record.owner == campaign.site:
-            availability = await self._holder.hold_block(
+            availability = await self._replicator.replicate_block(
                 campaign, record.seal, Purpose.REPAIR, with_inputs=has_readers
             )
             if campaign.policy.keep_intermediates and await self._repair_packs(record.seal) not in SETTLED:
@@ -99,7 +101,7 @@ class Repairer:
             return availability
         if receipt is not None and not campaign.ledger.is_revoked(receipt.seal.manifest):
             with_inputs = has_readers and receipt.has_inputs
-            return await self._holder.hold_block(
+            return await self._replicator.replicate_block(
                 campaign, receipt.seal, Purpose.REPAIR, with_inputs=with_inputs
             )
         return Availability.HELD
@@ -118,7 +120,9 @@ class Repairer:
 
     async def _repair_packs(self, seal: Seal) -> Availability:
         return max(
-            await self._context.stores.hold_blocks([BlockFiles(seal.manifest, PACK_KINDS, LOCAL_SOURCING)])
+            await self._context.stores.ensure_block_replicas(
+                [BlockFiles(seal.manifest, PACK_KINDS, LOCAL_FETCH_OPTIONS)]
+            )
         )
 
     async def _repair_unsealed_packs(self, campaign: SiteCampaign, block: int) -> Availability:
@@ -128,4 +132,6 @@ class Repairer:
             entries = await self._context.group.read_entries(log_indexes, READ_BATCH_BYTES)
             packs += [pack for data in entries for pack in decode_completion(data).packs]
             del log_indexes[: len(entries)]
-        return max(await self._context.stores.hold_files(packs, LOCAL_SOURCING), default=Availability.HELD)
+        return max(
+            await self._context.stores.ensure_replicas(packs, LOCAL_FETCH_OPTIONS), default=Availability.HELD
+        )

@@ -10,9 +10,9 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import describe_failed_jobs
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
-from skyledger.registry.leader.holding import Holder, describe_loss
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
+from skyledger.registry.leader.replication import BlockReplicator, describe_loss
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.system.clock import get_time
 
@@ -26,14 +26,14 @@ class Reporter:
         context: LeaderContext,
         peers: Peers,
         monitor: StoreMonitor,
-        holder: Holder,
+        replicator: BlockReplicator,
         dispatcher: Dispatcher,
         receiver: Receiver,
     ) -> None:
         self._context = context
         self._peers = peers
         self._monitor = monitor
-        self._holder = holder
+        self._replicator = replicator
         self._dispatcher = dispatcher
         self._receiver = receiver
         self._versions = itertools.count(1)
@@ -70,7 +70,7 @@ class Reporter:
         if (campaign := context.machine.latest_campaign) is None:
             return report
         failed_job_count, problems = describe_failed_jobs(campaign)
-        problems += map(describe_loss, self._holder.list_losses(campaign))
+        problems += map(describe_loss, self._replicator.list_losses(campaign))
         if len(problems) > MAX_PROBLEMS:
             problems[MAX_PROBLEMS:] = [f"{len(problems) - MAX_PROBLEMS} more problems at {context.site}"]
         records, scheduler = campaign.ledger.records, self._dispatcher.scheduler
@@ -112,5 +112,5 @@ class Reporter:
             or any(not lease.is_cancelled for lease in self._dispatcher.leases)
             or any(map(campaign.awaits_checkpoint, campaign.progress))
             or campaign.list_stale_schema_blocks()
-            or not set(self._receiver.list_missing_inputs()).issubset(self._holder.lost_manifests)
+            or not set(self._receiver.list_missing_inputs()).issubset(self._replicator.lost_manifests)
         )

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from skyledger.protocol.files import FileKind, FileRef, Seal
-from skyledger.protocol.storage import Availability, BlockFiles, Purpose, Sourcing
+from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.peers import Peers
@@ -15,9 +15,9 @@ FAILURE_CAUSES = {
 }
 
 
-def describe_block_files(seal: Seal, sourcing: Sourcing, *, with_inputs: bool) -> BlockFiles:
+def describe_block_files(seal: Seal, options: FetchOptions, *, with_inputs: bool) -> BlockFiles:
     sizes = {FileKind.PUBLISHED: seal.published_bytes, FileKind.INPUT: seal.input_bytes if with_inputs else 0}
-    return BlockFiles(seal.manifest, tuple(kind for kind, size in sizes.items() if size), sourcing)
+    return BlockFiles(seal.manifest, tuple(kind for kind, size in sizes.items() if size), options)
 
 
 def describe_loss(file: FileRef) -> str:
@@ -25,13 +25,13 @@ def describe_loss(file: FileRef) -> str:
     return f"{subject} is gone from every site"
 
 
-class Holder:
+class BlockReplicator:
     def __init__(self, context: LeaderContext, peers: Peers) -> None:
         self._context = context
         self._peers = peers
         self.lost_manifests: dict[FileRef, None] = {}
 
-    async def hold_block(
+    async def replicate_block(
         self,
         campaign: SiteCampaign,
         seal: Seal,
@@ -43,8 +43,8 @@ class Holder:
         record = campaign.ledger.records[seal.manifest.block]
         holders = set(record.holders or [record.owner]) - {campaign.site}
         sites = tuple(sorted(self._peers.list_live_sites(), key=lambda site: site not in holders))
-        files = describe_block_files(seal, Sourcing(sites, purpose, priority), with_inputs=with_inputs)
-        (availability,) = await self._context.stores.hold_blocks([files])
+        files = describe_block_files(seal, FetchOptions(sites, purpose, priority), with_inputs=with_inputs)
+        (availability,) = await self._context.stores.ensure_block_replicas([files])
         if availability != Availability.LOST:
             self.lost_manifests.pop(seal.manifest, None)
         elif not holders.issubset(sites):
@@ -53,12 +53,14 @@ class Holder:
             self.lost_manifests[seal.manifest] = None
         return availability
 
-    async def hold_documents(
+    async def replicate_documents(
         self, documents: Sequence[FileRef], *, rereads_copy: bool = False
     ) -> list[Availability]:
-        sourcing = Sourcing(tuple(self._peers.list_live_sites()), Purpose.INPUT, float("inf"), rereads_copy)
-        results = await self._context.stores.hold_files(documents, sourcing)
-        if len(sourcing.sites) < len(self._context.other_sites):  # A silent site may have a copy.
+        options = FetchOptions(
+            tuple(self._peers.list_live_sites()), Purpose.INPUT, float("inf"), rereads_copy
+        )
+        results = await self._context.stores.ensure_replicas(documents, options)
+        if len(options.sites) < len(self._context.other_sites):  # A silent site may have a copy.
             return [min(result, Availability.UNREACHABLE) for result in results]
         return results
 
