@@ -55,7 +55,7 @@ def test_problem_attributes_a_message_to_all_jobs_only_if_they_share_it(messages
     for job, message in enumerate(messages):
         site.fail_jobs(I1, [job], 1, message)
     (problem,) = describe_failed_jobs(site.campaign)[1]
-    assert problem.partition("): ")[2] == expected
+    assert problem.cause.partition("): ")[2] == expected
 
 
 def test_retry_gives_all_attempts_again_and_ignores_a_repeated_report():

@@ -64,10 +64,8 @@ def test_repeated_report_of_one_attempt_counts_once():
     site.fail_jobs(I0, [3, 4], attempt=1)
     assert describe_failed_jobs(site.campaign) == (0, [])
     site.fail_jobs(I0, [2, 4], attempt=2)
-    assert describe_failed_jobs(site.campaign) == (
-        1,
-        ["1 job(s) at northmoor failed 2 times (job 4): OSError: bad"],
-    )
+    job_count, (problem,) = describe_failed_jobs(site.campaign)
+    assert (job_count, problem.cause) == (1, "1 job(s) at northmoor failed 2 times (job 4): OSError: bad")
     site.complete_jobs(I0, [4])
     assert describe_failed_jobs(site.campaign) == (0, [])
 

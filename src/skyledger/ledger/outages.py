@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from skyledger.ledger.mobility import split_unaccepted_blocks
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.protocol.operator import FenceCost, SiteStatus
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.sites import SiteReport
 
 Sites = Mapping[str, SiteStatus]
@@ -14,13 +15,16 @@ def list_available_sites(sites: Sites) -> list[str]:
     return [name for name, site in sites.items() if not (site.stale or site.fenced or site.drain)]
 
 
-def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[str]:
+def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[Problem]:
     """Yield a problem for each unavailable site that owns jobs which no available site can take."""
     available = list_available_sites(sites)
     for site in sites:
         if site not in available and (blocks := split_unaccepted_blocks(campaign, site, available)[1]):
             cause = "can read their raw images" if available else "remains"
-            yield f"{campaign.count_jobs(blocks):,} job(s) wait for {site}: no site in service {cause}"
+            yield Problem(
+                f"{campaign.count_jobs(blocks):,} job(s) wait for {site}: no site in service {cause}",
+                f"return {site} to service, or run `skyledger jobs exclude` for their exposures",
+            )
 
 
 def describe_drain_blockers(ledger: Ledger, report: SiteReport, sites: Sites) -> Iterator[str]:

@@ -1,12 +1,13 @@
 """The global view (R9): ledger facts, with the sites' own reports beside them as provisional."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from skyledger.ledger import outages
 from skyledger.ledger.state import Campaign, Ledger, SiteTotals
 from skyledger.protocol.files import Message
 from skyledger.protocol.ledger import CampaignHeader
 from skyledger.protocol.operator import CampaignState, SiteStatus, SlotUsage, Status
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import AgedReport
 
@@ -30,9 +31,6 @@ def build_status(
     header = campaign.header if campaign else CampaignHeader()
     moved_job_counts = dict(campaign.moved_job_counts) if campaign else {}
     rebalanced_job_count = moved_job_counts.pop(MoveReason.REBALANCE, 0)
-    problems = list(dict.fromkeys(problem for aged in reports.values() for problem in aged.report.problems))
-    if campaign and not campaign.is_closed:
-        problems += outages.describe_unrunnable_jobs(campaign, sites)
     for name in ledger.site_modes.drained:
         blockers = tuple(outages.describe_drain_blockers(ledger, reports[name].report, sites))
         sites[name].drain, sites[name].drain_blockers = "draining" if blockers else "drained", blockers
@@ -53,7 +51,7 @@ def build_status(
         ledger_write_count=header.write_count,
         refused_checkpoint_count=header.refused_checkpoint_count,
         release=header.release.root_digest.hex() if header.release else None,
-        problems=problems,
+        problems=list(dict.fromkeys(map(str, _find_problems(campaign, reports, sites)))),
         sites=sites,
     )
 
@@ -74,6 +72,15 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
         site.owned_job_count = summary.owned_job_counts[name]
         site.accepted_job_count = summary.accepted_job_counts[name]
         site.done_job_count = done_job_counts[name]
+
+
+def _find_problems(
+    campaign: Campaign | None, reports: Mapping[str, AgedReport], sites: outages.Sites
+) -> Iterator[Problem]:
+    for aged in reports.values():
+        yield from aged.report.problems
+    if campaign and not campaign.is_closed:
+        yield from outages.describe_unrunnable_jobs(campaign, sites)
 
 
 def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:
@@ -129,4 +136,5 @@ def _classify_campaign(
         and campaign.work_sequence <= aged.report.ledger_sequence <= ledger.sequence
         for aged in unfinished
     )
-    return "blocked" if is_quiescent and any(aged.report.problems for aged in unfinished) else "running"
+    is_blocked = any(problem.is_blocking for aged in unfinished for problem in aged.report.problems)
+    return "blocked" if is_quiescent and is_blocked else "running"

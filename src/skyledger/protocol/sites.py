@@ -7,6 +7,7 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.ledger import Receipt
 from skyledger.protocol.operator import RefusedWorkers, SlotUsage, Transfer
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.storage import Availability
 
 OFFER_HOLD_S = 3.0
@@ -34,7 +35,7 @@ class SiteReport(Message, frozen=True):
     done_blocks: tuple[tuple[int, int, int], ...] = ()  # Unaccepted (block, epoch, done job count).
     capacity: Capacity = Capacity()
     is_quiescent: bool = False  # Nothing is running or can be started, sealed, fetched or proposed.
-    problems: tuple[str, ...] = ()
+    problems: tuple[Problem, ...] = ()
     refused_workers: tuple[RefusedWorkers, ...] = ()
     refused_job_count: int = 0
     refused_file_count: int = 0

@@ -5,14 +5,16 @@ from collections.abc import Mapping
 from pyroaring import BitMap
 
 from skyledger.protocol.jobs import FailureGroup, FailureReport, encode_job_sets
+from skyledger.protocol.problems import Problem
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import MAX_EXAMPLES, CauseGroup
 
 MAX_REPORTS_PER_REPLY = 100
+FAILED_JOBS_REMEDY = "see `skyledger jobs failed`, then run `jobs retry`, `jobs exclude` or `pipeline update`"
 
 
-def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[str]]:
-    """Return the number of jobs that have exhausted their attempts, and one line for each cause."""
+def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[Problem]]:
+    """Return the number of jobs that have exhausted their attempts, and one problem for each cause."""
     lines = []
     for cause, group in campaign.facts.failures.groups.items():
         exhausted = _find_exhausted_jobs(campaign, group)
@@ -21,7 +23,10 @@ def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[str]]:
             examples = ", ".join(labels if len(labels) == job_count else [*labels, "..."])
             summary = f"{job_count} job(s) at {campaign.site} failed {campaign.policy.max_attempts} times"
             lines.append((job_count, f"{summary} ({examples}): {_describe_cause(cause, group, exhausted)}"))
-    return sum(job_count for job_count, _ in lines), [line for _, line in sorted(lines, reverse=True)]
+    problems = [
+        Problem(line, FAILED_JOBS_REMEDY, is_blocking=True) for _, line in sorted(lines, reverse=True)
+    ]
+    return sum(job_count for job_count, _ in lines), problems
 
 
 def list_failure_groups(campaign: SiteCampaign) -> list[FailureGroup]:

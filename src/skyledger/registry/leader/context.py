@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass, field
 from typing import TypeVar, TypeVarTuple
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.work import Verdict
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.campaign import SiteCampaign
@@ -36,6 +37,8 @@ class LeaderContext:
     machine: RegistryMachine
     stores: StoreClient
     tasks: asyncio.TaskGroup
+    # Each is called for every site report, about five times per second.
+    problem_sources: list[Callable[[], Iterable[Problem]]] = field(default_factory=list)
 
     @property
     def is_current(self) -> bool:

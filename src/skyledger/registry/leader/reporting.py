@@ -1,10 +1,12 @@
 """Describes this site to the other sites."""
 
 import itertools
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from skyledger.net.rpc import Identity
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import describe_failed_jobs
@@ -16,7 +18,7 @@ from skyledger.registry.leader.replication import BlockReplicator, describe_loss
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.system.clock import get_time
 
-MAX_PROBLEMS = 100
+MAX_PROBLEMS_PER_SOURCE = 32
 MAX_REPORT_AGE_S = 0.2  # Below the peers' poll interval, so that each poll gets a new version.
 
 
@@ -39,6 +41,7 @@ class Reporter:
         self._versions = itertools.count(1)
         self._report = SiteReport(context.site)
         self._built_at = float("-inf")
+        context.problem_sources.append(self._find_lost_inputs)
 
     def refresh_report(self) -> None:
         """Make the next reports count every job that is done now."""
@@ -56,23 +59,23 @@ class Reporter:
         return [aged for site, aged in self.collect_reports().items() if site != caller.site]
 
     def _build_report(self) -> SiteReport:
-        context = self._context
+        context, campaign = self._context, self._context.machine.latest_campaign
+        failed_job_count, problems = describe_failed_jobs(campaign) if campaign else (0, [])
+        for find_problems in context.problem_sources:
+            problems += itertools.islice(find_problems(), MAX_PROBLEMS_PER_SOURCE)
         report = SiteReport(
             site=context.site,
             version=(context.term, next(self._versions)),
             ledger_sequence=context.machine.ledger.sequence,
             capacity=self._describe_capacity(),
+            problems=tuple(problems),
             refused_file_count=self._receiver.refused_file_count + self._monitor.count_refused_files(),
             inbound_links=self._monitor.sum_link_counters(),
             slow_transfers=self._receiver.list_slow_transfers(),
             link_mbit_s=context.cluster.get_link_caps(context.site),
         )
-        if (campaign := context.machine.latest_campaign) is None:
+        if campaign is None:
             return report
-        failed_job_count, problems = describe_failed_jobs(campaign)
-        problems += map(describe_loss, self._replicator.list_losses(campaign))
-        if len(problems) > MAX_PROBLEMS:
-            problems[MAX_PROBLEMS:] = [f"{len(problems) - MAX_PROBLEMS} more problems at {context.site}"]
         records, scheduler = campaign.ledger.records, self._dispatcher.scheduler
         return replace(
             report,
@@ -81,12 +84,17 @@ class Reporter:
                 (block, records[block].epoch, len(item.done)) for block, item in campaign.progress.items()
             ),
             is_quiescent=self._is_quiescent(campaign),
-            problems=tuple(problems),
             refused_workers=scheduler.list_refused_workers() if scheduler else (),
             refused_job_count=campaign.facts.refused_job_count,
             failed_job_count=failed_job_count,
             slot_seconds=replace(campaign.facts.slot_seconds),
         )
+
+    def _find_lost_inputs(self) -> Iterator[Problem]:
+        if campaign := self._context.machine.latest_campaign:
+            remedy = "restart a store with a disk that has the file, or run `skyledger cancel`"
+            for manifest in self._replicator.list_losses(campaign):
+                yield Problem(describe_loss(manifest), remedy, is_blocking=True)
 
     def _describe_capacity(self) -> Capacity:
         leases, scheduler = self._dispatcher.leases, self._dispatcher.scheduler
