@@ -1,0 +1,80 @@
+"""Released Raft logs, store files, plans, exports and wire frames open whole, with the same meaning."""
+
+import json
+
+import pytest
+
+from skyledger.net.frames import FrameDecoder
+from skyledger.plan.plan import decode_plan
+from skyledger.raft.directory import GroupDirectory
+from skyledger.raft.recovery import recover_log
+from skyledger.store.container import open_container
+from skyledger.store.layout import FILES_DIRECTORY, format_path, list_files
+from skyledger.system.disk import LocalDisk
+from tests.golden.files import CLUSTER_ARCHIVES, RELEASE_DIRECTORIES, extract_cluster, format_test_id
+
+
+@pytest.fixture(scope="module", params=CLUSTER_ARCHIVES, ids=format_test_id)
+def directory(request, tmp_path_factory):
+    return extract_cluster(request.param, tmp_path_factory.mktemp("golden"))
+
+
+def test_raft_logs_are_recovered_without_truncation(directory):
+    segments = {path: path.read_bytes() for path in directory.glob("data/*/*/*.segment")}
+    assert len(segments) == 18
+    for path, contents in segments.items():
+        group = GroupDirectory(LocalDisk(path.parents[1]), path.parent.name)
+        log = recover_log(group)
+        assert log.entries and log.last_frame.end_offset == len(contents)
+        assert not group.is_blank() and path.read_bytes() == contents
+
+
+def test_store_files_have_their_digests(directory):
+    stores = list(directory.glob("data/*-store-*"))
+    assert len(stores) == 6
+    for store in stores:
+        files = list_files(disk := LocalDisk(store), FILES_DIRECTORY)
+        assert len(files) == len(list((store / FILES_DIRECTORY).iterdir())) > 0
+        for file in files:
+            with open_container(disk, format_path(file), file) as container:
+                container.verify_header()
+                assert container.compute_digest() == file.digest
+
+
+def test_plan_has_its_exposures_and_pipeline(directory):
+    plan = decode_plan(next(directory.glob("export/plan*")).read_bytes())
+    assert (plan.exposure_count, plan.graph.image_job_count, plan.patch_order) == (4, 4 * 189, 6)
+    assert (plan.pipeline.patch.inputs, plan.pipeline.patch.publish) == (("image",), ("catalog",))
+
+
+def test_export_verifies(directory, run_command):
+    """`verify` expands the plan again, so this also pins the plan's geometry."""
+    root_digest = json.loads((directory / "export/release.json").read_text())["root_digest"]
+    result = run_command("verify", directory / "export", "--root-digest", root_digest, "--processes=1")
+    assert result.exit_code == 0, result
+
+
+def test_export_gives_the_released_traces(directory, run_command):
+    expected = json.loads((directory / "traces.json").read_text())
+    selections = {
+        "image": ["--exposure=1", "--detector=94"],
+        "patch": [f"--patch={expected['patch']['patches'][0]['patch']}"],
+    }
+    for kind, selection in selections.items():
+        result = run_command("trace", *selection, "--release", directory / "export", "--json")
+        assert remove_new_keys(json.loads(result.stdout), expected[kind]) == expected[kind]
+
+
+def remove_new_keys(value, expected):
+    if isinstance(expected, dict):
+        return {key: remove_new_keys(value[key], item) for key, item in expected.items()}
+    if isinstance(expected, list):
+        return [remove_new_keys(*pair) for pair in zip(value, expected, strict=True)]
+    return value
+
+
+@pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=format_test_id)
+def test_wire_frames_decode(release_directory):
+    """Builds share the frame header, so that each can tell the other why it refuses a connection."""
+    frames = FrameDecoder().decode_frames([(release_directory / "wire-frames.bin").read_bytes()])
+    assert frames[:7] == [(kind, kind << 32, b"name", b"body") for kind in range(1, 8)]

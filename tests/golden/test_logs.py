@@ -1,0 +1,40 @@
+"""R14: a released log gives this build the results and states that it gave the release."""
+
+import lzma
+
+import msgspec
+import pytest
+
+from skyledger.ledger.machine import LedgerMachine
+from skyledger.registry.machine import RegistryMachine
+from tests.golden.files import RELEASE_DIRECTORIES, format_test_id
+
+
+@pytest.fixture(scope="module", params=RELEASE_DIRECTORIES, ids=format_test_id)
+def logs(request):
+    return msgspec.msgpack.decode(lzma.decompress((request.param / "logs.msgpack.xz").read_bytes()))
+
+
+def create_machine(site, snapshot=None):
+    machine = RegistryMachine(site) if site else LedgerMachine()
+    if snapshot:
+        machine.restore(snapshot)
+    return machine
+
+
+@pytest.mark.parametrize("restores_snapshots", [False, True])
+def test_entries_give_the_released_results_and_states(logs, restores_snapshots):
+    for log in logs:
+        machine = create_machine(log["site"])
+        for index, data, expected_result, snapshot in log["steps"]:
+            result = msgspec.msgpack.decode(msgspec.msgpack.encode(machine.apply(index, data)))
+            # A result is not stored, so it may have gained fields.
+            assert (result[: len(expected_result)] if expected_result else result) == expected_result
+            if snapshot:
+                expected_machine = create_machine(log["site"], snapshot)
+                assert decode_state(machine) == decode_state(expected_machine)
+                machine = expected_machine if restores_snapshots else machine
+
+
+def decode_state(machine):
+    return msgspec.msgpack.decode(machine.take_snapshot())
