@@ -97,6 +97,24 @@ def test_concurrent_export_to_one_directory_is_refused(campaign, tmp_path):
         assert running.path.exists()
 
 
+def test_exports_that_share_no_lock_never_commit_an_incomplete_directory(tmp_path, monkeypatch):
+    monkeypatch.setattr("fcntl.flock", lambda descriptor, operation: None)
+    target = tmp_path / "release"
+    with contextlib.closing(StagingDirectory(target)) as earlier:
+        earlier.write_file("catalog/first", b"earlier")
+        later = StagingDirectory(target)
+        later.write_file("catalog/first", b"later")
+        with pytest.raises(FileNotFoundError):
+            earlier.write_file("catalog/second", b"earlier")
+        with pytest.raises(FileNotFoundError):
+            earlier.commit()
+    with contextlib.closing(later):
+        later.write_file("catalog/second", b"later")
+        later.commit()
+    assert [path.read_bytes() for path in (target / "catalog").iterdir()] == [b"later", b"later"]
+    assert list(tmp_path.iterdir()) == [target]
+
+
 def test_release_with_string_ids_and_no_published_outputs(tmp_path):
     campaign = FakeCampaign(make_plan(tmp_path, id_prefix="visit-", publish=()))
     directory = campaign.publish_and_export(tmp_path / "release")

@@ -69,15 +69,20 @@ def test_reserved_port_is_usable_but_never_reserved_twice(monkeypatch):
             stack.enter_context(ports.reserve_address())
 
 
-def test_rerun_deletes_only_the_earlier_results(tmp_path):
+def test_rerun_keeps_the_earlier_release_until_it_has_a_new_one(tmp_path):
     (tmp_path / "notes.txt").touch()
     with lock_output_directory(tmp_path) as paths:
-        paths.release.mkdir()
+        (paths.release / "first").mkdir(parents=True)
+        paths.report.touch()
         with pytest.raises(InputError, match="another run"), lock_output_directory(tmp_path):
             pass
         assert paths.release.exists()
     with lock_output_directory(tmp_path):
-        assert not paths.release.exists()
+        assert (paths.release / "first").exists() and not paths.report.exists()
+        (paths.new_release / "second").mkdir(parents=True)
+        paths.install_new_release()
+        assert [path.name for path in paths.release.iterdir()] == ["second"]
+        assert (paths.previous_release / "first").exists()
         assert (tmp_path / "notes.txt").exists()
 
 

@@ -17,6 +17,7 @@ from skyledger.config.scenario import Scenario, load_scenario
 from skyledger.pipeline.loader import load_pipeline
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.testbed.cluster import TestbedOptions
+from skyledger.testbed.disks import remove_path
 from skyledger.testbed.output import OutputPaths
 from skyledger.testbed.progress import open_progress_display
 from skyledger.testbed.report import Report
@@ -61,10 +62,12 @@ def run_scenario_file(
         report = run_coroutine(_cancel_on_signal(run))
         if verify:
             verify_output(report, output_directory)
+    paths = OutputPaths(output_directory)
+    remove_path(paths.previous_release)
     if as_json:
         print_json(report)
     else:
-        _print_summary(report, OutputPaths(output_directory))
+        _print_summary(report, paths)
 
 
 def _check_pipeline(scenario: Scenario) -> None:

@@ -1,9 +1,11 @@
 """A directory that is written under a temporary name, made durable, and appears by one atomic rename."""
 
+import contextlib
 import ctypes
 import fcntl
 import os
 import shutil
+import uuid
 from pathlib import Path
 
 from skyledger.system.disk import Buffer
@@ -11,29 +13,33 @@ from skyledger.system.errors import SkyledgerError
 
 
 class StagingDirectory:
-    """Its name is fixed, so an export removes what a killed one left. A lock protects a running one."""
+    """Each export has its own, and first removes the others, which killed exports left.
+
+    A lock refuses a concurrent export. Where clients of a file system do not share locks, the later export
+    removes the directory of the earlier one instead, which then fails. Neither commits an incomplete one.
+    """
 
     def __init__(self, target: Path) -> None:
         self._target = target
-        self._lock_directory = target.with_name(f".{target.name}.partial")
-        self._lock_directory.mkdir(parents=True, exist_ok=True)
-        self._descriptor = os.open(self._lock_directory, os.O_RDONLY)
+        self._parent = target.with_name(f".{target.name}.partial")
+        self._parent.mkdir(parents=True, exist_ok=True)
+        # NFS forwards an exclusive lock to the server only for a regular file that is open for writing.
+        self._lock_path = self._parent / "lock"
+        self._descriptor = os.open(self._lock_path, os.O_RDWR | os.O_CREAT, 0o666)
         try:
             fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             os.close(self._descriptor)
             raise SkyledgerError(f"another export to {target} is running") from None
-        self.path = self._lock_directory / "contents"
-        if self.path.exists():
-            shutil.rmtree(self.path)
+        for directory in list(filter(Path.is_dir, self._parent.iterdir())):
+            # After the rename, its owner cannot commit a partly deleted directory.
+            shutil.rmtree(directory.rename(self._parent / uuid.uuid4().hex), ignore_errors=True)
+        self.path = self._parent / uuid.uuid4().hex
         self.path.mkdir()
 
     def write_file(self, relative_path: str, contents: Buffer) -> None:
-        path = f"{self.path}/{relative_path}"
-        directory = os.path.dirname(path)
-        if not os.path.isdir(directory):
-            os.makedirs(directory, exist_ok=True)
-        with open(path, "xb") as file:
+        self._create_directory(os.path.dirname(relative_path))
+        with open(f"{self.path}/{relative_path}", "xb") as file:
             file.write(contents)
 
     def commit(self) -> None:
@@ -43,8 +49,17 @@ class StagingDirectory:
 
     def close(self) -> None:
         """Remove whatever is not committed, and release the lock."""
-        shutil.rmtree(self._lock_directory, ignore_errors=True)
+        shutil.rmtree(self.path, ignore_errors=True)
+        self._lock_path.unlink(missing_ok=True)
         os.close(self._descriptor)
+        with contextlib.suppress(OSError):  # Another export may have started.
+            self._parent.rmdir()
+
+    def _create_directory(self, relative_path: str) -> None:
+        """Unlike `os.makedirs`, fail if `self.path` was removed with the files written so far."""
+        if relative_path and not os.path.isdir(path := f"{self.path}/{relative_path}"):
+            self._create_directory(os.path.dirname(relative_path))
+            Path(path).mkdir(exist_ok=True)
 
     def _sync_file_system(self) -> None:
         # One syncfs replaces an fsync of every leaf (journal/release.md). Only Linux has it.

@@ -14,6 +14,8 @@ class OutputPaths:
         self.directory = directory.absolute()
         self.lock = self.directory / ".skyledger-run"  # Also marks the directory as a run's.
         self.release = self.directory / "release"
+        self.new_release = self.directory / "new-release"
+        self.previous_release = self.directory / "previous-release"
         self.report = self.directory / "report.json"
         self.status_log = self.directory / "status.jsonl"
         self.logs = self.directory / "logs"
@@ -22,13 +24,20 @@ class OutputPaths:
         self.data = self.cluster / "data"
         self.disk_copies = self.cluster / "disk-copies"
 
+    def install_new_release(self) -> None:
+        """Move a complete export to `release`. An earlier run's becomes `previous_release`."""
+        if self.release.exists():
+            remove_path(self.previous_release)
+            self.release.rename(self.previous_release)
+        self.new_release.rename(self.release)
+
 
 @contextlib.contextmanager
 def lock_output_directory(directory: Path) -> Iterator[OutputPaths]:
-    """Exclude concurrent runs and delete an earlier run's results. Other files are never deleted."""
+    """Exclude concurrent runs and delete an earlier run's results, except for its release."""
     paths = OutputPaths(directory)
-    results = (paths.report, paths.release, paths.status_log, paths.logs, paths.cluster)
-    for path in results:
+    results = (paths.report, paths.new_release, paths.status_log, paths.logs, paths.cluster)
+    for path in (paths.release, paths.previous_release, *results):
         if path.exists() and not paths.lock.exists():
             raise InputError(f"--output: {path} exists and is not from an earlier run")
     try:

@@ -43,8 +43,9 @@ class Publisher:
             site = await self._monitor.wait_until(self._select_export_site)
             try:
                 await export_release(
-                    self._testbed.operators[site], self._testbed.paths.release, self._campaign
+                    self._testbed.operators[site], self._testbed.paths.new_release, self._campaign
                 )
+                self._testbed.paths.install_new_release()
                 return
             except RpcError as error:
                 await self._handle_failure("export", site, error)
