@@ -17,9 +17,9 @@ from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.release.export import export_release
-from skyledger.release.trace.tracer import Page, connect_tracer
+from skyledger.release.trace.tracer import Page, connect_tracer, find_object_campaign
 from skyledger.system.clock import get_time
-from skyledger.system.errors import SkyledgerError
+from skyledger.system.errors import InputError, SkyledgerError
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
@@ -92,3 +92,16 @@ async def test_commands_do_not_wait_for_the_stores_of_a_stale_site(cluster: Simu
         started_at = get_time()
         await run_command(client)
         assert get_time() - started_at < 1
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_object_id_refers_to_the_only_release(cluster: SimulatedCluster) -> None:
+    operator = cluster.operators[LYRA]
+    await cluster.submit_campaign("dr1")
+    assert await find_object_campaign(operator) == "dr1"
+    await cluster.finish_campaign()
+    await cluster.submit_campaign("dr2")
+    assert await find_object_campaign(operator) == "dr1"
+    await cluster.finish_campaign()
+    with pytest.raises(InputError, match="--campaign with one of dr1, dr2"):
+        await find_object_campaign(operator)

@@ -27,7 +27,7 @@ from skyledger.cli.common import (
 from skyledger.client.operator import OperatorClient
 from skyledger.release.trace.model import Trace, TracedImage, TracedPatch
 from skyledger.release.trace.prov import build_prov_document
-from skyledger.release.trace.tracer import Page, Tracer, connect_tracer
+from skyledger.release.trace.tracer import Page, Tracer, connect_tracer, find_object_campaign
 from skyledger.system.errors import InputError
 
 DEFAULT_LIMIT = 10
@@ -88,7 +88,8 @@ def show_trace(
         _check_reachable([*trace.patches, *trace.images])
 
     async def query_cluster(client: OperatorClient) -> None:
-        await print_trace(await connect_tracer(client, campaign))
+        name = campaign or (None if object_id is None else await find_object_campaign(client))
+        await print_trace(await connect_tracer(client, name))
 
     if release_directory is None:
         run_as_operator(cluster_path, site, query_cluster)

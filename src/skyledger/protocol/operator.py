@@ -129,6 +129,7 @@ class CampaignOutline(Message, frozen=True):
     pipeline: PipelineSpec  # The current version.
     pipelines: list[PipelineSpec]
     root_digest: bytes | None
+    published_campaigns: list[str] = []  # Of the whole cluster, oldest first.
 
 
 class CampaignRecords(Message, frozen=True):

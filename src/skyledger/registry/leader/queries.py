@@ -38,8 +38,10 @@ class QueryHandler:
     async def get_outline(self, _caller: Identity, query: CampaignQuery) -> CampaignOutline:
         campaign = (await self._context.read_campaign(query.campaign)).ledger
         root_digest = campaign.header.release.root_digest if campaign.header.release else None
+        campaigns = self._context.machine.ledger.campaigns.values()
+        published = [each.name for each in campaigns if each.header.release]
         return CampaignOutline(
-            campaign.name, campaign.spec.plan, campaign.pipeline, campaign.pipelines, root_digest
+            campaign.name, campaign.spec.plan, campaign.pipeline, campaign.pipelines, root_digest, published
         )
 
     async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:

@@ -146,6 +146,18 @@ class Tracer:
         ]
 
 
+async def find_object_campaign(client: OperatorClient) -> str:
+    """Return the campaign whose catalog an `object_id` is from. Each release numbers its objects anew."""
+    latest = await client.get_outline()
+    names = latest.published_campaigns or [latest.name]
+    if len(names) > 1:
+        raise InputError(
+            "an object_id names a different object in each release; "
+            f"pass --campaign with one of {', '.join(names)}"
+        )
+    return names[0]
+
+
 async def connect_tracer(client: OperatorClient, campaign: str | None = None) -> Tracer:
     outline = await client.get_outline(campaign)
 
