@@ -38,11 +38,11 @@ PARTITIONS_PATH = "catalog/partition_info.csv"
 
 
 @contextlib.asynccontextmanager
-async def open_server(create_release):
+async def open_server(create_release, allowed_origins=(), allowed_hosts=()):
     async with asyncio.TaskGroup() as tasks:
         releases = {"dr1": create_release(tasks)}
-        application = build_application(releases, tasks, cache_bytes=40_000)
-        async with open_http_server(application, *create_listeners("127.0.0.1", 0, 1)) as url:
+        application = build_application(releases, tasks, 40_000, allowed_origins)
+        async with open_http_server(application, *create_listeners("127.0.0.1", 0, 1), allowed_hosts) as url:
             yield f"{url}dr1"
 
 
@@ -108,8 +108,8 @@ def test_cache_validators_and_cors(url, intact_release):
     file_url = f"{url}/{PARTITIONS_PATH}"
     headers = requests.head(file_url).headers
     assert int(headers["Content-Length"]) == (intact_release / PARTITIONS_PATH).stat().st_size
-    assert "immutable" in headers["Cache-Control"]
-    assert headers["Access-Control-Allow-Origin"] == "*"
+    assert headers["Cache-Control"] == "no-cache"
+    assert "Access-Control-Allow-Origin" not in headers
     assert requests.options(file_url).headers["Access-Control-Allow-Headers"] == "*"
     for conditions, status in [
         ({"If-None-Match": headers["ETag"]}, 304),
@@ -233,3 +233,33 @@ def test_byte_semaphore_bounds_concurrent_reservations():
 
     asyncio.run(gather_results(map(hold_reservation, [4, 5, 30, 1])))
     assert totals == [4, 9, 30, 1]
+
+
+@pytest.mark.parametrize(
+    ("allowed_origin", "expected"),
+    [("*", ["*", "*"]), ("https://viewer.invalid", ["https://viewer.invalid", None])],
+)
+def test_only_allowed_origins_may_read(intact_release, allowed_origin, expected):
+    with serve_in_thread(open_server(lambda _: ExportedRelease(intact_release), [allowed_origin])) as url:
+        replies = [
+            requests.get(url, headers={"Origin": f"https://{name}.invalid"}) for name in ("viewer", "other")
+        ]
+    assert [reply.headers.get("Access-Control-Allow-Origin") for reply in replies] == expected
+
+
+def test_loopback_server_refuses_other_host_names(intact_release):
+    expected = {"localhost:9000": 200, "[::1]:9000": 200, "Proxy.invalid:443": 200}
+    expected |= {"other.invalid": 403, "127.0.0.1.other.invalid": 403, "localhost.invalid": 403}
+    server = open_server(lambda _: ExportedRelease(intact_release), allowed_hosts=["proxy.invalid"])
+    with serve_in_thread(server) as url:
+        assert {host: requests.get(url, headers={"Host": host}).status_code for host in expected} == expected
+
+
+def test_replaced_export_is_not_served_under_the_earlier_root_digest(release_copy, tmp_path):
+    expected = (release_copy / PARTITIONS_PATH).read_bytes()
+    with serve_in_thread(open_server(lambda _: ExportedRelease(release_copy))) as url:
+        shutil.copytree(release_copy.rename(tmp_path / "previous"), release_copy)
+        (release_copy / PARTITIONS_PATH).write_text("Norder,Npix\n")
+        assert requests.get(f"{url}/{PARTITIONS_PATH}").content == expected
+        shutil.rmtree(tmp_path / "previous")
+        assert requests.get(f"{url}/{PARTITIONS_PATH}").status_code == 503

@@ -46,6 +46,14 @@ ExposureOption = Annotated[str | None, typer.Option("--exposure", help="An expos
 DetectorOption = Annotated[int | None, typer.Option("--detector", help="One detector of --exposure.")]
 PatchOption = Annotated[int | None, typer.Option("--patch", help="A patch's HEALPix index.")]
 HostOption = Annotated[str, typer.Option(help="Address to listen on. There is no authentication.")]
+AllowedHostsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--allow-host",
+        envvar="SKYLEDGER_ALLOW_HOST",
+        help="A name to accept in the Host header, such as a reverse proxy's. Repeatable.",
+    ),
+]
 PortOption = Annotated[int, typer.Option(min=0, max=65535, help="Port to listen on; 0 selects a free one.")]
 
 

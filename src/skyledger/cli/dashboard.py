@@ -6,6 +6,7 @@ from functools import partial
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     DEFAULT_HOST,
+    AllowedHostsOption,
     ClusterOption,
     HostOption,
     JsonOption,
@@ -25,13 +26,16 @@ def serve_dashboard(
     site: SiteOption = None,
     host: HostOption = DEFAULT_HOST,
     port: PortOption = 8700,
+    allowed_hosts: AllowedHostsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Serve one site's view of the latest campaign as a web page and as Prometheus metrics."""
 
     async def serve_forever(client: OperatorClient) -> None:
         configure_logging(f"{client.site}-dashboard", client.site)
-        await run_dashboard(client, host, port, partial(_print_url, client.site, as_json))
+        await run_dashboard(
+            client, host, port, partial(_print_url, client.site, as_json), allowed_hosts or ()
+        )
 
     with contextlib.suppress(KeyboardInterrupt):
         run_as_operator(cluster_path, site, serve_forever)

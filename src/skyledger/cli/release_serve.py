@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import socket
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
@@ -14,6 +15,7 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     DEFAULT_HOST,
     MAX_PROCESS_COUNT,
+    AllowedHostsOption,
     ClusterOption,
     HostOption,
     JsonOption,
@@ -23,8 +25,9 @@ from skyledger.cli.common import (
     print_json,
     print_text,
 )
-from skyledger.net.http import create_listeners, open_http_server
+from skyledger.net.http import create_listeners, is_loopback, open_http_server
 from skyledger.release.serve.processes import run_processes
+from skyledger.system.errors import InputError
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import count_cores, tune_process
 
@@ -47,6 +50,15 @@ def serve_releases(
     site: SiteOption = None,
     host: HostOption = DEFAULT_HOST,
     port: PortOption = 8600,
+    allowed_hosts: AllowedHostsOption = None,
+    allowed_origins: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--allow-origin",
+            help="A web origin whose pages may read the catalogs, or * for all. Repeatable. "
+            "Default: none on a loopback address, and otherwise all.",
+        ),
+    ] = None,
     process_count: Annotated[
         int, typer.Option("--processes", min=1, max=MAX_PROCESS_COUNT, help="Process count.")
     ] = DEFAULT_PROCESS_COUNT,
@@ -56,6 +68,7 @@ def serve_releases(
     as_json: JsonOption = False,
 ) -> None:
     """Serve published catalogs over HTTP, as HATS files and through IVOA Simple Cone Search."""
+    origins = [_parse_origin(origin) for origin in allowed_origins or ()]
 
     @contextlib.asynccontextmanager
     async def open_server(listener: socket.socket, tasks: asyncio.TaskGroup) -> AsyncIterator[ServerUrls]:
@@ -63,8 +76,10 @@ def serve_releases(
         from skyledger.release.serve.server import build_application, describe_urls
 
         async with _open_releases(release_directory, cluster_path, site, tasks) as releases:
-            application = build_application(releases, tasks, (cache_mib << 20) // process_count)
-            async with open_http_server(application, listener) as url:
+            default_origins = [] if is_loopback(listener) else ["*"]
+            cache_bytes = (cache_mib << 20) // process_count
+            application = build_application(releases, tasks, cache_bytes, origins or default_origins)
+            async with open_http_server(application, listener, allowed_hosts or ()) as url:
                 yield ServerUrls(url, [describe_urls(url, release) for release in releases.values()])
 
     tune_process()
@@ -83,9 +98,9 @@ async def _open_releases(
     from skyledger.release.serve.stored import ReleaseWatcher
 
     if release_directory is not None:
-        release = ExportedRelease(release_directory)
-        configure_logging("catalog", None)
-        yield {release.campaign: release}
+        with contextlib.closing(ExportedRelease(release_directory)) as release:
+            configure_logging("catalog", None)
+            yield {release.campaign: release}
         return
     async with open_operator(cluster_path, site) as client:
         configure_logging(f"{client.site}-catalog", client.site)
@@ -94,6 +109,13 @@ async def _open_releases(
         await watcher.update_releases()
         tasks.create_task(watcher.run())
         yield watcher.releases
+
+
+def _parse_origin(text: str) -> str:
+    origin = text.lower().removesuffix("/")
+    if not re.fullmatch(r"\*|https?://[^/*]+", origin):
+        raise InputError(f"--allow-origin is {text!r}; expected * or an origin such as https://example.org")
+    return origin
 
 
 def _print_urls(urls: ServerUrls) -> None:

@@ -1,6 +1,6 @@
 """The dashboard's routes. It is read-only and has no authentication."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,11 +22,15 @@ _HEADERS = {
 
 
 async def run_dashboard(
-    client: OperatorClient, host: str, port: int, report_url: Callable[[str], None]
+    client: OperatorClient,
+    host: str,
+    port: int,
+    report_url: Callable[[str], None],
+    allowed_hosts: Sequence[str] = (),
 ) -> None:
     poller = Poller(client)
     (listener,) = create_listeners(host, port, 1)
-    async with open_http_server(build_application(poller), listener) as url:
+    async with open_http_server(build_application(poller), listener, allowed_hosts) as url:
         report_url(url)
         await poller.run()
 

@@ -13,7 +13,8 @@ CHUNK_BYTES = 1 << 20
 
 
 def build_cache_headers(etag: str) -> dict[str, str]:
-    return {hdrs.ETAG: f'"{etag}"', hdrs.CACHE_CONTROL: "public, max-age=31536000, immutable"}
+    """Caches must revalidate: a URL names a campaign, and a rerun under that name is another release."""
+    return {hdrs.ETAG: f'"{etag}"', hdrs.CACHE_CONTROL: "no-cache"}
 
 
 def check_preconditions(request: web.Request, etag: str) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import partial
 
 from aiohttp import hdrs, web
@@ -24,7 +24,6 @@ _CONTENT_TYPES = {hats.PROPERTIES_PATH: "text/plain; charset=utf-8", hats.PARTIT
 _PARQUET_CONTENT_TYPE = "application/vnd.apache.parquet"
 _RETRY_HEADERS = {hdrs.RETRY_AFTER: "2"}
 _DEFAULT_HEADERS = {
-    hdrs.ACCESS_CONTROL_ALLOW_ORIGIN: "*",
     hdrs.ACCESS_CONTROL_EXPOSE_HEADERS: "Accept-Ranges, Content-Range, ETag",
     hdrs.CACHE_CONTROL: "no-store",
     "X-Content-Type-Options": "nosniff",
@@ -32,12 +31,15 @@ _DEFAULT_HEADERS = {
 
 
 def build_application(
-    releases: Mapping[str, ReleaseFiles], tasks: asyncio.TaskGroup, cache_bytes: int
+    releases: Mapping[str, ReleaseFiles],
+    tasks: asyncio.TaskGroup,
+    cache_bytes: int,
+    allowed_origins: Sequence[str] = (),
 ) -> web.Application:
-    """`releases` is by campaign name, and may grow."""
+    """`releases` is by campaign name, and may grow. Web pages of `allowed_origins` may read the responses."""
     handlers = _Handlers(releases, tasks, cache_bytes)
     application = web.Application(middlewares=[handlers.guard_request])
-    application.on_response_prepare.append(_add_default_headers)
+    application.on_response_prepare.append(partial(_add_default_headers, allowed_origins))
     application.on_startup.append(handlers.load_catalogs)
     routes: dict[str, Handler] = {
         "/": handlers.list_releases,
@@ -145,6 +147,14 @@ async def _answer_preflight(_request: web.Request) -> web.Response:
     return web.Response(status=204, headers=headers)
 
 
-async def _add_default_headers(_request: web.Request, response: web.StreamResponse) -> None:
+async def _add_default_headers(
+    allowed_origins: Sequence[str], request: web.Request, response: web.StreamResponse
+) -> None:
     for name, value in _DEFAULT_HEADERS.items():
         response.headers.setdefault(name, value)
+    if "*" in allowed_origins:
+        response.headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = "*"
+    elif allowed_origins:
+        response.headers[hdrs.VARY] = hdrs.ORIGIN
+        if (origin := request.headers.get(hdrs.ORIGIN, "")) in allowed_origins:
+            response.headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = origin
