@@ -146,8 +146,9 @@ class Example:
         self.add_call("cancelled poll", "lyra", "work.poll", first, leases=[])
         self.add_call("cancelled report", "lyra", "work.report", first, verdicts=[{"is_revoked": True}])
         self.add_call("cancelled status", "lyra", "campaign.status", first, state="cancelled", release=None)
-        request = first | {"release": "root"}
-        self.add_call("cancelled publication", "lyra", "release.publish", request, reasons=["cancelled"])
+        self.add_call(
+            "cancelled publication", "lyra", "release.publish", first, release=None, reasons=["cancelled"]
+        )
 
     def _record_retry(self) -> None:
         self.add_failure("first failure", 1)
@@ -155,7 +156,7 @@ class Example:
         self.add_failure("second failure", 2)
         self.add_poll("exhausted poll", "westhaven", "v2")
         refusal = {"reasons": ["1 job(s) at westhaven failed 2 times"], "is_permanent": True}
-        self.add_call("blocked check", "westhaven", "release.publish", {"release": None}, **refusal)
+        self.add_call("blocked check", "westhaven", "release.publish", {}, release=None, **refusal)
         self.add_event("westhaven", "permanent_refusal", reasons=refusal["reasons"])
         with self.open_command_line("jobs retry --all-failed", "westhaven", retried_job_count=1):
             self.add_call("exhausted jobs", "westhaven", "jobs.failures", {}, exhausted=[[1, [0]]])
@@ -179,7 +180,8 @@ class Example:
             "early check",
             "lyra",
             "release.publish",
-            {"release": None},
+            {},
+            release=None,
             reasons=["unaccepted jobs"],
             is_permanent=False,
         )
@@ -219,7 +221,7 @@ class Example:
         self.add_report("patch report", "westhaven", 0, 1, {0: "patch"})
         self.add_status("complete status", "westhaven", lyra=(0, 0), westhaven=(3, 3))
         self.add_call(
-            "publication", "westhaven", "release.publish", {"release": "root"}, reasons=[], is_permanent=False
+            "publication", "westhaven", "release.publish", {}, release="root", reasons=[], is_permanent=False
         )
         accepted = [[0, "westhaven", 1, PATCH_MANIFEST], [1, "westhaven", 2, IMAGE_MANIFEST]]
         self.add_records("last records", accepted, "root")

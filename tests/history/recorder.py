@@ -115,7 +115,11 @@ class RecordingNetwork:
             case operator.CampaignRecords():
                 return self._describe_records(reply)
             case operator.PublishReply():
-                return {"reasons": reply.refusal_reasons[:MAX_REASONS], "is_permanent": reply.is_permanent}
+                return {
+                    "reasons": reply.refusal_reasons[:MAX_REASONS],
+                    "is_permanent": reply.is_permanent,
+                    "release": _get_root_digest(reply.release),
+                }
             case list():  # Of `FailureGroup`.
                 return {"exhausted": _decode_job_sets(item for group in reply for item in group.exhausted)}
         return {}
@@ -155,7 +159,7 @@ def _describe_request(request: object) -> dict[str, Any]:
         case operator.SubmitRequest():
             return {"campaign": request.spec.name, "job_count": sum(request.spec.graph.job_counts)}
         case operator.PublishRequest():
-            return {"campaign": request.campaign, "release": _get_root_digest(request.release)}
+            return _select_fields(request, "campaign", "is_check_only")
         case operator.CampaignQuery():
             return {"campaign": request.campaign}
         case control.CommitAction():

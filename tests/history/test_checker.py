@@ -139,7 +139,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "fewer jobs than submitted": lambda example: example.requests["submission"].update(job_count=4),
     },
     "check_root_digests": {
-        "second publication": lambda example: example.requests["publication"].update(release="other"),
+        "second publication": edit_reply("publication", release="other"),
         "second root in status": edit_reply("last status", release="other"),
     },
     "check_publication_order": {
@@ -158,7 +158,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         ),
         "submission refused after the cancellation": fail_call("submission", "invalid"),
         "submission refused for another reason": refuse_early_submission,
-        "blocked with every block accepted": edit_request("blocked check", release="root"),
+        "blocked with every block accepted": edit_reply("resume records", unaccepted_block_count=0),
         "lost file beside exhausted jobs": lambda example: example.replies["blocked check"]["reasons"].append(
             "a manifest is gone from every site"
         ),

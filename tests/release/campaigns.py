@@ -23,14 +23,15 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_positions
 from skyledger.plan.plan import Plan, encode_plan
 from skyledger.protocol.files import FileRef, describe_document, hash_manifests
-from skyledger.protocol.operator import CampaignRecords
+from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
+from skyledger.protocol.release import BuildRequest
 from skyledger.protocol.storage import SealRequest
+from skyledger.release.building import build_release
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
 from skyledger.release.service import ReleaseService
 from skyledger.store.peers import StorePeers
-from skyledger.system.errors import ReleaseRefusedError
 
 NAME = "dr1"
 SITES = ("lyra", "westhaven", "northmoor")
@@ -137,14 +138,17 @@ class FakeCampaign:
         sites = {site: SimpleNamespace(stale=site == self.stores.dead_site) for site in SITES}
         return SimpleNamespace(stale=False, sites=sites)
 
-    async def commit_release(self, campaign, release):
-        reasons = [
-            f"block {block} is not accepted" for block, record in self.blocks.items() if not record.seal
-        ]
-        lost_files = [f"{file} is lost" for file in self.stores.holders if file not in self.stores.files]
-        if reasons or lost_files:
-            raise ReleaseRefusedError(reasons + lost_files, is_permanent=bool(lost_files))
-        self.release = self.release or release
+    async def get_outline(self, campaign=None):
+        return self.spec
+
+    async def request_publication(self, campaign, *, is_check_only):
+        if blocks := [block for block, record in self.blocks.items() if not record.seal]:
+            return PublishReply([f"block {block} is not accepted" for block in blocks])
+        request = BuildRequest(await self.get_records(), await self.list_stale_peers(), is_check_only)
+        reply = await build_release(self.stores, request)
+        if not is_check_only:
+            self.release = self.release or reply.release
+        return reply
 
     def publish_and_export(self, output_directory: Path) -> Path:
         asyncio.run(publish_release(self))

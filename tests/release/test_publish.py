@@ -43,15 +43,6 @@ def test_unaccepted_blocks_refuse_the_release(campaign):
     assert not refusal.is_permanent
 
 
-def test_refusal_names_every_lost_manifest(campaign):
-    manifests = [campaign.blocks[block].seal.manifest for block in (0, 1, len(campaign.blocks) - 1)]
-    for manifest in manifests:
-        del campaign.stores.files[manifest]
-    refusal = get_refusal(publish_release, campaign)
-    assert {f"{manifest} is lost" for manifest in manifests} < set(refusal.reasons)
-    assert refusal.is_permanent
-
-
 def test_unavailable_stores_are_a_transient_refusal(campaign, monkeypatch):
     async def fail_upload(files):
         raise RpcError(ErrorCode.UNAVAILABLE, "too few stores")

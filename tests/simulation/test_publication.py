@@ -7,9 +7,11 @@ import pytest
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.protocol.files import FileKind
-from skyledger.protocol.operator import PUBLISH_RELEASE
+from skyledger.protocol.release import BUILD_RELEASE
 from skyledger.protocol.sites import CONFIRM_FILES
+from skyledger.registry.leader.replication import describe_loss
 from skyledger.release.publish import publish_release
+from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.system.errors import InputError, ReleaseRefusedError
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
 from tests.simulation.invariants.outcome import check_accepted_manifests
@@ -90,13 +92,38 @@ async def test_losing_the_documents_of_an_attempt_is_not_permanent(cluster: Simu
     await cluster.submit_campaign()
     await cluster.wait_for_acceptance()
     publication = asyncio.create_task(cluster.publish_release())
-    event = await cluster.wait_for_event(
-        lambda event: event.method is PUBLISH_RELEASE and event.request.release
-    )
-    for document in event.request.release.documents.values():
+    event = await cluster.wait_for_event(lambda event: event.method is BUILD_RELEASE and event.reply)
+    for document in event.reply.release.documents.values():
         for host in cluster.list_hosts(role=Role.STORE):
             host.disk.lose_file(document)
-    assert await publication == event.request.release
+    assert await publication == event.reply.release
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_refusal_names_every_lost_manifest(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)
+    manifests = [cluster.campaign.get_manifest(block) for block in (0, 1, cluster.plan.graph.block_count - 1)]
+    for manifest in manifests:
+        for host in cluster.list_hosts(role=Role.STORE):
+            host.disk.lose_file(manifest)
+    with pytest.raises(ReleaseRefusedError, match="metadata files cannot be built") as refusal:
+        await publish_release(cluster.operators[LYRA])
+    assert set(map(describe_loss, manifests)) < set(refusal.value.reasons)
+    assert refusal.value.is_permanent and cluster.campaign.release is None
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_another_store_builds_the_release_if_the_first_is_killed(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)
+    publication = asyncio.create_task(publish_release(cluster.operators[LYRA]))
+    event = await cluster.wait_for_event(lambda event: event.method is BUILD_RELEASE)
+    cluster.hosts[event.target].kill()
+    assert await publication == cluster.campaign.release
+    assert (await verify_stored_release(cluster.operators[LYRA]))[0].problems == []
 
 
 @simulate_cluster(

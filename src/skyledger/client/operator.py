@@ -28,8 +28,8 @@ from skyledger.protocol.deployment import DESCRIBE_NODE
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
-from skyledger.protocol.records import CampaignSpec, Release
-from skyledger.system.errors import InputError, ReleaseRefusedError
+from skyledger.protocol.records import CampaignSpec
+from skyledger.system.errors import InputError
 
 # Modules that import numpy or pyarrow are imported on use, so that `status` starts quickly.
 if TYPE_CHECKING:
@@ -215,9 +215,7 @@ class OperatorClient:
             return None
         return description.problem and f"{node} is {description.problem}"
 
-    async def commit_release(self, campaign: str, release: Release | None) -> None:
-        """Publish `release`, or only check if it is None. After an `RpcError` the result is unknown."""
-        request = operator.PublishRequest(campaign, release, get_operator_name())
-        reply = await self.call_leader(operator.PUBLISH_RELEASE, request, call_timeout_s=COMMAND_TIMEOUT_S)
-        if reply.refusal_reasons:
-            raise ReleaseRefusedError(reply.refusal_reasons, is_permanent=reply.is_permanent)
+    async def request_publication(self, campaign: str, *, is_check_only: bool) -> operator.PublishReply:
+        """After an `RpcError` the result is unknown."""
+        request = operator.PublishRequest(campaign, is_check_only, get_operator_name())
+        return await self.call_leader(operator.PUBLISH_RELEASE, request, call_timeout_s=COMMAND_TIMEOUT_S)

@@ -144,14 +144,17 @@ class CampaignRecords(Message, frozen=True):
 
 
 class PublishRequest(Message, frozen=True):
+    """It names no digest or document, so that no caller can choose what a release contains."""
+
     campaign: str
-    release: Release | None  # None: only check. Its documents are already in this site's stores.
+    is_check_only: bool
     operator: str = ""
 
 
 class PublishReply(Message, frozen=True):
-    refusal_reasons: list[str]  # Empty: the check passed, and the release, if given, is committed.
-    is_permanent: bool  # No attempt can succeed without an operator's action.
+    refusal_reasons: list[str] = []
+    is_permanent: bool = False  # No attempt can succeed without an operator's action.
+    release: Release | None = None  # An operator gets it only once it is committed.
 
 
 _OPERATOR = (Role.OPERATOR,)

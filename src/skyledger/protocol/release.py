@@ -1,4 +1,4 @@
-"""Work on a release that an operator delegates to stores, because it does not fit the operator's machine."""
+"""Work on a release that is delegated to stores, because it does not fit one machine."""
 
 from typing import NamedTuple
 
@@ -7,6 +7,7 @@ import msgspec
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
+from skyledger.protocol.operator import CampaignRecords, PublishReply
 
 OBJECTS_PER_PATCH = 1 << 32  # object_id is the patch, then the row's index in its leaf.
 
@@ -15,6 +16,12 @@ class AcceptedBlock(NamedTuple):
     block: int
     seal: Seal
     holders: tuple[str, ...]
+
+
+class BuildRequest(Message, frozen=True):
+    records: CampaignRecords  # Every block is accepted.
+    stale_sites: list[str]
+    is_check_only: bool
 
 
 class SchemaSample(Message, frozen=True):
@@ -67,5 +74,6 @@ class AuditResult(msgspec.Struct, array_like=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-INDEX_LEAVES = Method("release.index_leaves", list[AcceptedBlock], LeafIndex, _OPERATOR, _OPERATOR)
+BUILD_RELEASE = Method("release.build", BuildRequest, PublishReply, (Role.REGISTRY,))
+INDEX_LEAVES = Method("release.index_leaves", list[AcceptedBlock], LeafIndex, (Role.STORE,), (Role.STORE,))
 AUDIT_SHARD = Method("release.audit_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR)

@@ -1,4 +1,4 @@
-"""Runs an operator's read-only tasks on the stores of all sites."""
+"""Runs read-only tasks on the stores of all sites."""
 
 import asyncio
 import contextlib
@@ -7,11 +7,11 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Generic
 
-from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release.task_queue import Attempt, TaskQueue
+from skyledger.store.peers import StorePeers
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
@@ -30,17 +30,18 @@ class StoreTask(Generic[RequestT]):
 
 
 async def run_store_tasks(
-    client: OperatorClient,
+    peers: StorePeers,
     method: Method[RequestT, ReplyT],
     tasks: Iterable[StoreTask[RequestT]],
     handle_reply: Callable[[str, ReplyT], object],
     *,
+    stale_sites: list[str],
     timeout_s: float,
     prepare_request: Callable[[RequestT, SiteSorter], RequestT] = lambda request, _: request,
 ) -> None:
     """Call `handle_reply(store, reply)` once per task. Raises the `RpcError` of one that keeps failing."""
-    ordered, peers = sorted(tasks, key=lambda task: -task.cost), client.stores.peers
-    queue = await _build_queue(client, ordered)
+    ordered = sorted(tasks, key=lambda task: -task.cost)
+    queue = _build_queue(peers, ordered, stale_sites)
     calls: dict[asyncio.Task[ReplyT | RpcError], Attempt] = {}
     finished: asyncio.Queue[asyncio.Task[ReplyT | RpcError]] = asyncio.Queue()
 
@@ -73,12 +74,12 @@ async def run_store_tasks(
         await asyncio.gather(*calls, return_exceptions=True)
 
 
-async def _build_queue(client: OperatorClient, tasks: list[StoreTask[RequestT]]) -> TaskQueue:
+def _build_queue(peers: StorePeers, tasks: list[StoreTask[RequestT]], stale_sites: list[str]) -> TaskQueue:
     queue = TaskQueue(
-        {site: client.cluster.list_nodes(site, Role.STORE) for site in (client.site, *client.cluster.sites)},
-        stale_sites=await client.list_stale_peers(),
+        {site: peers.cluster.list_nodes(site, Role.STORE) for site in (peers.site, *peers.cluster.sites)},
+        stale_sites=stale_sites,
     )
-    list_holders = client.stores.peers.list_likely_holders
+    list_holders = peers.list_likely_holders
     for task in tasks:
         manifest, sites = task.block.seal.manifest, task.block.holders
         queue.add_task(

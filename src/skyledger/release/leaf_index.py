@@ -6,7 +6,6 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from skyledger.client.operator import OperatorClient
 from skyledger.formats.catalog import CATALOG_OUTPUT, format_schema, read_leaf_schema
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest
@@ -25,7 +24,7 @@ _INDEX_COLUMNS = ("patch", "catalog_row_count", "catalog_schema_id")
 
 
 async def index_catalog(
-    client: OperatorClient, blocks: Sequence[AcceptedBlock]
+    stores: StoreClient, blocks: Sequence[AcceptedBlock], stale_sites: list[str]
 ) -> tuple[list[int], dict[str, tuple[int, pa.Schema]]]:
     """Return the patches with a leaf, and the first patch and schema for each list of columns and units."""
     # Manifests with adjacent homes are on the same few stores.
@@ -42,7 +41,9 @@ async def index_catalog(
         patches.extend(index.patches)
         samples.extend(index.schemas)
 
-    await run_store_tasks(client, INDEX_LEAVES, tasks, add_index, timeout_s=INDEX_TIMEOUT_S)
+    await run_store_tasks(
+        stores.peers, INDEX_LEAVES, tasks, add_index, stale_sites=stale_sites, timeout_s=INDEX_TIMEOUT_S
+    )
     schemas: dict[str, tuple[int, pa.Schema]] = {}
     for sample in sorted(samples, key=lambda sample: sample.patch):
         schema = pa.ipc.read_schema(pa.py_buffer(sample.schema))

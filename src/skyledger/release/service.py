@@ -8,15 +8,19 @@ from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.files import FileRef
+from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import (
     AUDIT_SHARD,
+    BUILD_RELEASE,
     INDEX_LEAVES,
     AcceptedBlock,
     AuditRequest,
     AuditResult,
+    BuildRequest,
     LeafIndex,
 )
 from skyledger.release.audit.shard import audit_shard
+from skyledger.release.building import build_release
 from skyledger.release.leaf_index import index_leaves
 from skyledger.release.sources import StoreSource
 from skyledger.store.client import StoreClient
@@ -31,10 +35,12 @@ class ReleaseService:
         self._name = name
         self._stores = stores
         self._task_slots = asyncio.Semaphore(MAX_CONCURRENT_TASKS)
+        self._build_lock = asyncio.Lock()  # A build awaits tasks on this store, so it takes no slot.
         self._plan_lock = asyncio.Lock()
         self._expanders: TTLCache[FileRef, PlanExpander] = TTLCache(1, PLAN_LIFETIME_S, get_time)
 
     def register_handlers(self, network: Network) -> None:
+        network.register_handler(BUILD_RELEASE, self._build_release)
         network.register_handler(INDEX_LEAVES, self._index_leaves)
         network.register_handler(AUDIT_SHARD, self._audit_shard)
 
@@ -42,6 +48,10 @@ class ReleaseService:
         while True:
             await asyncio.sleep(PLAN_LIFETIME_S)
             self._expanders.expire()
+
+    async def _build_release(self, _caller: Identity, request: BuildRequest) -> PublishReply:
+        async with self._build_lock:
+            return await build_release(self._stores, request)
 
     async def _index_leaves(self, _caller: Identity, blocks: list[AcceptedBlock]) -> LeafIndex:
         async with self._task_slots:

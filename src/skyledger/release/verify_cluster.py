@@ -52,7 +52,8 @@ async def verify_stored_release(
     started_at, root_digest, progress = get_time(), parse_root_digest(root_digest), Progress()
     records = await client.get_records(campaign)
     spec, release, blocks = records.spec, get_release(records), list_accepted_blocks(records)
-    client.avoid_sites(await client.list_stale_peers())
+    stale_sites = await client.list_stale_peers()
+    client.avoid_sites(stale_sites)
     plan, contents = await gather_pair(
         read_plan(client, spec),
         client.stores.read_files(list(release.documents.values()), list(client.cluster.sites)),
@@ -84,7 +85,13 @@ async def verify_stored_release(
         )
         tasks = map(build_task, range(progress.shard_count))
         await run_store_tasks(
-            client, AUDIT_SHARD, tasks, add_result, timeout_s=AUDIT_TIMEOUT_S, prepare_request=_sort_holders
+            client.stores.peers,
+            AUDIT_SHARD,
+            tasks,
+            add_result,
+            stale_sites=stale_sites,
+            timeout_s=AUDIT_TIMEOUT_S,
+            prepare_request=_sort_holders,
         )
         auditor.check_totals()
         report = VerificationReport([], summary)

@@ -9,6 +9,8 @@ from typing import TypeVar
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef, Seal
+from skyledger.protocol.operator import PublishReply
+from skyledger.protocol.release import BUILD_RELEASE, BuildRequest
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, SealRequest
 from skyledger.protocol.store import (
     CACHE_DOCUMENT,
@@ -36,6 +38,7 @@ _ReplicaReply = Sequence[Availability | None] | RpcError
 # Keepalives detect a dead store, and a store ends a transfer that has stalled, so this is only a bound.
 REPLICATION_TIMEOUT_S = 24 * 3600.0
 REPLICATION_PIPELINE_DEPTH = 4
+BUILD_TIMEOUT_S = 1800.0
 SEAL_TIMEOUT_S = 300.0
 MAX_COORDINATOR_ATTEMPTS = 8
 DOCUMENT_FAN_OUT = 3
@@ -177,6 +180,11 @@ class StoreClient:
         """Have a store build the block's manifest and store `pack_copies` copies of it."""
         key = get_block_key(request.campaign, request.block) if request.home is None else request.home
         return await self._call_first_store(key, SEAL_BLOCK, request, SEAL_TIMEOUT_S, CONTROL_LANE)
+
+    async def build_release(self, request: BuildRequest) -> PublishReply:
+        """Have a store that holds the plan build the release's documents and root digest."""
+        key = get_file_key(request.records.spec.plan)
+        return await self._call_first_store(key, BUILD_RELEASE, request, BUILD_TIMEOUT_S, FIRST_BULK_LANE)
 
     async def _call_first_store(
         self,

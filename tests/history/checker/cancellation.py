@@ -63,4 +63,4 @@ def may_precede_cancellation(history: History, event: Event) -> bool:
 
 
 def _is_publication(call: Call) -> bool:
-    return bool(call.request.data.get("release")) and not call.reply.data["reasons"]
+    return call.request.data["method"] == "release.publish" and not call.reply.data["reasons"]

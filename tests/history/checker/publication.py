@@ -52,10 +52,7 @@ def check_exports(history: History, release: Release) -> Iterator[str]:
 
 
 def check_refusals(history: History, release: Release) -> Iterator[str]:
-    """The campaign was published, so only exhausted jobs can have justified a permanent refusal.
-
-    The ledger does refuse a second root digest, but `publish_release` must then return the first.
-    """
+    """The campaign was published, so only exhausted jobs can have justified a permanent refusal."""
     blocked_calls = list_blocked_publications(history, release)
     for event in history.permanent_refusals:
         calls = [
@@ -66,10 +63,7 @@ def check_refusals(history: History, release: Release) -> Iterator[str]:
         if not (calls and calls[-1] in blocked_calls):
             yield f"{event.process} was refused permanently at tick {event.tick}: {event.data['reasons']}"
     for call, reply in history.list_replies("release.publish"):
-        is_superseded = call.request.data["release"] not in (None, release.root_digest) and all(
-            release.root_digest in reason for reason in reply["reasons"]
-        )
-        if reply["is_permanent"] and not is_superseded and call not in blocked_calls:
+        if reply["is_permanent"] and call not in blocked_calls:
             yield f"{call} was refused permanently: {reply['reasons']}"
     for call in history.calls["campaign.submit"]:
         if call.error and call.error.data["code"] == "invalid" and not _awaits_cancellation(history, call):
@@ -84,7 +78,7 @@ def list_blocked_publications(history: History, release: Release) -> list[Call]:
         call
         for call, reply in history.list_replies("release.publish")
         if reply["is_permanent"]
-        and call.request.data["release"] is None  # A root digest implies that every block is accepted.
+        and not _follows_last_acceptance(history, call)
         and not any("is gone from every site" in reason for reason in reply["reasons"])
         and any(
             f"at {job.site} failed" in reason and table.may_be_exhausted(job, call)
@@ -92,6 +86,14 @@ def list_blocked_publications(history: History, release: Release) -> list[Call]:
             for reason in reply["reasons"]
         )
     ]
+
+
+def _follows_last_acceptance(history: History, call: Call) -> bool:
+    return any(
+        read.request.site == call.request.site and read.reply.precedes(call.request)
+        for read, reply in history.list_replies("campaign.records")
+        if not reply["unaccepted_block_count"]
+    )
 
 
 def _awaits_cancellation(history: History, submission: Call) -> bool:
@@ -109,7 +111,7 @@ def _list_release_observations(history: History) -> list[tuple[Event, str]]:
     ]
     observations = [(event, event.data["release"]) for event in (*events, *history.exports)]
     observations += [
-        (call.reply, call.request.data["release"])
+        (call.reply, reply["release"])
         for call, reply in history.list_replies("release.publish")
         if not reply["reasons"]
     ]

@@ -115,8 +115,11 @@ class Monitor:
         for start_event, interval in self._publications:
             if start_event.request is event.request:
                 interval[1] = time.time()
-        if event.reply and event.request.release and not event.reply.refusal_reasons:
+        if event.reply and not event.request.is_check_only and not event.reply.refusal_reasons:
             release = self.ledger.facts[event.request.campaign].release
             check_rule(
-                "P4", release == event.request.release, "%s is acknowledged only", event.request.release
+                "P4",
+                release is not None and release == event.reply.release,
+                "%s is acknowledged only",
+                event.reply,
             )

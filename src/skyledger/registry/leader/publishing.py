@@ -10,13 +10,14 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.ledger import CreateCampaign, Publish
 from skyledger.protocol.operator import PublishReply, PublishRequest, SubmitRequest
+from skyledger.protocol.release import BuildRequest
 from skyledger.protocol.sites import CONFIRM_FILES, ConfirmRequest
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
-from skyledger.registry.leader.queries import QueryHandler
+from skyledger.registry.leader.queries import QueryHandler, collect_records
 from skyledger.registry.leader.replication import BlockReplicator, describe_block_files, describe_loss
 from skyledger.registry.validation import validate_submission
 from skyledger.store.concurrency import split_batches
@@ -69,7 +70,7 @@ class Publisher:
             raise RpcError(ErrorCode.INVALID, decision.refusal)
 
     async def publish_release(self, _caller: Identity, request: PublishRequest) -> PublishReply:
-        campaign, release = self._context.get_campaign(request.campaign), request.release
+        campaign = self._context.get_campaign(request.campaign)
         if campaign.ledger.is_cancelled:
             return PublishReply(list_unaccepted_work(campaign.ledger), is_permanent=True)
         if not campaign.ledger.is_complete:
@@ -77,14 +78,15 @@ class Publisher:
         if reasons := list_unaccepted_work(campaign.ledger):
             status = await self._queries.build_status(campaign)
             return PublishReply([*status.problems, *reasons], is_permanent=status.state == "blocked")
-        if release is not None and release == campaign.ledger.header.release:
-            return PublishReply([], is_permanent=False)
-        documents = [*campaign.ledger.list_documents(), *(release.documents.values() if release else ())]
-        reply = judge_findings(campaign, await self._find_files(campaign, list(dict.fromkeys(documents))))
-        if release is None or reply.refusal_reasons:
-            return reply
-        decision = await self._link.commit_operator_command(Publish(campaign.name, release, request.operator))
-        return PublishReply([decision.refusal], is_permanent=True) if decision.refusal else reply
+        if request.is_check_only:
+            reply = await self._prepare_release(campaign, is_check_only=True)
+            return PublishReply(reply.refusal_reasons, reply.is_permanent)
+        reply = PublishReply()
+        if campaign.ledger.header.release is None:
+            reply = await self._commit_release(campaign, request.operator)
+        # A concurrent attempt may have won. With a shorter or longer audit log, it has another root digest.
+        release = campaign.ledger.header.release
+        return PublishReply(release=release) if release else reply
 
     async def confirm_files(self, _caller: Identity, request: ConfirmRequest) -> list[Availability]:
         options = FetchOptions(tuple(self._peers.list_live_sites()), Purpose.CHECKPOINT, rereads_copy=True)
@@ -94,6 +96,33 @@ class Publisher:
             self._context.stores.ensure_block_replicas(blocks),
         )
         return document_results + block_results
+
+    async def _commit_release(self, campaign: SiteCampaign, operator: str) -> PublishReply:
+        reply = await self._prepare_release(campaign, is_check_only=False)
+        if reply.release is None:
+            return reply
+        decision = await self._link.commit_operator_command(Publish(campaign.name, reply.release, operator))
+        if decision.refusal:
+            return PublishReply([decision.refusal], is_permanent=campaign.ledger.is_cancelled)
+        return reply
+
+    async def _prepare_release(self, campaign: SiteCampaign, *, is_check_only: bool) -> PublishReply:
+        """Derive the release from the ledger's records, and return it if all its files are at two sites."""
+        built = PublishReply(release=campaign.ledger.header.release)
+        if built.release is None:
+            stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
+            request = BuildRequest(collect_records(campaign), stale_sites, is_check_only)
+            try:
+                built = await self._context.stores.build_release(request)
+            except RpcError as error:
+                built = PublishReply([f"no store at {campaign.site} can build the release: {error}"])
+        documents = campaign.ledger.list_documents()
+        if built.release and not is_check_only:
+            documents += built.release.documents.values()
+        found = judge_findings(campaign, await self._find_files(campaign, list(dict.fromkeys(documents))))
+        if reasons := found.refusal_reasons + built.refusal_reasons:
+            return PublishReply(reasons, found.is_permanent or built.is_permanent)
+        return built
 
     def _list_reachable_sites(self) -> list[str]:
         return [self._context.site, *self._peers.list_live_sites()]

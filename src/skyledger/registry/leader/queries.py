@@ -45,21 +45,7 @@ class QueryHandler:
         )
 
     async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:
-        site_campaign = await self._context.read_campaign(query.campaign)
-        campaign = site_campaign.ledger
-        records = [campaign.records[block] for block in range(campaign.graph.block_count)]
-        header, actions = campaign.header, campaign.actions
-        earlier = list(itertools.takewhile(lambda record: not isinstance(record.action, Published), actions))
-        return CampaignRecords(
-            spec=campaign.spec,
-            blocks=records,
-            history=campaign.history,
-            release=header.release,
-            published_at=header.published_at,
-            actions=earlier,
-            later_actions=actions[len(earlier) :],
-            site_pauses=site_campaign.facts.site_pauses,
-        )
+        return collect_records(await self._context.read_campaign(query.campaign))
 
     async def get_ledger_delta(self, _caller: Identity, base_sequence: int) -> LedgerDelta:
         return self._context.machine.ledger.build_delta(base_sequence)
@@ -90,3 +76,20 @@ class QueryHandler:
             else:
                 await self._freezer.freeze_status(campaign, status)
             return status
+
+
+def collect_records(site_campaign: SiteCampaign) -> CampaignRecords:
+    campaign = site_campaign.ledger
+    records = [campaign.records[block] for block in range(campaign.graph.block_count)]
+    header, actions = campaign.header, campaign.actions
+    earlier = list(itertools.takewhile(lambda record: not isinstance(record.action, Published), actions))
+    return CampaignRecords(
+        spec=campaign.spec,
+        blocks=records,
+        history=campaign.history,
+        release=header.release,
+        published_at=header.published_at,
+        actions=earlier,
+        later_actions=actions[len(earlier) :],
+        site_pauses=site_campaign.facts.site_pauses,
+    )
