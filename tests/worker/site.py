@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager
 from functools import cache
 from pathlib import Path
 from random import Random
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -52,6 +53,8 @@ from skyledger.registry.schemas import ProvisionalSchemas
 from skyledger.store.client import StoreClient
 from skyledger.store.locations import LocationServer
 from skyledger.system.clock import wait_for_event
+from skyledger.worker import slots
+from skyledger.worker.function_calls import BlockingCall
 from skyledger.worker.service import run_worker
 
 PIPELINE_MODULE = "pipeline_under_test"
@@ -77,6 +80,16 @@ async def wait_until(condition: Callable[[], object], timeout_s: float = 120) ->
     async with asyncio.timeout(timeout_s):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+class InlineCall(BlockingCall):
+    """Replaces `ChildCall` for functions that are not in a file, and that may run on virtual time."""
+
+    def __init__(self, group, _pool, on_results):
+        super().__init__(group, on_results)
+
+    async def run(self):
+        return super().run()
 
 
 class FakeSite:
@@ -124,7 +137,10 @@ class FakeSite:
             worker = tasks.create_task(
                 run_worker("lyra-worker-0", cluster, self, Random(0), slot_count, **options)
             )
-            yield worker
+            with mock.patch.object(
+                slots, "ChildCall", slots.ChildCall if self._pipeline_path else InlineCall
+            ):
+                yield worker
             worker.cancel()
 
     def grant_lease(

@@ -1,10 +1,14 @@
 """Catalog schemas that differ between patches are unified or reported while the jobs run."""
 
+from unittest import mock
+
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from skyledger.config.pipeline import StageConfig
+from skyledger.protocol.store import FileState
+from skyledger.protocol.work import Verdict
 from tests.simulation.loop import run_simulation
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK
 
@@ -59,6 +63,24 @@ def test_declared_columns_unify_order_and_types(run_patches):
 def test_catalog_that_would_conflict_fails_its_attempt(run_patches, catalog, catalog_columns, expected):
     (message,) = run_patches([catalog], catalog_columns).get_failure_messages().values()
     assert expected in message
+
+
+def test_final_schema_is_remembered_after_a_revoked_report(create_site):
+    async def run_leases():
+        async with site.start_worker(1):
+            await site.run_block(IMAGE_BLOCK)
+            for job, site.put_state in enumerate([FileState.HELD, FileState.REFUSED, FileState.HELD]):
+                site.grant_lease(PATCH_BLOCK, [job])
+                await site.wait_until_idle()
+
+    def build_verdict(*fields):
+        return Verdict(*fields, is_schema_final=bool(site.list_done_jobs(PATCH_BLOCK)))
+
+    site = create_site()
+    with mock.patch("tests.worker.site.Verdict", build_verdict):
+        run_simulation(run_leases())
+    first, last = (item for item in site.completions if item.block == PATCH_BLOCK)
+    assert first.candidate_schema is not None and last.candidate_schema is None
 
 
 @pytest.mark.parametrize(

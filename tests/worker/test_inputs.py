@@ -14,7 +14,7 @@ from skyledger.pipeline import inputs
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.store import READ_RANGES
-from skyledger.worker import fetching
+from skyledger.worker import fetching, staging
 from tests.simulation.loop import run_simulation
 from tests.worker.pipelines import calibrate_image, concatenate_inputs, parametrize_forms
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, FakeSite, build_one_shard_plan
@@ -80,7 +80,7 @@ def test_large_inputs_are_spooled_and_streamed_in_bounded_batches(create_site, m
         assert b"".join(value for batch in batches for value in batch.data.to_pylist()) == outputs["coadd"]
         return outputs
 
-    monkeypatch.setattr(fetching, "MAX_RESIDENT_BYTES", 0)
+    monkeypatch.setattr(staging, "MAX_MEMORY_BYTES", 0)
     monkeypatch.setattr(fetching, "MAX_CHUNK_BYTES", 500)
     monkeypatch.setattr(inputs, "MAX_BATCH_BYTES", 20)
     site = create_site(patch=stack, exposure_count=3)
@@ -160,7 +160,7 @@ def test_spool_failure_drops_the_lease_without_blaming_the_input(create_site, mo
             site.grant_lease(PATCH_BLOCK)
             await site.wait_until_idle()
 
-    monkeypatch.setattr(fetching, "MAX_RESIDENT_BYTES", 0)
+    monkeypatch.setattr(staging, "MAX_MEMORY_BYTES", 0)
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
     site = create_site()
     run_simulation(run_leases())

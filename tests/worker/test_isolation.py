@@ -1,4 +1,4 @@
-"""Functions without `timeout_s`, in leases whose jobs were lost with earlier workers."""
+"""Functions in leases whose jobs were lost with earlier workers."""
 
 import os
 from pathlib import Path
@@ -7,14 +7,15 @@ import pytest
 import uvloop
 
 from skyledger.protocol.work import LOSSES_TO_ISOLATE_LEASE, LOSSES_TO_ISOLATE_WORKER
-from skyledger.worker.processes import isolation
-from skyledger.worker.processes.call_server import encode_message
+from skyledger.worker.processes import functions
+from skyledger.worker.processes.function_server import encode_message
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
 from tests.worker.test_inputs import compute_expected_inputs, join_images
 
 FUNCTIONS = """
 import asyncio, ctypes, os
-from tests.worker.pipelines import calibrate_image, concatenate_inputs as patch, wrap_batch, wrap_generator
+from tests.worker.pipelines import calibrate_image, concatenate_inputs as patch
+from tests.worker.pipelines import wrap_async, wrap_batch, wrap_generator
 
 def image(job):
     if job.detector == 1:
@@ -23,6 +24,7 @@ def image(job):
     return calibrate_image(job)
 
 image_batch, image_generator = wrap_batch(image), wrap_generator(image)
+image_async, image_async_batch = wrap_async(image), wrap_async(image_batch)
 running_count = 0
 
 async def record_process(job):
@@ -57,21 +59,30 @@ def read_calls():
     return [tuple(map(int, line.split())) for line in Path("calls").read_text().splitlines()]
 
 
-@pytest.mark.parametrize("batch_function", [None, "image_batch", "image_generator"])
-def test_crash_fails_only_its_own_job(install_pipeline, monkeypatch, batch_function):
+@pytest.mark.parametrize(
+    ("key", "name"),
+    [
+        ("function", "image"),
+        ("function", "image_async"),
+        ("batch_function", "image_batch"),
+        ("batch_function", "image_async_batch"),
+        ("batch_function", "image_generator"),
+    ],
+)
+def test_crash_fails_only_its_own_job(install_pipeline, monkeypatch, key, name):
     async def run_lease():
-        async with site.start_worker(1000):
-            grant_detectors(site, [1, 2], LOSSES_TO_ISOLATE_LEASE)
+        async with site.start_worker(8):
+            grant_detectors(site, range(40), LOSSES_TO_ISOLATE_LEASE)
             await site.wait_until_idle()
 
     monkeypatch.setenv("WORKER_PID", str(os.getpid()))
-    keys = {"function": None, "batch_function": f"{PIPELINE_MODULE}:{batch_function}"}
-    site = install_pipeline(FUNCTIONS, image=keys if batch_function else {})
+    keys = {"function": None} | {key: f"{PIPELINE_MODULE}:{name}"}
+    site = install_pipeline(FUNCTIONS, image=keys)
     uvloop.run(run_lease())
     detectors = list_detectors(site)
     ((failed_job, message),) = site.get_failure_messages().items()
     assert detectors[failed_job] == 1 and "killed by signal 11" in message
-    assert site.list_done_jobs() == [detectors.index(2)]
+    assert sorted(detectors[job] for job in site.list_done_jobs()) == [0, *range(2, 40)]
 
 
 def test_slots_share_one_process_that_streams_results_and_exits_when_idle(recording_site, monkeypatch):
@@ -83,7 +94,7 @@ def test_slots_share_one_process_that_streams_results_and_exits_when_idle(record
             await recording_site.wait_until_idle()
             await wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for _, pid, _ in read_calls()), 20)
 
-    monkeypatch.setattr("skyledger.worker.processes.isolation.IDLE_CHECK_INTERVAL_S", 0.5)
+    monkeypatch.setattr("skyledger.worker.processes.pool.IDLE_TIMEOUT_S", 0.5)
     uvloop.run(run_lease())
     _, pids, running_counts = zip(*read_calls(), strict=True)
     assert (len(recording_site.list_done_jobs()), len(set(pids)), max(running_counts)) == (99, 1, 40)
@@ -119,12 +130,12 @@ def test_inputs_fetched_before_isolation_are_not_copied_into_calls(install_pipel
             await site.wait_until_idle()
 
     def record_message(value):
-        messages.append(message := encode_message(value))
+        messages.append(b"".join(message := encode_message(value)))
         return message
 
     messages = []
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(isolation, "encode_message", record_message)
+    monkeypatch.setattr(functions, "encode_message", record_message)
     site = install_pipeline(
         FUNCTIONS,
         image={"function": f"{PIPELINE_MODULE}:calibrate_image"},
@@ -144,7 +155,7 @@ def test_import_that_hangs_in_the_child_fails_the_attempt(install_pipeline, monk
             grant_detectors(site, [0], LOSSES_TO_ISOLATE_LEASE)
             await site.wait_until_idle()
 
-    monkeypatch.setattr(isolation, "IMPORT_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(functions, "IMPORT_TIMEOUT_S", 0.05)
     site = install_pipeline(f"import os, time\ntime.sleep(1000 * (os.getpid() != {os.getpid()})){FUNCTIONS}")
     uvloop.run(run_lease())
     (message,) = site.get_failure_messages().values()

@@ -192,10 +192,10 @@ def test_cancelled_lease_kills_its_processes(install_script, tmp_path, temporary
 def test_killed_worker_leaves_no_process_and_no_file(tmp_path, temporary_directory):
     program = """if True:
         import asyncio, sys
-        from skyledger.worker.processes.child import open_child
+        from skyledger.worker.processes.child import ForkServer
         async def run_job():
-            async with open_child(1000) as child:
-                child.start_program(sys.argv[1:])
+            async with ForkServer().open_child() as child:
+                child.start_program(sys.argv[1:], 1000)
                 await child.wait_for_exit()
         asyncio.run(run_job())"""
     command = [sys.executable, "-c", program, "/bin/sh", "-c", START_DAEMON + "sleep 100", tmp_path / "job"]

@@ -1,7 +1,6 @@
 """Slots stay full, are never exceeded, and are freed by cancellation."""
 
 import asyncio
-import threading
 
 import pytest
 
@@ -44,20 +43,6 @@ def test_sleeping_jobs_keep_every_slot_busy(create_site, is_generator):
     assert max(count_running(intervals, start) for start, _ in intervals) == 50
     busy_s = sum(max(0, min(stop, 40) - max(start, 1)) for start, stop in intervals)
     assert busy_s / (50 * 39) > 0.995
-
-
-def test_synchronous_jobs_run_in_one_thread_per_slot(create_site):
-    barrier, threads = threading.Barrier(3), set()
-
-    def calibrate(job):
-        if threading.current_thread() not in threads:
-            threads.add(threading.current_thread())
-            barrier.wait(timeout=60)
-        return calibrate_image(job)
-
-    asyncio.run(run_images(create_site(calibrate), 3))
-    assert len(threads) == 3
-    assert threading.current_thread() not in threads
 
 
 @pytest.mark.parametrize(("slot_count", "expected"), [(1, [189]), (3, [63, 63, 63])])
@@ -112,27 +97,3 @@ def test_cancellation_frees_an_async_slot_and_keeps_finished_jobs(create_site):
     assert site.list_done_jobs() == [0, 9]
     assert not site.failures
     assert site.cancelled_slot_seconds > 0
-
-
-def test_cancelled_thread_keeps_its_slot_and_its_result_is_discarded(create_site):
-    may_return, started_jobs = threading.Event(), []
-
-    def calibrate(job):
-        started_jobs.append(job)
-        assert may_return.wait(timeout=60)
-        return calibrate_image(job)
-
-    async def run_leases():
-        async with site.start_worker(1):
-            lease_id = site.grant_lease(IMAGE_BLOCK, [0, 1])
-            await wait_until(lambda: started_jobs)
-            site.cancel_lease(lease_id)
-            next_id = site.grant_lease(IMAGE_BLOCK, [9])
-            await wait_until(lambda: [lease.lease_id for lease in site.polls[-1].leases] == [next_id])
-            assert len(started_jobs) == 1
-            may_return.set()
-            await wait_until(lambda: site.completions)
-
-    site = create_site(calibrate)
-    asyncio.run(run_leases())
-    assert site.list_done_jobs() == [9]

@@ -42,7 +42,7 @@ class StageConfig(Section, frozen=True):
     inputs: tuple[str, ...] = ()  # Patch stage only.
     publish: tuple[str, ...] = ()  # Patch stage only.
     command: Annotated[tuple[str, ...], Meta(min_length=1, max_length=1024)] | None = None
-    timeout_s: PositiveSeconds | None = None  # A function with a timeout runs in a child process.
+    timeout_s: PositiveSeconds | None = None
     max_file_bytes: Annotated[int, Meta(ge=1, le=1 << 60)] = 16 << 30  # For a child process's writes.
     file_names: dict[str, str] = {}  # Of a command's outputs and inputs. The default is their names.
     exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
@@ -51,10 +51,6 @@ class StageConfig(Section, frozen=True):
     @property
     def is_batch(self) -> bool:
         return self.batch_function is not None
-
-    @property
-    def runs_in_child(self) -> bool:
-        return self.command is not None or self.timeout_s is not None
 
     @property
     def module_name(self) -> str:

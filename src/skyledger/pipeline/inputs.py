@@ -1,13 +1,11 @@
 """A patch job's view of its inputs.
 
 The worker fetches and verifies every input before the job starts. A read therefore never waits for the
-network and cannot fail, in a thread or on the event loop.
+network and cannot fail, in a child process or on the event loop. Inputs are freed when the call ends.
 """
 
 import mmap
 import os
-import tempfile
-import threading
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -23,31 +21,29 @@ from skyledger.plan.arrays import IntArray
 
 MAX_BATCH_INPUTS = 4096
 MAX_BATCH_BYTES = 16 << 20
-SPOOL_PREFIX = "skyledger-inputs-"
 
 
 class Spool:
     """A read-only mapping of a temporary file. A child process that unpickles it maps the same file."""
 
-    def __init__(self, descriptor: int) -> None:
+    def __init__(self, descriptor: int, stays_mapped: bool) -> None:
+        self._stays_mapped = stays_mapped
         self.descriptor = os.dup(descriptor)
         weakref.finalize(self, os.close, self.descriptor)
         self.mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _open_spool, (f"/proc/{os.getpid()}/fd/{self.descriptor}",)
+        return _open_spool, (f"/proc/{os.getpid()}/fd/{self.descriptor}", self._stays_mapped)
+
+    def release_pages(self) -> None:
+        """Keep a large file out of the resident set, which batch systems limit."""
+        if not self._stays_mapped:
+            self.mapping.madvise(mmap.MADV_DONTNEED)
 
 
-def _open_spool(path: str) -> Spool:
+def _open_spool(path: str, stays_mapped: bool) -> Spool:
     with open(path, "rb") as file:
-        return Spool(file.fileno())
-
-
-def _write_spool(data: bytearray) -> Spool:
-    with tempfile.TemporaryFile(prefix=SPOOL_PREFIX) as file:
-        file.write(data)
-        file.flush()
-        return Spool(file.fileno())
+        return Spool(file.fileno(), stays_mapped)
 
 
 class InputColumn:
@@ -60,15 +56,9 @@ class InputColumn:
         self._buffer = data.mapping if isinstance(data, Spool) else data
         self._values = build_binary_array(self._buffer, offsets)
         self.sizes = np.diff(offsets)[value_indexes]
-        self._pickled_data = data
-        self._spool_lock = threading.Lock()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """Spool resident data once, or each call in a child process would get a copy. Raises `OSError`."""
-        with self._spool_lock:
-            if isinstance(self._pickled_data, bytearray) and self._pickled_data:
-                self._pickled_data = _write_spool(self._pickled_data)
-        return InputColumn, (self._pickled_data, self._offsets, self._value_indexes)
+        return InputColumn, (self._data, self._offsets, self._value_indexes)
 
     def read_value(self, image: int) -> bytes:
         value = bytes(self._view_value(image))
@@ -91,9 +81,8 @@ class InputColumn:
         return memoryview(self._buffer)[self._offsets.item(index) : self._offsets.item(index + 1)]
 
     def _release_pages(self) -> None:
-        """Keep a spooled column out of the resident set, which batch systems limit."""
         if isinstance(self._data, Spool):
-            self._data.mapping.madvise(mmap.MADV_DONTNEED)
+            self._data.release_pages()
 
 
 @dataclass(frozen=True, slots=True, eq=False)

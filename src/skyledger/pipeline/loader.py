@@ -77,7 +77,7 @@ def load_function(name: str, config: StageConfig) -> FunctionStage:
     if not callable(function):
         raise InputError(f"{setting}: module {module_name!r} has no function {function_name!r}")
     style = _detect_style(function)
-    may_yield = config.is_batch and not config.runs_in_child
+    may_yield = config.is_batch and not config.timeout_s
     if inspect.isgeneratorfunction(function) or (style is CallStyle.ASYNC_GENERATOR and not may_yield):
         raise InputError(
             f"{setting}: only an `async def` batch_function without timeout_s may be a generator"

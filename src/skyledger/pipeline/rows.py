@@ -1,6 +1,6 @@
 """Image jobs' rows of the exposure table. A row is read on first use, so other jobs do not pay for it."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -8,13 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray
+from skyledger.plan.rows import ExposureRows
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class RowColumn:
-    """Indexed like a numpy array of mappings, which it becomes when it is sent to a child process."""
+    """Indexed like a numpy array of mappings. A child process receives only these rows, still compressed."""
 
-    read_row: Callable[[int, int], dict[str, Any]]  # Takes an exposure index and a detector.
+    rows: ExposureRows
     exposure_index: IntArray
     detector: NDArray[np.int16]
 
@@ -23,16 +24,16 @@ class RowColumn:
 
     def __getitem__(self, index: int | IntArray) -> Any:
         if isinstance(index, np.ndarray):
-            return RowColumn(self.read_row, self.exposure_index[index], self.detector[index])
-        return _Row(self.read_row, self.exposure_index.item(index), self.detector.item(index))
+            return RowColumn(self.rows, self.exposure_index[index], self.detector[index])
+        return _Row(self.rows, self.exposure_index.item(index), self.detector.item(index))
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return np.array, ([dict(self[index]) for index in range(len(self))], object)
+        return RowColumn, (*self.rows.select_rows(self.exposure_index, self.detector), self.detector)
 
 
 @dataclass(slots=True, eq=False, repr=False)
 class _Row(Mapping[str, Any]):
-    _read_row: Callable[[int, int], dict[str, Any]]
+    _rows: ExposureRows
     _exposure_index: int
     _detector: int
     _values: dict[str, Any] | None = None
@@ -51,5 +52,5 @@ class _Row(Mapping[str, Any]):
 
     def _get_values(self) -> dict[str, Any]:
         if self._values is None:
-            self._values = self._read_row(self._exposure_index, self._detector)
+            self._values = self._rows.get_row(self._exposure_index, self._detector)
         return self._values

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray
 
@@ -31,6 +32,18 @@ class ExposureRows:
         start, stop = self.chunk_offsets[chunk : chunk + 2]
         columns = msgspec.msgpack.decode(zlib.decompress(self.data[start:stop].data))
         return {name: column[index] for name, column in zip(self.names, columns, strict=True)}
+
+    def select_rows(
+        self, exposure_index: IntArray, detector: NDArray[np.int16]
+    ) -> tuple["ExposureRows", IntArray]:
+        """Return a table of the chunks that hold these images' rows, and their exposure indexes in it."""
+        if not self.names:
+            return self, exposure_index
+        rows = exposure_index.astype(np.int64) * self.rows_per_exposure + detector % self.rows_per_exposure
+        chunks, chunk_indexes = np.unique(rows // _CHUNK_ROWS, return_inverse=True)
+        parts = [self.data[self.chunk_offsets[chunk] : self.chunk_offsets[chunk + 1]] for chunk in chunks]
+        offsets, data = np.cumsum([0, *map(len, parts)]), np.concatenate([self.data[:0], *parts])
+        return ExposureRows(self.names, 1, offsets, data), chunk_indexes * _CHUNK_ROWS + rows % _CHUNK_ROWS
 
 
 def compress_rows(columns: Mapping[str, Sequence[Any]], row_indexes: IntArray) -> ExposureRows:

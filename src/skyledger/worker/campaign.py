@@ -2,22 +2,26 @@
 
 import asyncio
 import logging
+from functools import partial
 
 import numpy as np
 
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.loader import Pipeline
+from skyledger.plan.arrays import IntArray
 from skyledger.plan.plan import Plan
 from skyledger.protocol.work import PollReply, PollRequest
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
+from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.fetching import UnreadableInputError
 from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.preparation import LeasePreparer
 from skyledger.worker.results import ResultConverter, Results
 from skyledger.worker.slots import MAX_CALL_JOBS, SlotPool
+from skyledger.worker.staging import FetchError, InputStager
 from skyledger.worker.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
@@ -46,6 +50,7 @@ class CampaignRunner:
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
         self._preparer = LeasePreparer(plan, context.site, context.stores)
+        self._stager = InputStager(context.stores, context.slot_count)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, name, self._table)
         self._slots = SlotPool(context, self._outbox, self)
@@ -83,8 +88,6 @@ class CampaignRunner:
         for lease_id in reply.cancelled_lease_ids:
             if lease := self._table.leases.get(lease_id):
                 self._cancel_lease(lease)
-                if lease in self._preparations:
-                    self._preparations[lease].cancel()
         if reply.cancelled_lease_ids:
             self._slots.drop_cancelled_jobs()
         versions = self._versions
@@ -114,9 +117,7 @@ class CampaignRunner:
             self.return_jobs(group)
 
     def return_jobs(self, group: JobGroup) -> None:
-        if not group.lease.is_cancelled:
-            self._table.return_jobs(group.lease, group.indexes)
-            self._announce_progress(group.lease)
+        self._return_indexes(group.lease, group.indexes)
 
     def reject_pipeline(self, pipeline: Pipeline) -> None:
         if pipeline is self._versions.pipeline:
@@ -124,11 +125,18 @@ class CampaignRunner:
             self._return_unstarted_jobs()
 
     def _return_unstarted_jobs(self) -> None:
-        for lease, task in self._preparations.items():
-            if not lease.is_cancelled and task.cancel():
-                self._cancel_lease(lease)
+        for lease in self._preparations:
+            self._return_waiting_jobs(lease)
         for group in self._slots.take_queued_jobs():
             self.return_jobs(group)
+
+    def _return_waiting_jobs(self, lease: LeaseState) -> None:
+        self._return_indexes(lease, lease.take_waiting_jobs(len(lease.jobs)))
+
+    def _return_indexes(self, lease: LeaseState, indexes: IntArray) -> None:
+        if len(indexes) and not lease.is_cancelled:
+            self._table.return_jobs(lease, indexes)
+            self._announce_progress(lease)
 
     def _start_preparation(self, lease: LeaseState) -> None:
         self._preparations[lease] = self._tasks.create_task(
@@ -138,25 +146,42 @@ class CampaignRunner:
         self._context.poll_timer.request_poll()  # One reply may not have filled the worker.
 
     async def _prepare_lease(self, lease: LeaseState, pipeline: Pipeline | None) -> None:
+        def enqueue_ready_jobs(ready_count: int) -> None:
+            assert pipeline is not None
+            if len(indexes := lease.take_waiting_jobs(ready_count)):
+                stage = pipeline.stages[batch.stage_name]
+                self.enqueue_jobs(
+                    JobGroup(stage, batch, indexes, lease, pipeline, len(indexes)), is_first=False
+                )
+
         try:
-            batch = await self._preparer.prepare_batch(lease)
-        except UnreadableInputError as error:
-            logger.warning("dropping a lease of block %d: %s", lease.grant.block, error)
-            self._unreadable_blocks.append(error.block)
-            self._cancel_lease(lease)
-        except OSError as error:
-            self._context.faults.suspend_worker(f"cannot spool inputs under TMPDIR: {error}")
-            self._cancel_lease(lease)
-        else:
+            batch, inputs = await self._preparer.prepare_batch(lease)
             if lease.grant.exclusion_reason is not None:
                 self._exclude_jobs(lease, batch, lease.grant.exclusion_reason)
-            elif pipeline is not None:
-                stage, indexes = pipeline.stages[batch.stage_name], np.arange(len(batch))
-                self.enqueue_jobs(JobGroup(stage, batch, indexes, lease, pipeline), is_first=False)
+            elif inputs is None:
+                enqueue_ready_jobs(len(batch))
+            else:
+                await self._stager.stage_lease(
+                    lease, inputs, enqueue_ready_jobs, partial(self._handle_fetch_error, lease)
+                )
+        except (UnreadableInputError, OSError) as error:
+            self._handle_fetch_error(lease, error)
+
+    def _handle_fetch_error(self, lease: LeaseState, error: FetchError) -> None:
+        if isinstance(error, OSError):
+            self._context.faults.suspend_worker(
+                f"cannot spool inputs under {describe_temporary_directory(error)}"
+            )
+        else:
+            logger.warning("giving back jobs of block %d: %s", lease.grant.block, error)
+            self._unreadable_blocks.append(error.block)
+        self._return_waiting_jobs(lease)
 
     def _exclude_jobs(self, lease: LeaseState, batch: ImageBatch | PatchBatch, reason: str) -> None:
         converter = ResultConverter(batch, lease.pipeline.stages[batch.stage_name])
-        for indexes in np.split(np.arange(len(batch)), range(MAX_CALL_JOBS, len(batch), MAX_CALL_JOBS)):
+        for indexes in np.split(
+            lease.take_waiting_jobs(len(batch)), range(MAX_CALL_JOBS, len(batch), MAX_CALL_JOBS)
+        ):
             result = BatchResult({}, [ExcludeJob(reason)] * len(indexes))
             self.accept_results(lease, converter.convert_batch_result(indexes, result), 0.0)
 
@@ -165,6 +190,9 @@ class CampaignRunner:
         self._announce_progress(lease)
 
     def _announce_progress(self, lease: LeaseState) -> None:
+        lease.has_changed.set()
+        if not lease.unfinished_count and (task := self._preparations.get(lease)) and not task.cancelling():
+            task.cancel()
         if not self._table.has_unfinished_jobs(lease.grant.block):
             self._outbox.flush_block(lease.grant.block)  # Sealing may be waiting for only these jobs.
         is_urgent = not lease.unfinished_count and self._slots.queue_length <= 1

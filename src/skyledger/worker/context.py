@@ -1,7 +1,6 @@
 """What the parts of a worker share across campaigns."""
 
 import asyncio
-from concurrent.futures import Executor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -51,6 +50,5 @@ class WorkerContext:
     stores: StoreClient
     home: int | None  # Of the packs that it writes.
     near_store: str  # Its position in the tree that distributes the plan.
-    executor: Executor  # Only for pipeline code, which could otherwise starve uploads of threads.
     poll_timer: PollTimer
     faults: LocalFaults

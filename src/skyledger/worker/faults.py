@@ -1,6 +1,8 @@
 """Faults of a worker's own machine or connections. While it has one, it asks for no jobs and reports why."""
 
+import errno
 import logging
+import tempfile
 
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from skyledger.system.clock import get_time
@@ -10,6 +12,16 @@ logger = logging.getLogger(__name__)
 
 SUSPENSION_S = 5.0  # Several poll intervals, so that other workers get the jobs that it gave back.
 STALL_TIMEOUT_S = 10.0
+NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
+
+
+def describe_temporary_directory(error: OSError) -> str:
+    """Return the end of a problem's text: the directory, why it is unusable, and the remedy."""
+    if error.errno in NO_SPACE_ERRNOS:
+        return (
+            f"TMPDIR = {tempfile.tempdir}, which is too small: {error.strerror}; set TMPDIR to a larger disk"
+        )
+    return f"TMPDIR = {tempfile.tempdir}: {error}"
 
 
 class LocalFaults:

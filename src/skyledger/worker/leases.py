@@ -1,5 +1,6 @@
 """The leases that a worker holds, and what it tells the leader about them."""
 
+import asyncio
 import enum
 import math
 from array import array
@@ -49,9 +50,25 @@ class LeaseState:
         self.unfinished_count = len(self.jobs)
         self.unreported_count = 0
         self.is_cancelled = False
-        self.is_isolated = grant.loss_count >= LOSSES_TO_ISOLATE_LEASE  # Its jobs start in child processes.
+        self.is_isolated = grant.loss_count >= LOSSES_TO_ISOLATE_LEASE  # Async functions run in children too.
+        self.ready_count = 0  # The jobs from this index on wait for their inputs.
+        # The indexes of each running generator, which can still read the inputs of the jobs that it yielded.
+        self.open_batches: dict[object, IntArray] = {}
+        self.has_changed = asyncio.Event()
         # Columns parallel to `jobs`, set when the lease is prepared. They outlive its inputs.
         self.provenance: dict[str, NDArray[Any]] = {}
+
+    def take_waiting_jobs(self, stop: int) -> IntArray:
+        """Return the indexes below `stop` that were waiting for their inputs."""
+        start, self.ready_count = self.ready_count, max(self.ready_count, stop)
+        return np.arange(start, stop)
+
+    def list_active_jobs(self) -> IntArray:
+        """Return the indexes of the ready jobs whose inputs may still be read."""
+        is_active = self.job_states[: self.ready_count] == _JobState.UNFINISHED.value
+        for indexes in self.open_batches.values():
+            is_active[indexes] = True
+        return np.flatnonzero(is_active)
 
     def describe_jobs(self, now: float, *, with_unreported: bool) -> HeldLease:
         grant = self.grant

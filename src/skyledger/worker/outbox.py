@@ -51,14 +51,17 @@ class Outbox:
         self._is_schema_final = False
         self.has_capacity = asyncio.Event()
         self.has_capacity.set()
-        self._capacity_lock = asyncio.Lock()
 
     @asynccontextmanager
-    async def reserve_capacity(self) -> AsyncIterator[None]:
-        """Let one caller at a time load results into memory and add them, once there is capacity."""
-        async with self._capacity_lock:
+    async def reserve_capacity(self, byte_count: int) -> AsyncIterator[None]:
+        """Wait for capacity, and hold `byte_count` of it while the caller loads results and adds them."""
+        while not self.has_capacity.is_set():
             await self.has_capacity.wait()
+        self._add_backlog(0, byte_count)
+        try:
             yield
+        finally:
+            self._add_backlog(0, -byte_count)
 
     def add_results(
         self, lease: LeaseState, results: Results, job_seconds: float, finished_at: float | None = None
@@ -133,7 +136,7 @@ class Outbox:
             f"storing packs of {subject}", partial(self._context.stores.put_files, packs)
         ):
             verdicts = await self._send_report(subject, ReportRequest([completion], [], 0.0))
-        self._is_schema_final = any(verdict.is_schema_final for verdict in verdicts)
+        self._is_schema_final |= any(verdict.is_schema_final for verdict in verdicts)
         if verdicts and verdicts[0].has_schema_conflict:
             # The expected schema changes at most twice, to the block's and to the ledger's.
             for lease, part in await asyncio.to_thread(buffer.convert_leaves, verdicts[0].expected_schema):

@@ -1,4 +1,4 @@
-"""Turns a lease into the batch that the pipeline receives, with all its inputs."""
+"""Turns a lease into the batch that the pipeline receives, and locates its inputs."""
 
 import asyncio
 from typing import NamedTuple
@@ -15,14 +15,14 @@ from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.healpix import compute_centers
 from skyledger.plan.plan import Plan
 from skyledger.store.client import StoreClient
-from skyledger.worker.fetching import InputFetcher
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.locations import locate_outputs
+from skyledger.worker.staging import LeaseInputs
 
-MAX_CONCURRENT_FETCHES = 4
+MAX_CONCURRENT_PATCH_LEASES = 4
 
 
-class _LeaseInputs(NamedTuple):
+class _InputGraph(NamedTuple):
     """The shard's `images` that a lease reads, and each job's indexes into them, in CSR form."""
 
     shard: ShardInputs
@@ -37,29 +37,20 @@ class LeasePreparer:
         self._site = site
         self._stores = stores
         self._expander = PlanExpander(plan)
-        self._fetcher = InputFetcher(stores)
         self._image_lock = asyncio.Lock()  # Keeps image leases in the leader's order.
-        self._fetch_limit = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
+        self._patch_limit = asyncio.Semaphore(MAX_CONCURRENT_PATCH_LEASES)
 
-    async def prepare_batch(self, lease: LeaseState) -> ImageBatch | PatchBatch:
-        """Return all jobs of `lease`, and set its `provenance`. Raises as `InputFetcher.fetch_column`."""
+    async def prepare_batch(self, lease: LeaseState) -> tuple[ImageBatch | PatchBatch, LeaseInputs | None]:
+        """Return all jobs of `lease`, and set its `provenance`. Raises `UnreadableInputError`."""
         if not self._plan.graph.is_patch_block(lease.grant.block):
             async with self._image_lock:
-                return await asyncio.to_thread(self._describe_images, lease)
-        async with self._fetch_limit:
+                return await asyncio.to_thread(self._describe_images, lease), None
+        async with self._patch_limit:
             inputs = await asyncio.to_thread(self._select_inputs, lease)
             locations = await self._locate_inputs(lease, inputs)
-            columns: dict[str, InputColumn] = {}
-            batch = await asyncio.to_thread(self._describe_patches, lease, inputs, locations, columns)
-            if lease.grant.exclusion_reason is None:
-                must_spool = lease.pipeline.patch.runs_in_child or lease.is_isolated
-                for name, output in locations.outputs.items():
-                    columns[name] = await self._fetcher.fetch_column(
-                        locations.packs, output, must_spool=must_spool
-                    )
-            return batch
+            return await asyncio.to_thread(self._describe_patches, lease, inputs, locations)
 
-    def _select_inputs(self, lease: LeaseState) -> _LeaseInputs:
+    def _select_inputs(self, lease: LeaseState) -> _InputGraph:
         shard = self._expander.expand_shard(lease.grant.block)
         starts, stops = shard.offsets[lease.jobs], shard.offsets[lease.jobs + 1]
         edges = np.concatenate([shard.images[start:stop] for start, stop in zip(starts, stops, strict=True)])
@@ -67,9 +58,9 @@ class LeasePreparer:
         is_read[edges] = True
         new_indexes = is_read.cumsum(dtype=np.int32) - 1
         offsets = np.append(0, (stops - starts).cumsum())
-        return _LeaseInputs(shard, np.flatnonzero(is_read), offsets, new_indexes.take(edges))
+        return _InputGraph(shard, np.flatnonzero(is_read), offsets, new_indexes.take(edges))
 
-    async def _locate_inputs(self, lease: LeaseState, inputs: _LeaseInputs) -> OutputLocations:
+    async def _locate_inputs(self, lease: LeaseState, inputs: _InputGraph) -> OutputLocations:
         blocks, jobs = inputs.shard.block[inputs.images], inputs.shard.job[inputs.images]
         return await locate_outputs(
             self._stores, lease.grant.inputs, self._plan.pipeline.patch.inputs, blocks, jobs
@@ -85,17 +76,12 @@ class LeasePreparer:
             site=self._site,
             attempt=lease.grant.attempt,
             parameters=lease.pipeline.parameters,
-            row=RowColumn(self._expander.get_exposure_row, exposure_index, detector),
+            row=RowColumn(self._plan.rows, exposure_index, detector),
         )
 
     def _describe_patches(
-        self,
-        lease: LeaseState,
-        inputs: _LeaseInputs,
-        locations: OutputLocations,
-        columns: dict[str, InputColumn],
-    ) -> PatchBatch:
-        """Return a batch that reads from `columns`, which the caller fills."""
+        self, lease: LeaseState, inputs: _InputGraph, locations: OutputLocations
+    ) -> tuple[PatchBatch, LeaseInputs]:
         plan, grant = self._plan, lease.grant
         shard, images, offsets, edges = inputs
         digests = {name: output.sha256 for name, output in locations.outputs.items()}
@@ -105,13 +91,14 @@ class LeasePreparer:
 
         exposures, exposure_index = plan.exposures, shard.exposure_index[images]
         band = exposures.get_bands(exposure_index)
+        columns: dict[str, InputColumn] = {}
         table = InputTable(exposures.ids[exposure_index], shard.detector[images], band, columns)
         groups = np.split(edges, offsets[1:-1])
         if locations.is_excluded.any():
             groups = [group[~locations.is_excluded[group]] for group in groups]
         job_inputs = [PatchInputs(table, group) for group in groups]
         ra, dec = compute_centers(patches, plan.patch_order)
-        return PatchBatch(
+        batch = PatchBatch(
             patches,
             ra,
             dec,
@@ -121,3 +108,4 @@ class LeasePreparer:
             grant.attempt,
             lease.pipeline.parameters,
         )
+        return batch, LeaseInputs(locations, groups, columns)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
@@ -60,7 +59,6 @@ async def run_worker(
         stores=stores,
         home=placement.get_home(home_store) if home_store else None,
         near_store=home_store or random.choice(placement.stores),
-        executor=ThreadPoolExecutor(slot_count, thread_name_prefix="slot"),
         poll_timer=PollTimer(),
         faults=LocalFaults(),
     )
@@ -70,8 +68,6 @@ async def run_worker(
     except* InputError as group:
         error = find_first_error(group)
         raise error from error.__cause__
-    finally:
-        context.executor.shutdown(wait=False, cancel_futures=True)
 
 
 class _Worker:

@@ -1,1 +1,1 @@
-"""Runs jobs in child processes: commands, and functions that have a timeout."""
+"""Runs jobs in child processes: commands, and every function that is not on the worker's event loop."""

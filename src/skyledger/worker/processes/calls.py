@@ -1,51 +1,62 @@
-"""A slot's call of a stage that runs in a child process."""
+"""A slot's call of a function in a child process."""
 
 import asyncio
 
-from skyledger.pipeline import ExcludeJob
-from skyledger.pipeline.loader import CommandStage
+import numpy as np
+
 from skyledger.plan.arrays import IntArray
-from skyledger.worker.calls import Call, JobGroup, ResultsCallback
+from skyledger.system.concurrency import gather_results
+from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import ProcessError
-from skyledger.worker.outbox import Outbox
-from skyledger.worker.processes.commands import run_command
-from skyledger.worker.processes.functions import FunctionPool
+from skyledger.worker.processes.functions import FunctionProcess, ProcessKey
+from skyledger.worker.processes.pool import FunctionPool
+from skyledger.worker.results import Results
 
 
-class ProcessCall(Call):
-    """A child process reads its code from disk, so an outcome counts only if that code still matches."""
+class ChildCall(SlotCall):
+    """Has a process to itself, unless its function could run on the worker's event loop.
 
-    def __init__(
-        self, group: JobGroup, functions: FunctionPool, outbox: Outbox, on_results: ResultsCallback
-    ) -> None:
+    A worker may have thousands of such calls, so they share a process until it crashes.
+    """
+
+    def __init__(self, group: JobGroup, pool: FunctionPool, on_results: ResultsCallback) -> None:
         super().__init__(group, on_results)
-        self._code = group.pipeline.code
-        self._functions = functions
-        self._outbox = outbox
+        self._pool = pool
+        self._key = ProcessKey(group.pipeline, group.batch.stage_name)
 
     async def run(self) -> list[IntArray]:
-        """Raises `CodeMismatchError` or `OSError` for a fault of this worker, which uses no attempt."""
-        await self._verify_code()
+        if self.group.stage.config.timeout_s:
+            await asyncio.to_thread(self._key.pipeline.code.verify_digest)
+        get_process = self._pool.get_shared_process if self.group.is_cooperative else self._pool.take_process
+        return await self._run_rows(np.arange(len(self.group.indexes)), get_process(self._key))
+
+    async def _run_rows(self, rows: IntArray, process: FunctionProcess) -> list[IntArray]:
+        def emit_results(results: Results) -> None:
+            finished_rows, results.indexes = rows[results.indexes], indexes[results.indexes]
+            self._emit_results(finished_rows, results)
+
+        indexes = self.group.indexes[rows]
         try:
-            await self._run_process()
-        except (ProcessError, ExcludeJob) as error:
-            await self._verify_code()
-            return self._isolate_error(error)
-        return []
+            unfinished = await process.run_call(self.group.batch.select_jobs(indexes), emit_results)
+        except ProcessError as error:
+            return await self._isolate_crash(rows[self._is_pending[rows]], process, error)
+        return [indexes[item] for item in unfinished]
 
-    async def _run_process(self) -> None:
-        stage, batch = self.group.stage, self.group.batch.select_jobs(self.group.indexes)
-        async with (
-            run_command(stage, batch)
-            if isinstance(stage, CommandStage)
-            else self._functions.run_function(stage, batch)
-        ) as read_results:
-            await self._verify_code()
-            # Outputs wait on disk, so that the worker's memory does not grow with its slots.
-            async with self._outbox.reserve_capacity():
-                results = await asyncio.to_thread(read_results)
-                results.indexes = self.group.indexes[results.indexes]
-                self._emit_prefix(results)
+    async def _isolate_crash(
+        self, rows: IntArray, process: FunctionProcess, error: ProcessError
+    ) -> list[IntArray]:
+        """Only a job that was alone in `process` gets the error. Other jobs run again in smaller groups."""
 
-    async def _verify_code(self) -> None:
-        await asyncio.to_thread(self._code.verify_digest)
+        async def run_in_successor(half: IntArray) -> list[IntArray]:
+            return await self._run_rows(half, self._pool.get_successor(process))
+
+        group = self.group
+        if len(rows) == 1 and (process.job_count == 1 or not group.is_cooperative):
+            # Changed code may have failed to import.
+            await asyncio.to_thread(self._key.pipeline.code.verify_digest)
+            self._emit_error(rows, error)
+            return []
+        if len(rows) > 1 and not group.is_generator:
+            return np.array_split(group.indexes[rows], 2 if group.stage.config.is_batch else len(rows))
+        halves = await gather_results(run_in_successor(half) for half in np.array_split(rows, 2) if len(half))
+        return [indexes for unfinished in halves for indexes in unfinished]

@@ -1,9 +1,7 @@
 """Runs one job of a `command` stage, and reads its output files."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
-from functools import partial
+import contextlib
 from pathlib import Path
 
 import numpy as np
@@ -16,40 +14,78 @@ from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_files import read_catalog
 from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.pipeline.loader import CommandStage
+from skyledger.plan.arrays import IntArray
+from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import OutputError, ProcessError
+from skyledger.worker.outbox import Outbox
 from skyledger.worker.processes.arguments import ArgumentBuilder
-from skyledger.worker.processes.child import ChildProcess, describe_exit, open_child
+from skyledger.worker.processes.child import ChildProcess, ForkServer, describe_exit
 from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
 
 
-@asynccontextmanager
-async def run_command(
-    stage: CommandStage, batch: ImageBatch | PatchBatch
-) -> AsyncIterator[Callable[[], Results]]:
-    """Run the one job of `batch`, and yield a blocking function that reads its results.
+class CommandCall(SlotCall):
+    """A command reads its code from disk, so an outcome counts only if that code still matches."""
 
-    Raises `ProcessError` or `ExcludeJob` unless the program succeeded.
-    """
+    def __init__(
+        self, group: JobGroup, fork_server: ForkServer, outbox: Outbox, on_results: ResultsCallback
+    ) -> None:
+        super().__init__(group, on_results)
+        assert isinstance(group.stage, CommandStage)
+        self._stage = group.stage
+        self._code = group.pipeline.code
+        self._fork_server = fork_server
+        self._outbox = outbox
+
+    async def run(self) -> list[IntArray]:
+        await asyncio.to_thread(self._code.verify_digest)
+        config, batch = self._stage.config, self.group.batch.select_jobs(self.group.indexes)
+        async with self._fork_server.open_child() as child:
+            try:
+                log = await _run_program(self._stage, batch, child)
+            except (ProcessError, ExcludeJob) as error:
+                await asyncio.to_thread(self._code.verify_digest)
+                return self._isolate_error(error)
+            await asyncio.to_thread(self._code.verify_digest)
+            # Outputs wait on disk, so that the worker's memory does not grow with its slots.
+            async with self._outbox.reserve_capacity(
+                await asyncio.to_thread(_measure_outputs, config, child)
+            ):
+                results = await asyncio.to_thread(_read_results, config, batch, child, log)
+                results.indexes = self.group.indexes
+                await child.stop()  # The next job of this slot needs the directory's space.
+                self._emit_prefix(results)
+        return []
+
+
+async def _run_program(stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess) -> str:
+    """Return the log. Raises `ProcessError` or `ExcludeJob` unless the program succeeded."""
     config, name = stage.config, Path(stage.program).name
     timeout_s = config.timeout_s or DEFAULT_TIMEOUT_S
-    async with open_child(config.max_file_bytes) as child:
-        child.start_program(await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory)))
-        try:
-            async with asyncio.timeout(timeout_s):
-                exit_code = await child.wait_for_exit()
-        except TimeoutError:
-            raise child.build_error(
-                f"{name} exceeded timeout_s = {timeout_s:g}", child.log.take_text()
-            ) from None
-        log = child.log.take_text()
-        if exit_code != 0:
-            cause, last_line = f"{name} {describe_exit(exit_code)}", log.strip().rpartition("\n")[2].strip()
-            if exit_code == config.exclude_exit_code:
-                raise ExcludeJob(last_line or cause)
-            raise child.build_error(f"{cause}: {last_line}" if last_line and exit_code > 0 else cause, log)
-        yield partial(_read_results, config, batch, child, log)
+    arguments = await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory))
+    child.start_program(arguments, config.max_file_bytes)
+    try:
+        async with asyncio.timeout(timeout_s):
+            exit_code = await child.wait_for_exit()
+    except TimeoutError:
+        await child.stop()
+        raise child.build_error(f"{name} exceeded timeout_s = {timeout_s:g}", child.log.take_text()) from None
+    log = child.log.take_text()
+    if exit_code != 0:
+        cause, last_line = f"{name} {describe_exit(exit_code)}", log.strip().rpartition("\n")[2].strip()
+        if exit_code == config.exclude_exit_code:
+            raise ExcludeJob(last_line or cause)
+        raise child.build_error(f"{cause}: {last_line}" if last_line and exit_code > 0 else cause, log)
+    return log
+
+
+def _measure_outputs(config: StageConfig, child: ChildProcess) -> int:
+    byte_count = 0
+    for name in config.outputs:
+        with contextlib.suppress(OSError):  # `_read_results` reports it.
+            byte_count += (child.scratch_directory / config.get_file_name(name)).stat().st_size
+    return byte_count
 
 
 async def _build_arguments(builder: ArgumentBuilder) -> list[str]:

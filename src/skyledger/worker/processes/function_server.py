@@ -1,64 +1,139 @@
 """The main loop of a child process that calls one stage's function for its worker.
 
-Requests and replies are pickled into the process's private directory. One byte on a socket announces each.
-The first request is the stage's name and configuration, and each later one is a batch.
+Messages are length-prefixed pickles on a private socket. The worker first sends a `Setup`, which the child
+answers with None after the import. Each later message is a `Request` or a `Reply`.
 """
 
 import asyncio
+import contextlib
 import os
 import pickle
 import shutil
-import sys
-import traceback
-from pathlib import Path
+import signal
+import socket
+from typing import Any, NamedTuple
 
 import numpy as np
+import numpy.random
 
-from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
+from skyledger.config.pipeline import StageConfig
+from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
-from skyledger.worker.failures import ProcessError, format_failure
-from skyledger.worker.results import ResultConverter, Results
+from skyledger.plan.arrays import IntArray
+from skyledger.worker.calls import StageJobs
+from skyledger.worker.function_calls import AsyncCall, BlockingCall
+from skyledger.worker.processes.memory import read_resident_bytes
+from skyledger.worker.results import Results
 
-REQUEST_NAME = "request.pickle"
-REPLY_NAME = "reply.pickle"
-
-
-def main() -> None:
-    channel, scratch_directory, pid = int(sys.argv[1]), Path.cwd(), os.getpid()
-    os.set_inheritable(channel, False)
-    request_path = scratch_directory.with_name(REQUEST_NAME)
-    os.read(channel, 1)
-    stage = load_function(*pickle.loads(request_path.read_bytes()))
-    os.write(channel, b"\n")
-    with asyncio.Runner() as runner:
-        while os.read(channel, 1):
-            batch = pickle.loads(request_path.read_bytes())
-            reply = _call_function(stage, batch, runner)
-            if os.getpid() != pid:  # The function forked, and returned in both processes.
-                os._exit(0)
-            with scratch_directory.with_name(REPLY_NAME).open("wb") as file:
-                pickle.dump(reply, file)
-            del batch, reply
-            shutil.rmtree(scratch_directory, ignore_errors=True)
-            scratch_directory.mkdir(exist_ok=True)
-            os.chdir(scratch_directory)
-            os.write(channel, b"\n")
+LENGTH_BYTES = 8
 
 
-def _call_function(
-    stage: FunctionStage, batch: ImageBatch | PatchBatch, runner: asyncio.Runner
-) -> Results | Exception:
-    """Return only skyledger's own types, since a pipeline's exceptions may not be picklable."""
-    converter, indexes = ResultConverter(batch, stage.config), np.arange(len(batch))
-    try:
-        returned = stage.function(batch.select_jobs(indexes) if stage.config.is_batch else batch[0])
-        if stage.style is CallStyle.ASYNC:
-            returned = runner.run(returned)
-        if stage.config.is_batch:
-            return converter.convert_whole_batch(indexes, returned)
-        return converter.convert_job_results(indexes, [returned])
-    except ExcludeJob as exclusion:
-        return ExcludeJob(str(exclusion))
-    except BaseException as error:
-        traceback.print_exc()
-        return ProcessError(format_failure(error))
+class Setup(NamedTuple):
+    stage_name: str
+    config: StageConfig
+    working_directory: str | None  # None for the scratch directory, which is then emptied after each call.
+
+
+class Request(NamedTuple):
+    call_id: int
+    batch: ImageBatch | PatchBatch | None  # None cancels the call of an async function.
+
+
+class Reply(NamedTuple):
+    call_id: int
+    results: Results | None
+    unfinished: list[IntArray] | None  # The return value of `SlotCall.run`. None if more replies follow.
+    resident_bytes: int = 0  # Of the process, before the call.
+
+
+def encode_message(value: object) -> list[bytes]:
+    body = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+    return [len(body).to_bytes(LENGTH_BYTES), body]
+
+
+def serve_calls(descriptor: int, _arguments: list[str]) -> None:
+    # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    numpy.random.seed()  # Every child inherits the same state.
+    channel = _Channel(descriptor)
+    setup: Setup = channel.read_message()
+    scratch_directory = None if setup.working_directory else os.getcwd()
+    if setup.working_directory:
+        os.chdir(setup.working_directory)
+        os.environ["PWD"] = setup.working_directory
+    server = _Server(channel, load_function(setup.stage_name, setup.config), scratch_directory)
+    channel.send_message(None)
+    with contextlib.suppress(EOFError, ConnectionError):
+        server.run()
+
+
+class _Channel:
+    """Sending blocks while the worker's outbox is full, so outputs wait here and not in the worker."""
+
+    def __init__(self, descriptor: int) -> None:
+        os.set_inheritable(descriptor, False)
+        self._socket = socket.socket(fileno=descriptor)
+        self._reader = self._socket.makefile("rb")
+
+    def read_message(self) -> Any:
+        return pickle.loads(self._reader.read(int.from_bytes(self._reader.read(LENGTH_BYTES))))
+
+    def send_message(self, value: object) -> None:
+        for part in encode_message(value):
+            self._socket.sendall(part)
+
+
+class _Server:
+    def __init__(self, channel: _Channel, stage: FunctionStage, scratch_directory: str | None) -> None:
+        self._channel = channel
+        self._stage = stage
+        self._scratch_directory = scratch_directory
+        self._pid = os.getpid()
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+
+    def run(self) -> None:
+        if self._stage.style is not CallStyle.SYNC:
+            asyncio.run(self._serve_concurrent_calls())
+        while True:
+            self._run_blocking_call(*self._channel.read_message())
+
+    def _run_blocking_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
+        resident_bytes = read_resident_bytes(self._pid)
+        results: list[Results] = []
+        call = BlockingCall(StageJobs(self._stage, batch, np.arange(len(batch))), results.append)
+        self._end_call(call_id, results, call.run(), resident_bytes)
+
+    async def _serve_concurrent_calls(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                call_id, batch = await asyncio.to_thread(self._channel.read_message)
+                if batch is not None:
+                    self._tasks[call_id] = tasks.create_task(self._run_async_call(call_id, batch))
+                elif task := self._tasks.pop(call_id, None):
+                    task.cancel()
+                del batch  # It keeps the file of its inputs open.
+
+    async def _run_async_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
+        def send_results(item: Results) -> None:
+            self._channel.send_message(Reply(call_id, item, None))
+
+        resident_bytes = read_resident_bytes(self._pid)
+        results: list[Results] = []
+        jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
+        call = AsyncCall(jobs, send_results if jobs.is_generator else results.append)
+        self._end_call(call_id, results, await call.run(), resident_bytes)
+        self._tasks.pop(call_id, None)
+
+    def _end_call(
+        self, call_id: int, results: list[Results], unfinished: list[IntArray], resident_bytes: int
+    ) -> None:
+        if os.getpid() != self._pid:  # The function forked, and returned in both processes.
+            os._exit(0)
+        if self._scratch_directory:
+            shutil.rmtree(self._scratch_directory, ignore_errors=True)
+            os.makedirs(self._scratch_directory, exist_ok=True)
+            os.chdir(self._scratch_directory)
+        self._channel.send_message(
+            Reply(call_id, results[0] if results else None, unfinished, resident_bytes)
+        )

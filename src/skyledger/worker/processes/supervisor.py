@@ -1,10 +1,9 @@
 """The parent of a job's processes. It outlives a killed worker, to kill them and remove their directory.
 
-It runs as a script once per command, so it imports little. Its stdin is a socket to the worker, on which each
-message is one line of JSON:
+`fork_server` starts one for each child. Its stdin is a socket to the worker, with a JSON line per message:
 
 1. It sends the path of a new directory, in which the worker then writes the job's inputs.
-2. It receives the arguments, and starts the program with its own stdout and stderr.
+2. It receives the arguments and limits, and starts the program with its own stdout and stderr.
 3. When the program exits, it kills the remaining descendants and sends the exit code.
 4. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
 """
@@ -18,19 +17,22 @@ import select
 import signal
 import sys
 import tempfile
+import traceback
+from collections.abc import Callable
 
 SCRATCH_NAME = "scratch"
 EXEC_FAILURE_EXIT_CODE = 127
+# A batch system signals every process of a pilot, and this one must still clean up.
+IGNORED_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
+Program = Callable[[list[str]], None]  # Runs in the new process, with the arguments from the worker.
 
-def supervise_program(parent_directory: str, max_file_bytes: int) -> None:
+
+def supervise_program(program: Program, parent_directory: str) -> None:
+    os.setsid()
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)  # Orphaned descendants become its children.
-    signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-    signal.set_wakeup_fd(signal_writer, warn_on_full_buffer=False)
-    # A batch system signals every process of a pilot, and this one must still clean up.
-    for signal_number in (signal.SIGCHLD, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1):
-        signal.signal(signal_number, lambda *_: None)
+    signal.signal(signal.SIGCHLD, lambda *_: None)
     with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
         scratch_directory = os.path.join(directory, SCRATCH_NAME)
         os.mkdir(scratch_directory)
@@ -38,9 +40,9 @@ def supervise_program(parent_directory: str, max_file_bytes: int) -> None:
         if not (line := sys.stdin.readline()):
             return
         if (pid := os.fork()) == 0:
-            _execute_program(line, scratch_directory, max_file_bytes)
+            _run_program(program, line, scratch_directory)
         try:
-            exit_code = _wait_for_exit(pid, signal_reader)
+            exit_code = _wait_for_exit(pid)
         finally:
             _kill_descendants()
         _send_message(exit_code)
@@ -51,12 +53,12 @@ def _send_message(value: object) -> None:
     os.write(sys.stdin.fileno(), json.dumps(value).encode() + b"\n")
 
 
-def _execute_program(encoded_arguments: str, scratch_directory: str, max_file_bytes: int) -> None:
+def _run_program(program: Program, request: str, scratch_directory: str) -> None:
     try:
-        arguments = json.loads(encoded_arguments)
+        arguments, max_file_bytes = json.loads(request)
         os.setsid()  # Its signals to its own process group must not reach the supervisor.
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        for signal_number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores these, which exec preserves.
+        for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
             signal.signal(signal_number, signal.SIG_DFL)
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would be deleted with the directory.
         with contextlib.suppress(ValueError):  # The site's own limit is lower.
@@ -65,22 +67,28 @@ def _execute_program(encoded_arguments: str, scratch_directory: str, max_file_by
             file.write("1000")  # When memory runs out, the kernel kills a job rather than the worker.
         os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
         os.chdir(scratch_directory)
-        os.execve(
-            arguments[0], arguments, os.environ | {"TMPDIR": scratch_directory, "PWD": scratch_directory}
-        )
+        os.environ.update(TMPDIR=scratch_directory, PWD=scratch_directory)
+        tempfile.tempdir = None
+        program(arguments)
     except (OSError, ValueError) as error:
-        print(f"cannot start the program: {error}", file=sys.stderr, flush=True)
+        print(f"cannot start the program: {error}", file=sys.stderr)
+    except BaseException:
+        traceback.print_exc()
     finally:
         os._exit(EXEC_FAILURE_EXIT_CODE)
 
 
-def _wait_for_exit(pid: int, signal_reader: int) -> int | None:
+def _wait_for_exit(pid: int) -> int | None:
     """Return the exit code, which is negative after a signal, or None if the socket closed first."""
+    signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK)
+    signal.set_wakeup_fd(signal_writer, warn_on_full_buffer=False)
     while True:
         exited_pid, status = os.waitpid(-1, os.WNOHANG)
         if exited_pid == pid:
             return os.waitstatus_to_exitcode(status)
         if sys.stdin in select.select([sys.stdin, signal_reader], [], [], 0 if exited_pid else None)[0]:
+            os.kill(pid, signal.SIGKILL)  # Usually the only descendant, which saves a scan of /proc.
+            os.waitpid(pid, 0)
             return None
         with contextlib.suppress(BlockingIOError):
             os.read(signal_reader, select.PIPE_BUF)
@@ -105,8 +113,3 @@ def _list_child_groups() -> set[int]:
             if parent == os.getpid():
                 groups.add(group)
     return groups - {os.getpgrp()}  # A new child is in this group until its `setsid`.
-
-
-if __name__ == "__main__":
-    with contextlib.suppress(ConnectionError):
-        supervise_program(sys.argv[1], int(sys.argv[2]))

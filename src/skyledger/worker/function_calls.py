@@ -1,0 +1,136 @@
+"""Calls a stage's function in this process, in each of its five forms."""
+
+import asyncio
+import time
+import traceback
+from collections.abc import Callable, Mapping
+from contextlib import aclosing
+from typing import Any
+
+import pyarrow as pa
+
+from skyledger.pipeline import ExcludeJob, PatchBatch
+from skyledger.pipeline.loader import FunctionStage
+from skyledger.plan.arrays import IntArray
+from skyledger.worker.calls import Call, ResultsCallback, SlotCall, StageJobs
+from skyledger.worker.failures import OutputError
+from skyledger.worker.results import Results, parse_batch_result
+
+# A slot runs a `function` on consecutive jobs for this long, so that short jobs share the cost of one call.
+TIME_SLICE_S = 0.05
+
+_MUTABLE_BUFFERS = (bytearray, memoryview, pa.Buffer)
+
+
+class _FunctionCall(Call):
+    def __init__(self, group: StageJobs, on_results: ResultsCallback) -> None:
+        super().__init__(group, on_results)
+        assert isinstance(group.stage, FunctionStage)
+        self._stage = group.stage
+
+    def _call_batch(self) -> Any:
+        return self._stage.function(self.group.batch.select_jobs(self.group.indexes))
+
+    def _convert_jobs(self, returned: list[Any]) -> Results:
+        return self._converter.convert_job_results(self.group.indexes[: len(returned)], returned)
+
+    def _convert_batch(self, returned: object) -> Results:
+        return self._converter.convert_whole_batch(self.group.indexes, returned)
+
+
+class BlockingCall(_FunctionCall):
+    """Calls a `def` function. Only a child process does."""
+
+    def run(self) -> list[IntArray]:
+        """Return as `SlotCall.run`."""
+        try:
+            is_batch = self._stage.config.is_batch
+            self._emit_prefix(self._convert_batch(self._call_batch()) if is_batch else self._call_jobs())
+        except BaseException as error:
+            traceback.print_exc()
+            return self._isolate_error(error)
+        return self.list_pending_jobs()
+
+    def _call_jobs(self) -> Results:
+        function, batch = self._stage.function, self.group.batch
+        deadline = time.monotonic() + TIME_SLICE_S
+        returned = []
+        for index in self.group.indexes.tolist():
+            try:
+                returned.append(_copy_outputs(function(batch[index])))
+            except ExcludeJob as exclusion:
+                returned.append(exclusion)
+            except BaseException as error:
+                traceback.print_exc()
+                returned.append(error)
+                break  # The call's log then ends with this job's.
+            if time.monotonic() >= deadline:
+                break
+        return self._convert_jobs(returned)
+
+
+class AsyncCall(_FunctionCall, SlotCall):
+    """Calls an `async def` function on the running event loop."""
+
+    async def run(self) -> list[IntArray]:
+        try:
+            if self.group.is_generator:
+                await self._run_generator()
+            elif self._stage.config.is_batch:
+                self._emit_prefix(await self._run_conversion(self._convert_batch, await self._call_batch()))
+            else:
+                self._emit_prefix(await self._await_jobs())
+        except BaseException as error:
+            _reraise_interruption(error)
+            return self._isolate_error(error)
+        return self.list_pending_jobs()
+
+    async def _await_jobs(self) -> Results:
+        function, batch = self._stage.function, self.group.batch
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + TIME_SLICE_S
+        returned = []
+        for index in self.group.indexes.tolist():
+            try:
+                returned.append(_copy_outputs(await function(batch[index])))
+            except BaseException as error:
+                _reraise_interruption(error)
+                returned.append(error)
+            if loop.time() >= deadline:
+                break
+        return await self._run_conversion(self._convert_jobs, returned)
+
+    async def _run_generator(self) -> None:
+        async with aclosing(self._call_batch()) as generator:
+            async for returned in generator:
+                result, rows = parse_batch_result(returned, self._is_pending)
+                if len(rows):
+                    convert = self._converter.convert_batch_result
+                    results = await self._run_conversion(convert, self.group.indexes[rows], result)
+                    self._emit_results(rows, results)
+        if self._is_pending.any():
+            raise OutputError("the batch function ended without yielding a result for this job")
+
+    async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
+        # Encoding catalogs as Parquet takes too long for the event loop.
+        if isinstance(self.group.batch, PatchBatch):
+            return await asyncio.to_thread(convert, *arguments)
+        return convert(*arguments)
+
+
+def _copy_outputs(outputs: object) -> object:
+    """Outputs are converted after the time slice, so a later job could overwrite a reused dict or buffer."""
+    if not isinstance(outputs, Mapping):
+        return outputs
+    return {
+        name: bytes(value) if type(value) in _MUTABLE_BUFFERS else value for name, value in outputs.items()
+    }
+
+
+def _reraise_interruption(error: BaseException) -> None:
+    """Let the worker's own cancellation through. Anything else, even `SystemExit`, only fails the job."""
+    if isinstance(error, KeyboardInterrupt | GeneratorExit):
+        raise error
+    task = asyncio.current_task()
+    if isinstance(error, asyncio.CancelledError) and task is not None and task.cancelling():
+        raise error

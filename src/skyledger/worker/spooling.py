@@ -1,0 +1,74 @@
+"""Holds a lease's inputs in sparse files, where only the values that jobs currently need take space."""
+
+import ctypes
+import os
+import tempfile
+from collections.abc import Sequence
+
+import numpy as np
+
+from skyledger.formats.manifest import OutputColumns
+from skyledger.pipeline.inputs import InputColumn, Spool
+from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.protocol.files import FileRef
+from skyledger.store.client import StoreClient
+from skyledger.worker.fetching import fetch_values
+
+SPOOL_PREFIX = "skyledger-inputs-"
+_PUNCH_HOLE_MODE = 0x03  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+_LIBC = ctypes.CDLL(None)
+
+
+class SpoolWriter:
+    """Fills the file of `column`, which has one output of every image. The constructor blocks."""
+
+    def __init__(
+        self, packs: Sequence[FileRef], locations: OutputColumns, *, is_in_memory: bool, stays_mapped: bool
+    ) -> None:
+        self._packs = packs
+        self._locations = locations
+        # Values are in storage order, so that a range of a pack is one write.
+        pack_starts = np.cumsum([0, *(pack.size for pack in packs)])
+        self._images = (pack_starts[locations.pack_index] + locations.offset).argsort()
+        self._offsets = np.append(0, locations.size[self._images].cumsum())
+        self._value_indexes = np.empty_like(self._images)
+        self._value_indexes[self._images] = np.arange(len(self._images))
+        self._is_present = np.zeros(len(self._images), np.bool_)  # By value index.
+        with (
+            open(os.memfd_create(SPOOL_PREFIX), "r+b")
+            if is_in_memory
+            else tempfile.TemporaryFile(prefix=SPOOL_PREFIX)
+        ) as file:
+            file.truncate(max(1, self._offsets.item(-1)))  # An empty file cannot be mapped.
+            self._spool = Spool(file.fileno(), stays_mapped)
+        self.column = InputColumn(self._spool, self._offsets, self._value_indexes)
+
+    async def fetch_images(self, stores: StoreClient, is_needed: BoolArray) -> None:
+        """Raises `UnreadableInputError`, or `OSError` if the temporary directory is full."""
+        is_missing = is_needed[self._images] & ~self._is_present
+        self._is_present |= is_missing  # After an error, these values take space too.
+        await fetch_values(stores, self._packs, self._locations, self._images[is_missing], self._write_values)
+
+    def evict_images(self, is_needed: BoolArray) -> None:
+        """Blocks. A filesystem without hole punching frees the space only when the file is closed."""
+        is_unused = ~is_needed[self._images]
+        for start, stop in np.flatnonzero(np.diff(is_unused, prepend=False, append=False)).reshape(-1, 2):
+            if self._is_present[start:stop].any():
+                self._is_present[start:stop] = False
+                offset, end = self._offsets.item(start), self._offsets.item(stop)
+                _LIBC.fallocate(
+                    self._spool.descriptor,
+                    _PUNCH_HOLE_MODE,
+                    ctypes.c_int64(offset),
+                    ctypes.c_int64(end - offset),
+                )
+
+    def _write_values(self, images: IntArray, skipped_bytes: int, data: memoryview) -> None:
+        indexes = self._value_indexes[images]
+        is_adjacent = self._offsets[indexes[1:]] == self._offsets[indexes[:-1] + 1]
+        starts = self._offsets[indexes[np.append(True, ~is_adjacent)]] + skipped_bytes
+        stops = self._offsets[indexes[np.append(~is_adjacent, True)] + 1]
+        for offset, stop in zip(starts.tolist(), stops.tolist(), strict=True):
+            while offset < stop and data:
+                byte_count = os.pwrite(self._spool.descriptor, data[: stop - offset], offset)
+                offset, data = offset + byte_count, data[byte_count:]

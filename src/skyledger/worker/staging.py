@@ -1,0 +1,161 @@
+"""Fetches each patch job's inputs shortly before it starts, and frees them when no staged job reads them.
+
+A job is *staged* from the start of its fetch until it finishes. The slots limit the staged jobs, so the space
+for inputs does not depend on the size of a lease. Consecutive jobs keep the inputs that they share.
+"""
+
+import asyncio
+import bisect
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from skyledger.formats.manifest import OutputLocations
+from skyledger.pipeline.inputs import InputColumn
+from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.store.client import StoreClient
+from skyledger.worker.fetching import UnreadableInputError
+from skyledger.worker.leases import LeaseState
+from skyledger.worker.spooling import SpoolWriter
+
+MAX_MEMORY_BYTES = 1 << 30  # Of the leases whose inputs are in memory. Further leases use TMPDIR.
+PREFETCH_SLOT_SHARE = 0.25  # Jobs that are staged beyond the slots.
+PREFETCH_BYTES = 128 << 20  # In memory, this much may be fetched ahead, so that small jobs share reads.
+MAX_STEP_BYTES = 256 << 20  # The jobs of one step wait for each other's inputs.
+# A lease of values this small is fetched whole: their locations take about as much memory, and evicting one
+# would free no page.
+TINY_VALUE_BYTES = 512
+MAX_CONCURRENT_FETCHES = 4
+
+FetchError = UnreadableInputError | OSError
+
+
+class LeaseInputs(NamedTuple):
+    locations: OutputLocations  # One row for each image that the lease reads.
+    job_images: list[IntArray]  # The rows that each job reads.
+    columns: dict[str, InputColumn]  # Those that the lease's batch reads from. `InputStager` adds them.
+
+
+@dataclass(slots=True, eq=False)
+class _Staging:
+    lease: LeaseState
+    inputs: LeaseInputs
+    image_bytes: IntArray
+    on_ready: Callable[[int], None]
+    on_error: Callable[[FetchError], None]
+    writers: list[SpoolWriter] = field(default_factory=list)
+    job_count: int = 0  # Staged, or finished and not yet evicted.
+    is_fetching: bool = False
+
+    def evict_other_jobs(self, indexes: IntArray) -> BoolArray:
+        """Blocks. Return whether each image is read by one of the jobs at `indexes`."""
+        is_needed = np.zeros(len(self.image_bytes), np.bool_)
+        for index in indexes.tolist():
+            is_needed[self.inputs.job_images[index]] = True
+        for writer in self.writers:
+            writer.evict_images(is_needed)
+        return is_needed
+
+
+class InputStager:
+    def __init__(self, stores: StoreClient, slot_count: int) -> None:
+        self._stores = stores
+        self._job_limit = slot_count + math.ceil(PREFETCH_SLOT_SHARE * slot_count)
+        self._memory_bytes = 0
+        self._stagings: list[_Staging] = []  # Of the leases that are staged in steps, by priority.
+        self._fetch_limit = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
+
+    async def stage_lease(
+        self,
+        lease: LeaseState,
+        inputs: LeaseInputs,
+        on_ready: Callable[[int], None],
+        on_error: Callable[[FetchError], None],
+    ) -> None:
+        """Call `on_ready` with the number of jobs that can start, as it grows. Runs until it is cancelled.
+
+        `on_error` must give back the jobs that are not ready. Raises `OSError` if no file can be created.
+        """
+        image_bytes = np.sum([output.size for output in inputs.locations.outputs.values()], axis=0)
+        staging, byte_count = _Staging(lease, inputs, image_bytes, on_ready, on_error), int(image_bytes.sum())
+        is_in_memory = self._memory_bytes + byte_count <= MAX_MEMORY_BYTES
+        is_tiny = byte_count <= TINY_VALUE_BYTES * len(image_bytes)
+        is_whole = is_tiny or (is_in_memory and self._memory_bytes + byte_count <= PREFETCH_BYTES)
+        self._memory_bytes += byte_count * is_in_memory
+        try:
+            for name, output in inputs.locations.outputs.items():
+                writer = await asyncio.to_thread(
+                    SpoolWriter,
+                    inputs.locations.packs,
+                    output,
+                    is_in_memory=is_in_memory,
+                    stays_mapped=is_whole and is_in_memory,
+                )
+                staging.writers.append(writer)
+                inputs.columns[name] = writer.column
+            if is_whole:
+                await self._fetch_images(staging, np.ones(len(image_bytes), np.bool_))
+                on_ready(len(lease.jobs))
+                await asyncio.Future()
+            await self._stage_in_steps(staging, PREFETCH_BYTES * is_in_memory)
+        finally:
+            try:
+                # A child process or a traceback may keep the files open.
+                await asyncio.to_thread(staging.evict_other_jobs, np.arange(0))
+            finally:
+                self._memory_bytes -= byte_count * is_in_memory
+                self._stagings = [item for item in self._stagings if item is not staging]
+                self._wake_next_lease()
+
+    async def _stage_in_steps(self, staging: _Staging, prefetch_bytes: int) -> None:
+        lease = staging.lease
+        job_bytes = (staging.image_bytes[images].sum() for images in staging.inputs.job_images)
+        offsets = np.append(0, np.cumsum(await asyncio.to_thread(list, job_bytes)))
+        job_limit = self._job_limit + prefetch_bytes // max(1, int(np.diff(offsets).max()))
+        bisect.insort(self._stagings, staging, key=lambda item: not item.lease.grant.is_urgent)
+        while True:
+            lease.has_changed.clear()
+            staged, start = lease.list_active_jobs(), lease.ready_count
+            stop = start
+            if is_next := self._find_next_lease() is staging:
+                other_count = sum(item.job_count for item in self._stagings) - staging.job_count
+                step_stop = max(start + 1, int(offsets.searchsorted(offsets[start] + MAX_STEP_BYTES)) - 1)
+                stop = min(step_stop, start + max(0, job_limit - other_count - len(staged)))
+            if stop > start or len(staged) < staging.job_count:
+                await self._run_step(staging, np.append(staged, np.arange(start, stop)), stop - start)
+                staging.on_ready(stop)
+            else:
+                if not is_next:
+                    self._wake_next_lease()
+                await lease.has_changed.wait()
+
+    async def _run_step(self, staging: _Staging, indexes: IntArray, new_job_count: int) -> None:
+        """Make the jobs at `indexes` the staged ones."""
+        staging.job_count = max(staging.job_count, len(indexes))
+        is_needed = await asyncio.to_thread(staging.evict_other_jobs, indexes)
+        staging.job_count, staging.is_fetching = len(indexes), new_job_count > 0
+        self._wake_next_lease()
+        if staging.is_fetching:
+            await self._fetch_images(staging, is_needed)
+            staging.is_fetching = False
+
+    async def _fetch_images(self, staging: _Staging, is_needed: BoolArray) -> None:
+        try:
+            async with self._fetch_limit:
+                for writer in staging.writers:
+                    await writer.fetch_images(self._stores, is_needed)
+        except (UnreadableInputError, OSError) as error:
+            staging.on_error(error)
+
+    def _find_next_lease(self) -> _Staging | None:
+        for staging in self._stagings:
+            if not staging.is_fetching and staging.lease.ready_count < len(staging.lease.jobs):
+                return staging
+        return None
+
+    def _wake_next_lease(self) -> None:
+        if staging := self._find_next_lease():
+            staging.lease.has_changed.set()

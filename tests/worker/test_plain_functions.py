@@ -1,0 +1,105 @@
+"""Plain functions run in reusable child processes."""
+
+import asyncio
+import os
+import signal
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from skyledger.worker.processes import functions
+from tests.worker.site import IMAGE_BLOCK, wait_until
+
+SOURCE = """
+import ctypes, os, random, sys, time
+import numpy as np
+
+generator, leaked = np.random.default_rng(), []
+
+def record(*values):
+    with open("records", "a") as file:
+        print(os.getpid(), *values, file=file)
+
+def wait_for_records(count):
+    while len(open("records").readlines()) < count:
+        time.sleep(0.01)
+
+def image(job):
+    {statement}
+    return {{"image": b"", "mask": b""}}
+
+def patch(job): ...
+"""
+
+
+@pytest.fixture
+def install_statement(install_pipeline, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("records").touch()
+    return lambda statement: install_pipeline(SOURCE.format(statement=statement))
+
+
+def read_records():
+    return [line.split() for line in Path("records").read_text().splitlines()]
+
+
+def run_jobs(site, job_count, slot_count):
+    async def run_lease():
+        async with site.start_worker(slot_count):
+            site.grant_lease(IMAGE_BLOCK, range(job_count))
+            await site.wait_until_idle()
+
+    uvloop.run(run_lease())
+    assert site.list_done_jobs() == list(range(job_count))
+
+
+def test_each_slot_reuses_one_process_with_its_own_random_state(install_statement, capsys):
+    statement = (
+        "record(random.random(), np.random.random(), generator.random()); wait_for_records(3); print('done')"
+    )
+    run_jobs(install_statement(statement), 100, 3)
+    pids, *draws = map(set, zip(*read_records(), strict=True))
+    assert len(pids) == 3 and str(os.getpid()) not in pids
+    assert list(map(len, draws)) == [100] * 3
+    assert not any(Path("/proc", pid).exists() for pid in pids)
+    assert capsys.readouterr().err.count("done") == 100
+
+
+def test_process_that_leaks_is_replaced(install_statement, monkeypatch):
+    monkeypatch.setattr(functions, "MAX_LEAKED_BYTES", 0)
+    run_jobs(
+        install_statement("leaked.append(b'x' * 50_000_000); record(len(leaked)); time.sleep(0.05)"), 8, 1
+    )
+    assert 2 < max(int(leak_count) for _, leak_count in read_records()) < 7
+
+
+def test_job_that_holds_the_interpreter_lock_can_be_cancelled(install_statement):
+    async def run_leases():
+        async with site.start_worker(1):
+            lease_id = site.grant_lease(IMAGE_BLOCK, [0, 1])
+            await wait_until(read_records)
+            site.cancel_lease(lease_id)
+            site.grant_lease(IMAGE_BLOCK, [9], attempt=2)
+            await wait_until(lambda: site.completions and not Path("/proc", read_records()[0][0]).exists())
+
+    site = install_statement("record(); ctypes.PyDLL(None).sleep(300 * (job.attempt == 1))")
+    uvloop.run(run_leases())
+    assert site.list_done_jobs() == [9] and not site.failures
+
+
+def test_running_job_finishes_when_every_process_gets_sigterm(install_statement):
+    async def drain_worker():
+        drain = asyncio.Event()
+        async with site.start_worker(1, drain) as worker:
+            site.grant_lease(IMAGE_BLOCK, [0, 1])
+            await wait_until(read_records)
+            drain.set()
+            for pid in read_records()[0]:
+                os.kill(int(pid), signal.SIGTERM)
+            Path("records").write_text("\n\n")
+            await worker
+
+    site = install_statement("record(os.getppid()); wait_for_records(2)")
+    uvloop.run(drain_worker())
+    assert site.list_done_jobs() == [0] and not site.failures
