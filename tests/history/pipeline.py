@@ -2,7 +2,10 @@
 
 import asyncio
 import hashlib
+import os
 import random
+import signal
+from pathlib import Path
 
 import pyarrow as pa
 
@@ -12,6 +15,7 @@ from tests.history.checker.release import INPUT_COLUMNS
 FAILURE_RATE = 0.002
 EXCLUSION_RATE = 0.001
 IMAGE_BYTES = 512
+IMAGE_CRASH_PERIOD, PATCH_CRASH_PERIOD = 10_000, 200  # About two jobs of each stage.
 FAILING_MAX_ATTEMPTS = 3  # The `max_attempts` of a campaign with the parameter `failing_job_period`.
 PERMANENT_CAUSE = "permanent failure"
 CATALOG_SCHEMA = pa.schema(
@@ -23,6 +27,14 @@ CATALOG_SCHEMA = pa.schema(
 )
 
 
+def crash_process(job: skyledger.ImageJob | skyledger.PatchJob, label: str, period: int) -> None:
+    """With the parameter `crash_log`, the first attempt of one job in `period` kills its process."""
+    if "crash_log" in job.parameters and job.attempt == 1 and not random.Random(label).randrange(period):
+        with Path(job.parameters["crash_log"]).open("a") as file:
+            print(label, file=file)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
 async def calibrate_image(job: skyledger.ImageJob) -> dict[str, bytes]:
     if period := job.parameters.get("failing_job_period"):
         remainder = random.Random(f"{job.exposure_id} {job.detector}").randrange(period)
@@ -31,6 +43,7 @@ async def calibrate_image(job: skyledger.ImageJob) -> dict[str, bytes]:
         if remainder == 1 and job.attempt <= FAILING_MAX_ATTEMPTS:
             raise RuntimeError("failure until a retry")
     await asyncio.sleep(job.parameters["image_seconds"] * random.uniform(0.5, 1.5))
+    crash_process(job, f"image-{job.exposure_id}-{job.detector}", IMAGE_CRASH_PERIOD)
     if random.random() < FAILURE_RATE:
         raise RuntimeError("injected failure")
     if random.random() < EXCLUSION_RATE:
@@ -43,9 +56,14 @@ async def calibrate_image(job: skyledger.ImageJob) -> dict[str, bytes]:
 
 
 def list_inputs(job: skyledger.PatchJob) -> dict[str, bytes | pa.Table]:
+    crash_process(job, f"patch-{job.patch}", PATCH_CRASH_PERIOD)
     rows = [
         (job.ra, job.dec, str(item.exposure_id), item.detector, hashlib.sha256(item.read("image")).digest())
         for item in job.inputs
     ]
     records = [dict(zip(CATALOG_SCHEMA.names, row, strict=True)) for row in rows]
-    return {"coadd": random.randbytes(16), "catalog": pa.Table.from_pylist(records, CATALOG_SCHEMA)}
+    catalog = pa.Table.from_pylist(records, CATALOG_SCHEMA)
+    if job.parameters.get("has_schema_conflicts"):  # The type differs between sites. Every value fits each.
+        count_type = {"lyra": pa.int16(), "westhaven": pa.int32()}.get(job.site, pa.int64())
+        catalog = catalog.append_column("input_count", pa.array([len(rows)] * len(rows), count_type))
+    return {"coadd": random.randbytes(16), "catalog": catalog}

@@ -212,7 +212,7 @@ def _describe_failure(failure: work.Failure) -> dict[str, Any]:
 
 def _describe_completion(completion: work.Completion) -> dict[str, Any]:
     jobs = list(BitMap.deserialize(completion.jobs))
-    return _select_fields(completion, "block", "epoch") | {
+    return _select_fields(completion, "block", "epoch", "catalog_schema_ids") | {
         "inputs_digest": completion.inputs_digest.hex(),
         "jobs": jobs,
         "fingerprints": fingerprint_reported_rows(bytes(completion.rows), jobs),

@@ -103,7 +103,9 @@ async def _record_scenario(
 ) -> None:
     launcher = (*PYTHON_MODULE_COMMAND, "tests.history.worker", str(history_directory))
     options = TestbedOptions(
-        keep_data=True, worker_command=("env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *launcher)
+        keep_data=True,
+        restart_workers="crash_log" in scenario.campaign.pipeline.parameters,
+        worker_command=("env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *launcher),
     )
     campaign, plan = scenario.campaign, build_pinned_plan(scenario.campaign, scenario.directory)
     with contextlib.ExitStack() as after_shutdown:

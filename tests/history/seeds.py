@@ -15,7 +15,7 @@ import typer
 
 from tests.history.run import RunResult, run_checked_scenario
 from tests.history.schedule import draw_scenario
-from tests.history.workload import draw_workload
+from tests.history.workload import CRASH_LOG, draw_workload
 
 
 def run_seed(seed: int, parent_directory: Path, keep: bool) -> RunResult:
@@ -31,6 +31,8 @@ def run_seed(seed: int, parent_directory: Path, keep: bool) -> RunResult:
     if result.errors:
         print("\n  ".join((f"seed {seed} FAILED; see {directory}", *result.errors)), flush=True)
         return result
+    if (crash_log := directory / CRASH_LOG).exists():
+        result.coverage["function_crashes"] = len(crash_log.read_text().splitlines())
     makespan_s = json.loads((directory / "report.json").read_text())["makespan_s"]
     print(f"seed {seed} passed: {result.coverage['faults']} faults, makespan {makespan_s:.0f} s", flush=True)
     if not keep:

@@ -22,6 +22,7 @@ SITES_COLUMN = "sites"
 RESTRICTED_RA_QUANTILES = (0.12, 0.7)
 FAILING_JOB_PERIOD = 1500
 LINK_CAP_MBIT_S = 2.0
+CRASH_LOG = "crashes.log"  # One line for each crash of a function.
 
 
 class Workload(NamedTuple):
@@ -46,6 +47,10 @@ def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scena
         faults = _add_cancellation_fault(scenario, workload.cancel_after_s, random)
     if random.random() < FEATURE_RATE:
         workload = workload._replace(capped_site=random.choice(scenario.sites))
+    if random.random() < FEATURE_RATE:
+        campaign = set_parameters(campaign, has_schema_conflicts=True)
+    if random.random() < FEATURE_RATE:
+        campaign = set_parameters(campaign, crash_log=str(directory.absolute() / CRASH_LOG))
     return replace(scenario, campaign=campaign, faults=faults), workload
 
 

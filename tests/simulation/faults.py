@@ -10,7 +10,10 @@ from random import Random
 from skyledger.config.cluster import Role
 from skyledger.protocol import ledger, sites, store, work
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.disk import SimulatedDisk
 from tests.simulation.hosts import Host
+from tests.simulation.loop import get_current_process
+from tests.simulation.pipeline import JobKey
 from tests.simulation.settings import SITES
 
 logger = logging.getLogger(__name__)
@@ -21,6 +24,8 @@ DURATIONS_S = (0.01, 0.3, 1.0, 2.5, 5.0, 8.0)
 LONG_FAULT_PROBABILITY = 0.04  # Of a seed whose faults outlast the timeouts of proposals and transfers.
 LONG_FAULT_SCALE = 7.0
 TRIGGER_TIMEOUT_S = 2.0
+CRASH_DURATION_SCALE = 3  # A job crashes again only after the leader's timeout for the previous worker.
+MAX_CRASH_COUNT = 4  # Enough for the losses to use one attempt.
 # A fault at the instant of one of these calls hits intervals that a random time almost never does.
 TRIGGER_METHODS = (
     store.PUT_PIECES,
@@ -38,6 +43,7 @@ class DamageBudget:
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.undetected_hosts: list[Host] = []  # Registry nodes that still run on a corrupt disk.
+        self.replaced_hosts: set[Host] = set()  # A replacement's fault swaps their disks until it ends.
         self._cluster = cluster
         self._damaged_hosts: set[Host] = set()
 
@@ -45,6 +51,8 @@ class DamageBudget:
         """Return whether `host` may lose fsynced data now."""
         peers = [peer for peer in self._cluster.list_hosts(host.site, host.role) if peer is not host]
         damaged = [peer for peer in peers if peer in self._damaged_hosts]
+        if host in self.replaced_hosts or self.replaced_hosts.intersection(peers):
+            return False
         if host.role == Role.REGISTRY:
             unrepaired = [peer for peer in damaged if peer in self.undetected_hosts or not peer.is_voter]
             if len(unrepaired) >= len(peers) // 2:
@@ -76,6 +84,7 @@ class FaultInjector:
             self.pause_node: 3,
             self.wipe_disk: 3,
             self.roll_back_disk: 3,
+            self.replace_machine: 2,
             self.corrupt_disk: 3,
             self.fill_disk: 2,
             self.fill_site_disks: 1,
@@ -87,6 +96,7 @@ class FaultInjector:
             self.drop_messages: 1,
             self.add_worker: 1.5,
             self.remove_workers: 1,
+            self.crash_function: 1.5,
         }
 
     async def inject_faults(self, fault_count: int, window_s: float) -> None:
@@ -158,12 +168,42 @@ class FaultInjector:
             await self._restart_hosts([host], Host.wipe_disk, duration_s)
 
     async def roll_back_disk(self, host: Host, duration_s: float) -> None:
-        snapshot = host.disk.copy()
+        snapshot, incarnation = host.disk.copy(), self._cluster.config.get_incarnation(host.name)
+        if host in self._budget.replaced_hosts:
+            return
         await asyncio.sleep(duration_s)
-        if not host.is_destroyed and self._budget.reserve_damage(host):
+        is_same_machine = incarnation == self._cluster.config.get_incarnation(host.name)
+        if is_same_machine and not host.is_destroyed and self._budget.reserve_damage(host):
             self._kill_host(host)
             host.disk.restore(snapshot)
             host.start()
+
+    async def replace_machine(self, host: Host, duration_s: float) -> None:
+        """A blank machine takes the node's name. The old one later boots at its address for a while."""
+        if host.role == Role.WORKER or host.is_destroyed or not self._budget.reserve_damage(host):
+            return
+        incarnations, incarnation = (
+            self._cluster.config.incarnations,
+            self._cluster.config.get_incarnation(host.name),
+        )
+
+        def swap_machine(disk: SimulatedDisk, *, is_replaced: bool) -> SimulatedDisk:
+            host.kill(reboot=True)
+            previous_disk = host.disk.copy()
+            if not host.is_destroyed:
+                host.disk.restore(disk)
+            host.is_replaced_machine = is_replaced
+            incarnations[host.name] = incarnation if is_replaced else incarnation + 1
+            host.start()
+            return previous_disk
+
+        self._budget.replaced_hosts.add(host)
+        old_disk = swap_machine(SimulatedDisk(), is_replaced=False)
+        await asyncio.sleep(duration_s)
+        new_disk = swap_machine(old_disk, is_replaced=True)
+        await asyncio.sleep(duration_s / 2)
+        swap_machine(new_disk, is_replaced=False)
+        self._budget.replaced_hosts.remove(host)
 
     async def corrupt_disk(self, host: Host, duration_s: float) -> None:
         paths = [path for path in host.disk.list_files() if host.disk.read_file(path)]
@@ -230,6 +270,24 @@ class FaultInjector:
         await self._restart_hosts(
             self._cluster.list_hosts(host.site, Role.WORKER), Host.kill, 1.5 * duration_s
         )
+
+    async def crash_function(self, _host: Host, duration_s: float) -> None:
+        """The next job that starts ends each worker that runs it. A supervisor restarts the worker."""
+        behavior, crashing_jobs = self._cluster.pipeline, []
+        crashed_hosts = asyncio.Queue[Host]()
+
+        def crash_worker(key: JobKey) -> None:
+            crashing_jobs.append(key)
+            if key == crashing_jobs[0]:
+                crashed_hosts.put_nowait(self._cluster.hosts[get_current_process().name])
+
+        behavior.crash_hooks.append(crash_worker)
+        async with asyncio.TaskGroup() as restarts:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(CRASH_DURATION_SCALE * duration_s):
+                    for _ in range(MAX_CRASH_COUNT):
+                        restarts.create_task(self._restart_hosts([await crashed_hosts.get()], Host.kill, 0.2))
+            behavior.crash_hooks.remove(crash_worker)
 
     async def _restart_hosts(
         self, hosts: Sequence[Host], stop: Callable[[Host], None], delay_s: float

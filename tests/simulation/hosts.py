@@ -11,6 +11,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Identity
 from skyledger.node.registry import LEDGER_GROUP, RegistryNode, initialize_registry, run_registry
 from skyledger.node.store import run_store
+from skyledger.system.errors import find_first_error
 from skyledger.worker.service import run_worker
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.invariants.files import get_site
@@ -31,6 +32,7 @@ class Host:
         self.boot_count = 0
         self.is_destroyed = False
         self.disk_hang_count = 0
+        self.is_replaced_machine = False  # The machine that a replacement has shut out is at the address.
         self._fabric = fabric
         self._random = random
 
@@ -80,8 +82,12 @@ class Host:
         raise NotImplementedError
 
     def _report_exit(self, process: SimulatedProcess, task: asyncio.Task) -> None:
-        if not process.is_killed:
-            error = None if task.cancelled() else task.exception()
+        if process.is_killed:
+            return
+        error = None if task.cancelled() else task.exception()
+        if self.is_replaced_machine and "was replaced by incarnation" in str(find_first_error(error)):
+            self.kill()
+        else:
             task.get_loop().call_exception_handler({"message": f"{self.name} exited", "exception": error})
 
 

@@ -39,13 +39,15 @@ class PipelineBehavior:
     failing_jobs: dict[JobKey, str] = field(default_factory=dict)  # Every attempt raises the message.
     first_start_delays_s: dict[JobKey, float] = field(default_factory=dict)
     on_start: Callable[[JobKey], None] = lambda key: None
+    crash_hooks: list[Callable[[JobKey], None]] = field(default_factory=list)  # Each may kill the worker.
     build_columns: Callable[[PatchJob], dict[str, object]] = lambda job: {}  # Added to each catalog.
     start_counts: Counter[JobKey] = field(default_factory=Counter)
 
     async def run_attempt(self, key: JobKey, attempt: int) -> bytes:
         """Return 16 bytes that differ between attempts, unless `is_deterministic`."""
         self.start_counts[key] += 1
-        self.on_start(key)
+        for hook in (self.on_start, *self.crash_hooks):
+            hook(key)
         slowdown = 12 if self.random.random() < self.straggler_rate else self.random.uniform(0.8, 1.2)
         await asyncio.sleep(self.job_seconds * slowdown + self.first_start_delays_s.pop(key, 0.0))
         if key in self.failing_jobs:
@@ -60,6 +62,12 @@ class PipelineBehavior:
 
 
 behavior = PipelineBehavior(Random(0))  # Replaced for each simulation.
+
+
+def build_conflicting_columns(job: PatchJob) -> dict[str, object]:
+    """The type differs between sites, and inside some blocks. Every value fits every type."""
+    types = (pa.int16(), pa.int32(), pa.int64())
+    return {"visit_count": pa.array([1], types[(ord(job.site[0]) + (job.patch % 5 == 0)) % len(types)])}
 
 
 async def calibrate_image(job: ImageJob) -> dict[str, bytes]:

@@ -11,6 +11,7 @@ from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.invariants.violations import check_rule
 from tests.simulation.operations import RandomOperator
+from tests.simulation.pipeline import build_conflicting_columns
 from tests.simulation.settings import SITES, Settings
 
 PLAN_COUNT = 8
@@ -19,6 +20,7 @@ PUBLICATION_WINDOW_S = 1.2
 # By `seed % 16`: the seeds in which operators act during the faults, with two variants.
 OPERATED_SEEDS = (11, 13, 14, 15)
 CANCELLING_SEED, RESTRICTED_SEED = 13, 14
+SCHEMA_CONFLICT_SEEDS = (2, 5, 7, 15)
 
 
 class Profile(enum.Enum):
@@ -59,6 +61,7 @@ def draw_settings(seed: int) -> Settings:
             "exclusion_rate": random.choice((0.0, 0.05, 0.2)),
             "straggler_rate": random.choice((0.0, 0.05)),
             "is_deterministic": random.random() < 0.15,
+            **({"build_columns": build_conflicting_columns} if seed % 16 in SCHEMA_CONFLICT_SEEDS else {}),
         },
     )
 
@@ -73,6 +76,8 @@ def run_seed(seed: int) -> SimulatedCluster:
 
 async def _run_campaign(cluster: SimulatedCluster) -> None:
     random = Random(f"faults-{cluster.settings.seed}")
+    if cluster.settings.seed % 16 in SCHEMA_CONFLICT_SEEDS:
+        cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)
     run_faults = {
         Profile.TRANSIENT: _run_transient_faults,
         Profile.PERMANENT: _run_permanent_faults,

@@ -24,6 +24,7 @@ class Action(enum.StrEnum):
     DESTROY_SITE = "destroy_site"
     KILL = "kill"
     PAUSE = "pause"
+    REPLACE_NODE = "replace_node"
     WIPE_DISK = "wipe_disk"
     ROLLBACK_DISK = "rollback_disk"
     CORRUPT_DISK = "corrupt_disk"
@@ -58,6 +59,7 @@ _ACTION_KEYS = {
     Action.DESTROY_SITE: _ActionKeys((), ()),
     Action.KILL: _ActionKeys(("role",), ("duration_s", "count", "reboot")),
     Action.PAUSE: _NODE_KEYS,
+    Action.REPLACE_NODE: _NODE_KEYS,
     Action.WIPE_DISK: _NODE_KEYS,
     Action.ROLLBACK_DISK: _NODE_KEYS,
     Action.CORRUPT_DISK: _NODE_KEYS,
@@ -106,8 +108,8 @@ class Fault(Section, frozen=True):
                 raise ValueError(f'action = "{self.action}" does not accept the key {key}')
         if self.duration_s is not None and self.until_done_jobs is not None:
             raise ValueError("set at most one of duration_s and until_done_jobs")
-        if self.action == Action.HANG_DISK and self.role == FaultRole.WORKER:
-            raise ValueError('action = "hang_disk" needs a data directory, which role = "worker" lacks')
+        if self.action in (Action.HANG_DISK, Action.REPLACE_NODE) and self.role == FaultRole.WORKER:
+            raise ValueError(f'action = "{self.action}" needs a data directory, which role = "worker" lacks')
         if self.peer == self.site:
             raise ValueError(f"peer = {self.peer!r} must differ from site")
 

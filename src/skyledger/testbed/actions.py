@@ -5,6 +5,7 @@ from pathlib import Path
 from random import Random
 
 from skyledger.config.scenario import Action, Fault
+from skyledger.deploy.replacement import write_replacement
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.disks import remove_path
 from skyledger.testbed.emulator.messages import Conditions
@@ -17,6 +18,7 @@ _NODE_EFFECTS = {
     Action.KILL_SITE: Effect.DOWN,
     Action.DESTROY_SITE: Effect.DOWN,
     Action.KILL: Effect.DOWN,
+    Action.REPLACE_NODE: Effect.DOWN,
     Action.WIPE_DISK: Effect.DOWN,
     Action.ROLLBACK_DISK: Effect.DOWN,
     Action.PAUSE: Effect.PAUSED,
@@ -73,14 +75,22 @@ class FaultAction:
 
     async def _modify_disk(self, node: LocalNode) -> None:
         action = self._fault.action
-        if self._fault.reboot or action in (Action.KILL_SITE, Action.DESTROY_SITE):
+        if self._fault.reboot or action in (Action.KILL_SITE, Action.DESTROY_SITE, Action.REPLACE_NODE):
             node.delete_runtime_directory()
-        if action in (Action.WIPE_DISK, Action.DESTROY_SITE):
+        if action == Action.REPLACE_NODE:
+            self._raise_incarnation(node.name)
+        if action in (Action.WIPE_DISK, Action.DESTROY_SITE, Action.REPLACE_NODE):
             await node.replace_disk(None, self._old_disks_directory / node.name)
         elif action == Action.ROLLBACK_DISK:
             await node.replace_disk(self._get_copy_directory(node), self._old_disks_directory / node.name)
         elif action == Action.CORRUPT_DISK:
             await node.corrupt_disk(Random(f"{self._index}-{node.name}"))
+
+    def _raise_incarnation(self, name: str) -> None:
+        cluster = self._testbed.cluster
+        node, incarnation = cluster.nodes[name], cluster.get_incarnation(name) + 1
+        cluster.incarnations[name] = incarnation
+        write_replacement(self._testbed.paths.cluster_file, node, node.address, incarnation)
 
     def _get_copy_directory(self, node: LocalNode) -> Path:
         return self._scratch_directory / node.name

@@ -13,7 +13,7 @@ NODE_RECOVERY_S = 10.0  # From the end of a node's fault until the node counts a
 REVOCATION_DELAY_S = 20.0  # From the end of a fault until an observer has seen the resulting revocation.
 MIN_STALL_S = 25.0
 SITE_ACTIONS = ("isolate_site", "kill_site", "destroy_site")
-DATA_LOSS_ACTIONS = ("wipe_disk", "rollback_disk", "corrupt_disk")
+DATA_LOSS_ACTIONS = ("replace_node", "wipe_disk", "rollback_disk", "corrupt_disk")
 
 
 def check_acknowledged_results(history: History, release: Release) -> Iterator[str]:
@@ -35,6 +35,8 @@ def check_revocation_causes(history: History, release: Release) -> Iterator[str]
     started = {completion.assignment for completion in history.completions if completion.is_acknowledged}
     for index, event in enumerate(release.reassignments):
         voided = sorted(started.intersection(list_revoked_assignments(event)))
+        if event["reason"] == "schema":
+            voided = sorted(set(voided) - find_schema_conflicts(history))
         if voided and not any(
             _has_cause(history, event["reason"], event["previous_owner"], observation)
             for observation in _find_first_observations(history, index)
@@ -43,6 +45,17 @@ def check_revocation_causes(history: History, release: Release) -> Iterator[str]
                 f"reassignment {index} ({event['reason']}) voided done jobs of {len(voided)} blocks, "
                 f"such as {voided[0]}, without a cause in the fault record"
             )
+
+
+def find_schema_conflicts(history: History) -> set[Assignment]:
+    """Return the assignments for which a worker reported leaves of another schema than the release's."""
+    last_completions = {
+        item.assignment.block: item
+        for item in sorted(history.completions, key=lambda item: item.assignment.epoch)
+        if item.is_acknowledged and item.schema_ids
+    }
+    final_ids = {schema_id for item in last_completions.values() for schema_id in item.schema_ids}
+    return {item.assignment for item in history.completions if not final_ids.issuperset(item.schema_ids)}
 
 
 def list_revoked_assignments(event: dict[str, Any]) -> list[Assignment]:

@@ -41,6 +41,7 @@ class Completion:
     inputs_digest: str
     fingerprints: dict[int, str]  # By job.
     verdict: dict[str, Any] | None
+    schema_ids: list[int]  # Of its catalog leaves.
 
     @property
     def is_acknowledged(self) -> bool:
@@ -142,6 +143,7 @@ def _list_completions(call: Call) -> list[Completion]:
             item["inputs_digest"],
             dict(zip(item["jobs"], item["fingerprints"], strict=True)),
             verdict,
+            item.get("catalog_schema_ids", []),
         )
         for item, verdict in zip(items, verdicts, strict=True)
     ]

@@ -104,6 +104,8 @@ def measure_coverage(history: History, release: Release) -> dict[str, int]:
         "voided_jobs": sum(
             len(item.select_possible_winners()) for item in acknowledged if item.assignment in revoked
         ),
+        "schema_conflicts": len(durability.find_schema_conflicts(history)),
+        "schema_revocations": sum(event["reason"] == "schema" for event in release.reassignments),
         "isolated_jobs": isolation.count_isolated_jobs(history),
         "unanswered_reports": sum(item.verdict is None for item in history.completions),
         "consumed_images": sum(map(len, release.consumed_images.values())),
@@ -115,6 +117,7 @@ def measure_coverage(history: History, release: Release) -> dict[str, int]:
         ),
         "exports": sum(bool(event.data["release"]) for event in history.exports),
         "faults": len(history.faults),
+        **Counter(f"{fault.action}_faults" for fault in history.faults),
         **_measure_command_coverage(history, release),
         **_measure_workload_coverage(history, release),
     }
