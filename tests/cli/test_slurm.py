@@ -9,6 +9,8 @@ from skyledger.deploy.processes import SKYLEDGER_COMMAND
 from tests.deploy.polling import wait_until
 from tests.deploy.slurm import find_skip_reason, start_slurm
 
+USER_DEFAULTS = ("SQUEUE_PARTITION=other", "SCANCEL_PARTITION=other", "SBATCH_ARRAY_INX=1-3")
+
 
 @pytest.fixture
 def run_with_slurm():
@@ -27,7 +29,9 @@ def test_pilots_start_drain_and_are_replaced(run_with_slurm, run_command, cluste
 
     def run_pilots(*options):
         arguments = ["pilots", "slurm", "--json", "--site=lyra", f"--cluster={cluster_path}", *options]
-        return json.loads(run_with_slurm(*SKYLEDGER_COMMAND, *arguments).splitlines()[-1])
+        return json.loads(
+            run_with_slurm("env", *USER_DEFAULTS, *SKYLEDGER_COMMAND, *arguments).splitlines()[-1]
+        )
 
     def start_pilot():
         [job_id] = run_pilots("--count=1", "--once", "--", "--partition=main")["pending"]
@@ -45,6 +49,8 @@ def test_pilots_start_drain_and_are_replaced(run_with_slurm, run_command, cluste
     assert start_pilot() != job_id
     assert run_pilots("--count=0", "--interval=0.2")["draining"] == []
     assert list_states() == ["COMPLETED"] * 2
+    held_ids = run_pilots("--count=1", "--once", "--", "--hold")["pending"]
+    assert run_pilots("--count=1", "--once")["pending_reasons"] == {"JobHeldUser": held_ids}
 
 
 def test_drain_time_must_fit_in_the_time_limit(run_command, cluster_path):

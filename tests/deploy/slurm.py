@@ -29,7 +29,7 @@ SchedulerParameters=batch_sched_delay=0
 SlurmdParameters=config_overrides
 MailProg=/bin/true
 NodeName={host} NodeAddr=127.0.0.1 CPUs=64
-PartitionName=main Nodes=ALL Default=YES State=UP
+PartitionName=main Nodes=ALL Default=YES Hidden=YES State=UP
 """
 
 

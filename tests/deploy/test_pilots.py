@@ -64,6 +64,15 @@ def test_failing_pilots_are_submitted_singly_with_backoff_until_one_is_stable(qu
     assert len(pool.reconcile_queue(290).pending) == 2
 
 
+def test_pilots_that_squeue_omits_are_not_submitted_again(queue):
+    queue.list_pilots = list
+    pool = PilotPool(queue, 2, drain_s=600)
+    statuses = [pool.reconcile_queue(30 * poll) for poll in range(8)]
+    assert len(queue.pilots) == 2
+    assert statuses[-1].pending_reasons == {"not listed by squeue": [0, 1]}
+    assert pool.reconcile_queue(3600).pending == [2, 3]
+
+
 @pytest.mark.parametrize(
     ("text", "expected"),
     [("0:07", 7), ("2:00:01", 7201), ("1-01:00:00", 90_000), ("INVALID", 0), ("UNLIMITED", math.inf)],

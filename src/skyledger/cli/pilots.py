@@ -108,6 +108,8 @@ def _print_status(status: PoolStatus, as_json: bool) -> None:
         print_json(status)
         return
     line = f"{len(status.running)} running, {len(status.pending)} pending, {len(status.draining)} draining"
+    for reason, job_ids in status.pending_reasons.items():
+        line += f"; {len(job_ids)} pending: {reason}"
     if status.failed:
         line += f"; {len(status.failed)} failed at the start: see the log of job {status.failed[0]}"
     if status.is_backing_off:

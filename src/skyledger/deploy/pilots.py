@@ -9,6 +9,8 @@ INITIAL_SUBMIT_DELAY_S = 10.0
 MAX_SUBMIT_DELAY_S = 900.0
 STABLE_UPTIME_S = 60.0  # A pilot that fails sooner indicates a problem that its replacement would have too.
 MAX_SUBMISSIONS_PER_ROUND = 100
+UNLISTED_TIMEOUT_S = 3600.0  # A submitted pilot that squeue has never listed counts as pending for this long.
+UNLISTED_REASON = "not listed by squeue"
 FAILED_STATES = ("BOOT_FAIL", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY")
 ENDED_STATES = (*FAILED_STATES, "CANCELLED", "COMPLETED", "PREEMPTED", "TIMEOUT")
 
@@ -21,6 +23,9 @@ class PoolStatus(msgspec.Struct):
     draining: list[int]
     failed: list[int]  # Since the previous round, and soon after their start.
     is_backing_off: bool
+    pending_reasons: dict[
+        str, list[int]
+    ]  # The pending pilots for which Slurm gives a reason, by that reason.
 
 
 class PilotPool:
@@ -30,11 +35,13 @@ class PilotPool:
         self._drain_s = drain_s
         self._starting_ids: set[int] = set()  # Pilots that have not yet run for STABLE_UPTIME_S.
         self._stopped_ids: set[int] = set()
+        self._unlisted_deadlines: dict[int, float] = {}  # By job id.
         self._backoff = Backoff(INITIAL_SUBMIT_DELAY_S, MAX_SUBMIT_DELAY_S)
         self._next_submit_time: float | None = None  # None unless pilots are failing.
 
     def reconcile_queue(self, now: float) -> PoolStatus:
         pilots = sorted(self._queue.list_pilots(), key=lambda pilot: (pilot.state != "RUNNING", pilot.job_id))
+        unlisted_ids = self._update_unlisted(pilots, now)
         failed_ids = self._update_backoff(pilots, now)
         pilots = [pilot for pilot in pilots if pilot.state not in ENDED_STATES]
         self._starting_ids = {pilot.job_id for pilot in pilots if pilot.elapsed_s < STABLE_UPTIME_S}
@@ -47,9 +54,13 @@ class PilotPool:
             if pilot.job_id not in active_ids and pilot.job_id not in self._stopped_ids:
                 self._queue.stop_pilot(pilot)
                 self._stopped_ids.add(pilot.job_id)
-        pending_ids = [pilot.job_id for pilot in active_pilots if pilot.state != "RUNNING"]
-        for _ in range(min(self._pilot_count - len(active_pilots), self._get_submission_limit(now))):
+        reasons = {pilot.job_id: pilot.reason for pilot in active_pilots if pilot.state != "RUNNING"}
+        reasons |= dict.fromkeys(unlisted_ids, UNLISTED_REASON)
+        pending_ids = list(reasons)
+        missing_count = self._pilot_count - len(active_pilots) - len(unlisted_ids)
+        for _ in range(min(missing_count, self._get_submission_limit(now))):
             pending_ids.append(job_id := self._queue.submit_pilot())
+            self._unlisted_deadlines[job_id] = now + UNLISTED_TIMEOUT_S
             self._starting_ids.add(job_id)
         return PoolStatus(
             running=[pilot.job_id for pilot in active_pilots if pilot.state == "RUNNING"],
@@ -57,7 +68,18 @@ class PilotPool:
             draining=sorted(self._stopped_ids),
             failed=failed_ids,
             is_backing_off=self._next_submit_time is not None,
+            pending_reasons=_group_by_reason(reasons),
         )
+
+    def _update_unlisted(self, pilots: list[Pilot], now: float) -> list[int]:
+        """Return the ids of submitted pilots that squeue omits. Replacing them would fill the queue."""
+        listed_ids = {pilot.job_id for pilot in pilots}
+        self._unlisted_deadlines = {
+            job_id: deadline
+            for job_id, deadline in self._unlisted_deadlines.items()
+            if job_id not in listed_ids and now < deadline
+        }
+        return list(self._unlisted_deadlines)
 
     def _update_backoff(self, pilots: list[Pilot], now: float) -> list[int]:
         """Return the ids of the pilots that have newly failed soon after their start."""
@@ -83,3 +105,11 @@ class PilotPool:
     def _is_draining(self, pilot: Pilot) -> bool:
         is_near_limit = pilot.state == "RUNNING" and pilot.remaining_s <= self._drain_s + MAX_SIGNAL_ADVANCE_S
         return is_near_limit or pilot.job_id in self._stopped_ids
+
+
+def _group_by_reason(reasons: dict[int, str]) -> dict[str, list[int]]:
+    groups: dict[str, list[int]] = {}
+    for job_id, reason in reasons.items():
+        if reason:
+            groups.setdefault(reason, []).append(job_id)
+    return groups

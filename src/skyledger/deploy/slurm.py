@@ -1,6 +1,8 @@
 """Submits, lists and signals pilots, which are workers that run as Slurm jobs."""
 
+import itertools
 import math
+import os
 import re
 import shlex
 import subprocess
@@ -9,12 +11,17 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from skyledger.deploy.processes import SKYLEDGER_COMMAND
-from skyledger.system.errors import SkyledgerError
+from skyledger.system.errors import InputError, SkyledgerError
 
 COMMAND_TIMEOUT_S = 120.0
 MAX_SIGNAL_ADVANCE_S = 60  # sbatch(1): the signal of --signal may come this much earlier than requested.
 
 _DURATION = re.compile(r"(?:(?:(\d+)-)?(\d+):)?(\d+):(\d+)")
+# sbatch accepts the abbreviation --cluster.
+_CLUSTERS_OPTION = re.compile(r"(?:--clusters?(?:=|$)|-M)(.*)")
+# A user's defaults for these would hide pilots, make scancel skip them, or make sbatch block or submit many.
+_IGNORED_VARIABLE = re.compile(r"SQUEUE_.*|SCANCEL_.*|SBATCH_(ARRAY_INX|WAIT)")
+_UNSUPPORTED_OPTION = re.compile(r"--array(=.*)?|-a(\d.*)?|--wait|-W|--wrap(=.*)?|--test-only")
 
 
 class SlurmError(SkyledgerError):
@@ -39,20 +46,31 @@ class Pilot:
     state: str  # As squeue names it.
     elapsed_s: float
     remaining_s: float
+    reason: str = ""  # Why it is pending, as squeue names it.
 
 
 class SlurmQueue:
     def __init__(self, settings: PilotSettings) -> None:
         self._settings = settings
+        if option := next(filter(_UNSUPPORTED_OPTION.fullmatch, settings.sbatch_options), None):
+            raise InputError(f"the sbatch option {option} is not supported: each sbatch must queue one pilot")
+        slurm_cluster = _find_slurm_cluster(settings.sbatch_options)
+        self._cluster_options = [f"--clusters={slurm_cluster}"] if slurm_cluster else []
 
     def list_pilots(self) -> list[Pilot]:
         """Include the pilots that ended in the last minutes, which Slurm remembers without accounting."""
-        options = ["--me", "--noheader", "--states=all", f"--name={self._settings.job_name}"]
-        rows = map(str.split, _run_command(["squeue", *options, "--format=%A %T %M %L"]).splitlines())
-        return [
-            Pilot(int(job_id), state, parse_duration(elapsed), parse_duration(remaining))
-            for job_id, state, elapsed, remaining in rows
+        options = [
+            *self._cluster_options,
+            "--all",  # Includes hidden partitions.
+            "--me",
+            "--noheader",
+            "--states=all",
+            f"--name={self._settings.job_name}",
+            "--format=%A %T %M %L %r",
         ]
+        lines = _run_command(["squeue", *options]).splitlines()
+        # Depending on its version, squeue prints the cluster's name despite --noheader.
+        return [_parse_pilot(line) for line in lines if line and not line.startswith("CLUSTER: ")]
 
     def submit_pilot(self) -> int:
         settings = self._settings
@@ -60,6 +78,7 @@ class SlurmQueue:
             f"--cpus-per-task={settings.slot_count}",
             f"--output={str(settings.log_directory).replace('%', '%%')}/{settings.site}-pilot-%j.log",
             *settings.sbatch_options,  # They override the options above, but not those below.
+            *self._cluster_options,
             f"--job-name={settings.job_name}",
             f"--time={settings.time_limit_minutes}",
             f"--signal=B:TERM@{settings.drain_s}",  # Slurm drains the pilot even if this process dies.
@@ -70,7 +89,30 @@ class SlurmQueue:
     def stop_pilot(self, pilot: Pilot) -> None:
         """Drain a running pilot, and cancel any other."""
         options = ["--batch", "--signal=TERM"] if pilot.state == "RUNNING" else []
-        _run_command(["scancel", *options, str(pilot.job_id)])
+        _run_command(["scancel", *self._cluster_options, *options, str(pilot.job_id)])
+
+
+def _find_slurm_cluster(sbatch_options: Sequence[str]) -> str | None:
+    """Return the cluster to which sbatch would submit, unless it is the local one."""
+    name = os.environ.get("SLURM_CLUSTERS") or os.environ.get("SBATCH_CLUSTERS")
+    for option, next_option in itertools.pairwise([*sbatch_options, ""]):
+        if match := _CLUSTERS_OPTION.fullmatch(option):
+            name = match[1] or next_option
+    if name and (name == "all" or "," in name):
+        raise InputError(
+            f"--clusters={name}: expected one Slurm cluster, because job ids are unique only within one; "
+            "run one `pilots slurm` command for each"
+        )
+    return name
+
+
+def _parse_pilot(line: str) -> Pilot:
+    try:
+        job_id, state, elapsed, remaining, *words = line.split()
+        reason = "" if words == ["None"] else " ".join(words)
+        return Pilot(int(job_id), state, parse_duration(elapsed), parse_duration(remaining), reason)
+    except ValueError as error:
+        raise SlurmError(f"cannot parse the output of squeue: {line!r}") from error
 
 
 def format_script(settings: PilotSettings) -> str:
@@ -92,9 +134,15 @@ def parse_duration(text: str) -> float:
 
 
 def _run_command(command: list[str], input_text: str = "") -> str:
+    environment = {name: value for name, value in os.environ.items() if not _IGNORED_VARIABLE.fullmatch(name)}
     try:
         result = subprocess.run(
-            command, input=input_text, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S
+            command,
+            env=environment,
+            input=input_text,
+            capture_output=True,
+            text=True,
+            timeout=COMMAND_TIMEOUT_S,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise SlurmError(f"cannot run {command[0]}: {error}") from error
