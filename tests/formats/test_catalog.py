@@ -3,8 +3,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from skyledger.formats.catalog import Leaf, encode_leaf, get_column_metadata, read_leaf_schema
+from skyledger.formats.catalog import Leaf, encode_leaf, read_leaf_schema
 from skyledger.plan.healpix import compute_cells, compute_positions
+from skyledger.tables.arrow import get_column_metadata
 
 ORDER = 9
 PATCH = 2_234_567

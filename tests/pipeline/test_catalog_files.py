@@ -59,3 +59,44 @@ def test_truncated_file_is_a_value_error(tmp_path, contents):
 def test_csv_text_column_with_a_declared_type_is_not_parsed_as_numbers(tmp_path):
     (tmp_path / "catalog").write_text("ra,dec,name\n1,2,007\n")
     assert read_catalog(tmp_path / "catalog", {"name": pa.string()})["name"].to_pylist() == ["007"]
+
+
+@pytest.mark.parametrize(
+    ("texts", "expected"),
+    [
+        (["9223372036854775809", "1"], [2**63 + 1, 1]),
+        (["+1", "NULL"], [1, None]),
+        (["1", "1e3"], [1.0, 1000.0]),
+        (["007", "12"], ["007", "12"]),
+        (["True", "false"], [True, False]),
+        (["NA", "b"], ["NA", "b"]),
+    ],
+)
+def test_csv_types_keep_every_value(tmp_path, texts, expected):
+    (tmp_path / "catalog").write_text("ra,dec,x\n" + "".join(f"1,2,{text}\n" for text in texts))
+    assert read_catalog(tmp_path / "catalog")["x"].to_pylist() == expected
+
+
+@pytest.mark.parametrize(
+    ("row", "message"), [(f"1,2,{2**64}", "'x' exceeds 64-bit"), ("1,2", "line 2 has 2 fields")]
+)
+def test_csv_row_that_would_lose_a_value_is_refused(tmp_path, row, message):
+    (tmp_path / "catalog").write_text(f"ra,dec,x\n{row}")
+    with pytest.raises(ValueError, match=message):
+        read_catalog(tmp_path / "catalog")
+
+
+def test_csv_saved_by_a_spreadsheet_is_read(tmp_path):
+    (tmp_path / "catalog").write_text("Sources\n\nRA (rad);Dec (rad)\n1,5;0,5\n;\n")
+    catalog = read_catalog(tmp_path / "catalog")
+    assert (catalog.to_pylist(), catalog.field("ra").metadata) == (
+        [{"ra": 1.5, "dec": 0.5}],
+        {b"unit": b"rad"},
+    )
+
+
+@pytest.mark.parametrize("file_format", ["fits", "ascii.ecsv", "votable"])
+def test_variable_length_arrays_are_lists(tmp_path, file_format):
+    arrays = np.array([np.array([1, 2]), np.array([3])], object)
+    astropy.table.Table({"x": arrays}).write(tmp_path / "catalog", format=file_format)
+    assert read_catalog(tmp_path / "catalog")["x"].to_pylist() == [[1, 2], [3]]

@@ -11,16 +11,17 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
+from skyledger.formats.leaf_columns import convert_durations, is_large_table, take_rows, wrap_ra
 from skyledger.plan.healpix import compute_cells
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.system.disk import Buffer
+from skyledger.tables.arrow import COLUMNS_KEY, get_column_metadata
 
 CATALOG_OUTPUT = "catalog"
 INDEX_ORDER = 29
 INDEX_COLUMN = "_healpix_29"
 ADDED_COLUMNS = (INDEX_COLUMN, "object_id", "patch")
-COLUMN_METADATA_KEYS = ("unit", "ucd", "description")
-COLUMNS_KEY = b"skyledger.columns.v1"  # In the footer: that metadata as JSON, by column name.
+PARTITION_COLUMNS = ("Norder", "Dir", "Npix")  # Readers derive these from a leaf's path.
 
 _MAX_GROUP_ROWS = 8192  # A cone search reads whole row groups (journal/catalog-server.md).
 _MIN_ZSTD_ROWS = 500  # In a smaller leaf, zstd doubles the time to write for a few percent of the bytes.
@@ -42,6 +43,10 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     if np.abs(dec).max() > 90:
         row = np.abs(dec).argmax()
         raise ValueError(f"catalog row {row} has dec = {dec[row]}; expected -90 to 90 degrees")
+    if ra.min() < 0 or ra.max() >= 360:
+        table = wrap_ra(table, ra)
+        ra = read_degrees(table, "ra")
+    table = convert_durations(table)
     cells = compute_cells(ra, dec, INDEX_ORDER)
     rows = np.flatnonzero(cells >> 2 * (INDEX_ORDER - order) == patch)
     if not len(rows):
@@ -50,7 +55,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     first_id = int(patch) * OBJECTS_PER_PATCH
     added = (cells[rows], np.arange(first_id, first_id + len(rows)), np.full(len(rows), patch, np.int64))
     try:
-        columns = [*map(convert_to_arrow, added), *table.take(convert_to_arrow(rows)).columns]
+        columns = [*map(convert_to_arrow, added), *take_rows(table, rows).columns]
         leaf = pa.Table.from_arrays(columns, [*ADDED_COLUMNS, *names])
         metadata = _encode_column_metadata(table.schema)
         schema_id = xxhash.xxh3_64_intdigest(bytes(leaf.schema.serialize()) + metadata) >> 1
@@ -71,15 +76,6 @@ def read_leaf_schema(contents: Buffer) -> pa.Schema:
     return pa.schema(field.with_metadata(metadata.get(field.name, {})) for field in file.schema_arrow)
 
 
-def get_column_metadata(field: pa.Field) -> dict[str, str]:
-    metadata = field.metadata or {}
-    return {
-        key: value.decode(errors="replace")
-        for key in COLUMN_METADATA_KEYS
-        if (value := metadata.get(key.encode()))
-    }
-
-
 def format_schema(schema: pa.Schema) -> str:
     """Return what all leaves of a release must share: column names, order, types and units."""
     return ", ".join(map(_format_column, schema))
@@ -98,9 +94,9 @@ def _validate_names(names: list[str]) -> None:
     for name in ("ra", "dec"):
         if name not in names:
             raise ValueError(f"catalog has no {name!r} column; its columns are {names}")
-    for name in ADDED_COLUMNS:
+    for name in ADDED_COLUMNS + PARTITION_COLUMNS:
         if name in names:
-            raise ValueError(f"catalog column name {name!r} is reserved")
+            raise ValueError(f"catalog column name {name!r} is reserved; rename or drop the column")
     if len(set(names)) != len(names):
         raise ValueError(f"catalog column names {names} contain a duplicate")
 
@@ -143,6 +139,7 @@ def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
         compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
         write_statistics=[INDEX_COLUMN],
         store_schema=False,
+        write_batch_size=1 if is_large_table(table) else None,  # A page ends only between batches.
     ) as writer:
         group_count = math.ceil(table.num_rows / _MAX_GROUP_ROWS)
         writer.write_table(table, row_group_size=math.ceil(table.num_rows / group_count))

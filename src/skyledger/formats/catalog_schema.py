@@ -4,8 +4,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
-from skyledger.formats.catalog import format_schema, get_column_metadata, read_leaf_schema, rewrite_leaf
+from skyledger.formats.catalog import format_schema, read_leaf_schema, rewrite_leaf
 from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES, CatalogSchema
+from skyledger.tables.arrow import get_column_metadata
 
 MAX_LISTED_COLUMNS = 20
 

@@ -1,101 +1,79 @@
-"""Reads the catalog file that a program wrote."""
+"""Turns the table that a program wrote into a catalog: names its positions, and types its text columns."""
 
-import warnings
 from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
-from typing import Any
 
-import numpy as np
 import pyarrow as pa
-import pyarrow.csv
-import pyarrow.parquet
 
-_SIGNATURE_BYTES = 16
-_ASTROPY_FORMATS = {
-    b"SIMPLE  =": "fits",
-    b"# %ECSV": "ascii.ecsv",
-    b"<?xml": "votable",
-    b"<VOTABLE": "votable",
-    b"#   1 ": "ascii.sextractor",
-}
-_POSITION_NAMES = {"ra": ("RA", "Ra", "ALPHA_J2000"), "dec": ("DEC", "Dec", "DELTA_J2000")}
+from skyledger.pipeline.catalog_types import cast_column, check_cast
+from skyledger.tables.arrow import build_arrow_table
+from skyledger.tables.columns import NULL_TEXTS, Column, Request, normalize_name
+from skyledger.tables.reader import read_requested_table
+from skyledger.tables.units import DEGREES_PER_UNIT
+
+# In descending priority.
+_POSITION_NAMES = {"ra": ("ra", "ALPHA_J2000", "coord_ra"), "dec": ("dec", "DELTA_J2000", "coord_dec")}
+_REQUEST = Request(
+    frozenset(normalize_name(name) for names in _POSITION_NAMES.values() for name in names),
+    table_name=None,
+    read_all=True,
+    allow_short_rows=False,  # In a program's output, a short row means truncation.
+)
+_INTEGER_TYPES = (pa.int64(), pa.uint64())
+_OTHER_TYPES = (
+    pa.float64(),
+    pa.bool_(),
+    pa.date32(),
+    *(pa.timestamp(unit, zone) for zone in (None, "UTC") for unit in ("s", "ns")),
+)
 
 
-def read_catalog(path: str | Path, csv_types: Mapping[str, pa.DataType] | None = None) -> pa.Table:
-    """Read a FITS, CSV, ECSV, VOTable or Parquet table. Raises `ValueError` or `OSError`.
-
-    The contents determine the format. Fields keep their "unit", "ucd" and "description" as metadata.
-    """
-    with open(path, "rb") as file:
-        signature = file.read(_SIGNATURE_BYTES)
-    if astropy_format := next(
-        (name for start, name in _ASTROPY_FORMATS.items() if signature.startswith(start)), None
-    ):
-        table = _read_with_astropy(path, astropy_format)
-    else:
-        try:
-            table = (
-                pyarrow.parquet.ParquetFile(path).read()
-                if signature.startswith(b"PAR1")
-                else pyarrow.csv.read_csv(
-                    path, convert_options=pyarrow.csv.ConvertOptions(column_types=csv_types)
-                )
-            )
-        except pa.ArrowException as error:
-            raise ValueError(f"cannot read the table: {error}") from error
-    names = table.column_names
+def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None = None) -> pa.Table:
+    """`text_types` are column types for delimited text. Raises `ValueError` or `OSError`."""
+    table = read_requested_table(Path(path), _REQUEST)
+    columns = list(table.columns)
     for name, aliases in _POSITION_NAMES.items():
-        matches = [index for index, candidate in enumerate(names) if candidate in (name, *aliases)]
-        if len(matches) == 1:
-            field = table.field(matches[0]).with_name(name)
-            table = table.set_column(matches[0], field, table.column(matches[0]))
-    return table
+        matches = next(filter(None, (table.find_columns([alias]) for alias in aliases)), [])
+        if name not in table.names and len(matches) == 1:
+            [match] = matches
+            unit = match.declared_unit or (match.unit if match.unit in DEGREES_PER_UNIT else "")
+            columns[table.names.index(match.name)] = replace(match, name=name, declared_unit=unit)
+    if table.delimiter:
+        types = text_types or {}
+        columns = [
+            replace(column, data=_parse_texts(column, types.get(column.name), table.delimiter))
+            for column in columns
+            if column.name  # pandas saves its row labels without a name.
+        ]
+    return build_arrow_table(columns)
 
 
-def _read_with_astropy(path: str | Path, file_format: str) -> pa.Table:
-    import astropy.io.fits  # Deferred, because most workers never need it.
-    import astropy.table
+def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: str) -> pa.ChunkedArray:
+    import pyarrow.compute as pc  # Deferred, because most workers never need it.
 
-    try:
-        with warnings.catch_warnings(action="ignore"):
-            if file_format == "fits":
-                with astropy.io.fits.open(path, memmap=False) as hdus:
-                    table = _read_fits_table(hdus["LDAC_OBJECTS" if "LDAC_OBJECTS" in hdus else 1])
-            else:
-                options = {"use_names_over_ids": True} if file_format == "votable" else {}
-                table = astropy.table.Table.read(path, format=file_format, **options)
-            arrays = [_convert_values(column) for column in table.itercols()]
-            fields = [
-                pa.field(column.info.name, array.type, metadata=_get_metadata(column))
-                for column, array in zip(table.itercols(), arrays, strict=True)
-            ]
-    except Exception as error:  # astropy's parsers have no common exception type.
-        raise ValueError(f"cannot read the table as {file_format}: {error}") from error
-    return pa.Table.from_arrays(arrays, schema=pa.schema(fields))
-
-
-def _read_fits_table(hdu: Any) -> Any:
-    """astropy ignores the conventional keywords for UCDs and descriptions."""
-    import astropy.table
-
-    table = astropy.table.Table.read(hdu, mask_invalid=False, unit_parse_strict="silent")
-    for number, column in enumerate(table.itercols(), start=1):
-        description = hdu.header.get(f"TCOMM{number}") or hdu.header.comments[f"TTYPE{number}"]
-        column.info.description = column.info.description or description
-        column.info.meta = {"ucd": hdu.header.get(f"TUCD{number}"), **(column.info.meta or {})}
-    return table
-
-
-def _convert_values(column: Any) -> pa.Array:
-    values, is_null = np.asarray(column), np.ma.getmaskarray(column)
-    values = values.astype(str if values.dtype.kind == "S" else values.dtype.newbyteorder("="))
-    array = pa.array(values.ravel(), mask=is_null.ravel())
-    for size in reversed(values.shape[1:]):
-        array = pa.FixedSizeListArray.from_arrays(array, size)
-    return array
-
-
-def _get_metadata(column: Any) -> dict[str, str] | None:
-    info = column.info
-    values = {"unit": info.unit, "ucd": (info.meta or {}).get("ucd"), "description": info.description}
-    return {key: str(value) for key, value in values.items() if value is not None and str(value)} or None
+    original = pa.chunked_array([column.data], pa.string()) if isinstance(column.data, list) else column.data
+    if declared_type == pa.string():
+        return original
+    texts = pc.if_else(pc.is_in(pc.ascii_lower(original), pa.array(NULL_TEXTS)), None, original)
+    if texts.null_count == len(texts):
+        return pa.chunked_array([pa.nulls(len(texts), declared_type)])
+    texts = pc.ascii_ltrim(texts if delimiter == "," else pc.replace_substring(texts, ",", "."), "+")
+    if declared_type is not None:
+        return cast_column(column.name, texts, declared_type)
+    is_integer = pc.all(pc.ascii_is_decimal(pc.ascii_ltrim(texts, "-"))).as_py()
+    if (
+        is_integer
+        and pc.any(pc.match_substring_regex(texts.filter(pc.starts_with(texts, "0")), "^0.")).as_py()
+    ):
+        return original  # An identifier with leading zeros.
+    for column_type in _INTEGER_TYPES if is_integer else _OTHER_TYPES:
+        with suppress(pa.ArrowInvalid):
+            texts[:100].cast(column_type)  # A failing cast is slow, and visits every value.
+            return check_cast(column.name, texts, texts.cast(column_type))
+    if is_integer:
+        raise ValueError(
+            f"catalog column {column.name!r} exceeds 64-bit integers; declare its type in catalog_columns"
+        )
+    return original

@@ -1,10 +1,18 @@
-"""Gives every patch's catalog the stage's `catalog_columns`, because a release has one schema."""
+"""Gives every patch's catalog positions in degrees and the stage's `catalog_columns`.
+
+`pyarrow.compute` is imported on first use, because it would add 60 ms to the start of every worker.
+"""
 
 from collections.abc import Mapping
 
 import pyarrow as pa
 
 from skyledger.config.pipeline import StageConfig
+from skyledger.formats.leaf_columns import convert_durations
+from skyledger.tables.arrow import build_arrow_table, extract_columns, get_column_metadata
+from skyledger.tables.units import compute_unit_scale
+
+_TEXT_TYPES = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
 
 
 def resolve_column_types(config: StageConfig) -> dict[str, pa.DataType]:
@@ -17,16 +25,87 @@ def _resolve_type(alias: str) -> pa.DataType:
 
 
 def cast_catalog(table: pa.Table, types: Mapping[str, pa.DataType]) -> pa.Table:
-    """Reorder and cast the columns, unless `types` is empty. Raises `ValueError` if they do not fit."""
-    if not types or not table.num_rows:
+    """Apply the table's metadata, then reorder and cast to `types`, if any. Raises `ValueError`."""
+    if not table.num_rows:
+        return table
+    if table.schema.metadata:
+        table = build_arrow_table(extract_columns(table))
+    for name in ("ra", "dec"):
+        table = _convert_to_degrees(table, name)
+    if not types:
         return table
     if sorted(table.column_names) != sorted(types):
         raise ValueError(f"catalog has the columns {table.column_names}; catalog_columns has {list(types)}")
-    columns = []
-    for name, column_type in types.items():
-        try:
-            columns.append(table[name].cast(column_type))
-        except pa.ArrowException as error:
-            raise ValueError(f"catalog column {name!r} cannot be cast to {column_type}: {error}") from error
+    table = convert_durations(table)
+    columns = [cast_column(name, table[name], column_type) for name, column_type in types.items()]
     fields = [pa.field(name, types[name], metadata=table.field(name).metadata) for name in types]
     return pa.Table.from_arrays(columns, schema=pa.schema(fields))
+
+
+def _convert_to_degrees(table: pa.Table, name: str) -> pa.Table:
+    index = table.schema.get_field_index(name)
+    if index < 0 or not (metadata := get_column_metadata(table.field(index))).get("unit", "").strip():
+        return table
+    import pyarrow.compute as pc
+
+    try:
+        if (scale := compute_unit_scale(metadata["unit"].strip(), "deg")) == 1:
+            return table
+        degrees = pc.multiply(table[name].cast(pa.float64()), scale)
+    except ValueError as error:
+        raise ValueError(
+            f"catalog column {name!r} cannot be converted from its unit {metadata['unit']!r} to degrees"
+        ) from error
+    return table.set_column(index, pa.field(name, pa.float64(), metadata=metadata | {"unit": "deg"}), degrees)
+
+
+def cast_column(name: str, column: pa.ChunkedArray, target_type: pa.DataType) -> pa.ChunkedArray:
+    """Raises `ValueError` if a value would change by more than a float's rounding."""
+    if column.type == target_type:
+        return column
+    try:
+        return check_cast(name, column, column.cast(target_type))
+    except pa.ArrowException as error:
+        raise ValueError(f"catalog column {name!r} cannot be cast to {target_type}: {error}") from error
+
+
+def check_cast(name: str, column: pa.ChunkedArray, result: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Return `result`, or raise `ValueError` for a change that Arrow's safe cast permits."""
+    import pyarrow.compute as pc
+
+    source, target = _flatten_values(column), _flatten_values(result)
+    prefix = f"catalog column {name!r} cannot be cast to {result.type}"
+    is_text = source.type in _TEXT_TYPES
+    if pa.types.is_temporal(source.type) and target.type != pa.string():
+        raise ValueError(f"{prefix}: {source.type} would lose its unit and epoch")
+    if pa.types.is_boolean(target.type) and not is_text:
+        source = source.cast(pa.float64(), safe=False)
+        is_changed = pc.not_equal(source, target.cast(pa.float64()))
+    elif pa.types.is_floating(target.type):
+        # Only an infinite or zero result can come from an overflow or an underflow.
+        is_extreme = pc.or_(pc.is_inf(target), pc.invert(target.cast(pa.bool_())))
+        source, target = (
+            source.cast(pa.string() if is_text else pa.float64()).filter(is_extreme),
+            target.filter(is_extreme),
+        )
+        is_changed = (
+            pc.match_substring_regex(source, "^[^eE]*[1-9]") if is_text else pc.not_equal(source, target)
+        )
+    elif is_text and pa.types.is_signed_integer(target.type):  # Hexadecimal text can set the sign bit.
+        is_changed = pc.and_not(pc.less(target, 0), pc.starts_with(source.cast(pa.string()), "-"))
+    else:
+        return result
+    if pc.any(is_changed).as_py():
+        raise ValueError(
+            f"{prefix}: {source.filter(is_changed)[0]} would become {target.filter(is_changed)[0]}"
+        )
+    return result
+
+
+def _flatten_values(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    import pyarrow.compute as pc
+
+    while hasattr(column.type, "value_type"):
+        is_dictionary = pa.types.is_dictionary(column.type)
+        column = column.cast(column.type.value_type) if is_dictionary else pc.list_flatten(column)
+    return column

@@ -6,8 +6,9 @@ from collections.abc import Sequence
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER, get_column_metadata
+from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER
 from skyledger.plan.healpix import FACE_COUNT
+from skyledger.tables.arrow import get_column_metadata
 
 PROPERTIES_PATH = "catalog/hats.properties"
 PARTITIONS_PATH = "catalog/partition_info.csv"

@@ -2,8 +2,9 @@
 
 import math
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -14,7 +15,9 @@ from skyledger.tables.units import compute_unit_scale
 ValueT = TypeVar("ValueT")
 
 _UNIT_SUFFIX = re.compile(r"[(\[]([^()\[\]]*)[)\]]$")
-_NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "-", "--"))
+NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "-", "--"))
+# How a Virtual Observatory service marks an incomplete result.
+_INCOMPLETE_STATUS = re.compile(r"QUERY_STATUS\W+(?:value\W+)?(OVERFLOW|ERROR)", re.IGNORECASE)
 
 
 def normalize_name(name: str) -> str:
@@ -33,17 +36,79 @@ def parse_number(value: Any) -> float:
     return number
 
 
+def check_query_status(metadata: str) -> None:
+    """Raise `ValueError` if a file's metadata marks its table as incomplete."""
+    if match := _INCOMPLETE_STATUS.search(metadata):
+        raise ValueError(
+            f"QUERY_STATUS is {match[1]}, so the service truncated the result; "
+            "repeat the query with a higher MAXREC, or in parts"
+        )
+
+
+@dataclass(frozen=True)
+class Request:
+    """What to read from a file."""
+
+    known_names: frozenset[str]  # Normalized. They identify the header line and the table.
+    table_name: str | None
+    read_all: bool
+    allow_short_rows: bool
+
+    def count_matches(self, names: Iterable[str]) -> int:
+        return sum(normalize_name(name) in self.known_names for name in names)
+
+    def select_names(self, names: Iterable[str]) -> list[str]:
+        return [name for name in names if self.read_all or normalize_name(name) in self.known_names]
+
+    def choose_table(self, schemas: Mapping[str, Sequence[str]], sufficient_match_count: float = 2) -> str:
+        """Return a key of `schemas`. Tables that reach `sufficient_match_count` known names rank equally."""
+        if not schemas:
+            raise ValueError("the file contains no table")
+        if self.table_name is not None:
+            if self.table_name not in schemas:
+                raise TableChoiceError(f"there is no table {self.table_name!r} among {list(schemas)}")
+            return self.table_name
+        scores = {
+            key: min(self.count_matches(names), sufficient_match_count) for key, names in schemas.items()
+        }
+        best_score = max(scores.values())
+        if len(best_keys := [key for key, score in scores.items() if score == best_score]) > 1:
+            raise TableChoiceError(f"the file has several matching tables: {best_keys}")
+        return best_keys[0]
+
+
+class TableChoiceError(ValueError):
+    """The request does not identify one of a file's tables."""
+
+
 @dataclass(frozen=True)
 class Column:
     name: str
-    values: Sequence[Any]
+    data: Any  # A list, a numpy masked array or an Arrow column: whichever the format's library returns.
     declared_unit: str = ""
+    ucd: str = ""
+    description: str = ""
+
+    @cached_property
+    def values(self) -> Sequence[Any]:
+        """`data` as Python objects, with None for a null."""
+        if isinstance(self.data, list):
+            return self.data
+        if hasattr(self.data, "dtype"):
+            return list(self.data.tolist())
+        import pyarrow as pa
+
+        data = self.data
+        if pa.types.is_timestamp(data.type):  # A datetime cannot hold nanoseconds.
+            data = data.cast(pa.timestamp("us", data.type.tz), safe=False)
+        return list(data.to_pylist())
 
     @property
     def unit(self) -> str:
         """The unit from the file's metadata or the name's suffix, or "" if there is none."""
         suffix = _UNIT_SUFFIX.search(self.name)
-        return (self.declared_unit or (suffix[1] if suffix else "")).strip().lower()
+        unit = (self.declared_unit or (suffix[1] if suffix else "")).strip()
+        return unit.lower() if unit.lower() in DEGREES_PER_UNIT else unit
 
 
 @dataclass(frozen=True)
@@ -56,7 +121,7 @@ class Table:
 
     @property
     def row_count(self) -> int:
-        return len(self.columns[0].values) if self.columns else 0
+        return len(self.columns[0].data) if self.columns else 0
 
     def find_columns(self, names: Sequence[str]) -> list[Column]:
         normalized_names = [normalize_name(name) for name in names]
@@ -102,5 +167,5 @@ def clean_value(value: Any) -> Any:
         value = value.decode(errors="backslashreplace")
     if isinstance(value, str):
         text = value.strip().replace("\N{MINUS SIGN}", "-")
-        return None if text.lower() in _NULL_TEXTS else text
+        return None if text.lower() in NULL_TEXTS else text
     return value

@@ -26,7 +26,7 @@ from skyledger.plan.tables.values import (
     find_angle_unit,
     parse_angles,
     parse_ids,
-    parse_mjd,
+    parse_times,
 )
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table
@@ -122,7 +122,7 @@ def _parse_exposures(
         ra=quantize_angles(ra),
         dec=quantize_angles(dec),
         rotation=quantize_angles(rotation),
-        mjd=np.array(table.parse_column(columns.get("mjd", nulls), parse_mjd, default=math.nan)),
+        mjd=parse_times(table, columns.get("mjd", nulls)),
         band_codes=band_codes.astype(np.uint16),
         band_names=tuple(band_names.tolist()),
     )

@@ -31,14 +31,18 @@ def find_angle_unit(column: Column) -> str | None:
     """Return the unit that the column's values, metadata or name state, if any."""
     if _SEXAGESIMAL.fullmatch(str(clean_value(column.values[0]))):
         return "sexagesimal"
-    if column.unit in DEGREES_PER_UNIT:
+    if column.declared_unit or column.unit in DEGREES_PER_UNIT:
         return column.unit
     return "deg" if column.name.lower().endswith("deg") else None
 
 
 def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[np.float64]:
     """Return degrees. `key` is "ra", "dec" or "rotation"; only the last may have missing values."""
-    parse_value = partial(_parse_angle, key, DEGREES_PER_UNIT.get(column.unit, DEGREES_PER_UNIT.get(unit, 1)))
+    if unit == "sexagesimal":  # Its declared unit may be a format, such as "h:m:s".
+        scale = DEGREES_PER_UNIT.get(column.unit, 1)
+    else:
+        scale = table.get_unit_scale(column, "deg") or DEGREES_PER_UNIT[unit]
+    parse_value = partial(_parse_angle, key, scale)
     return np.array(table.parse_column(column, parse_value, 0.0 if key == "rotation" else None))
 
 
@@ -57,14 +61,21 @@ def _parse_angle(key: str, degrees_per_unit: float, value: Any) -> float:
     return degrees
 
 
-def parse_mjd(value: Any) -> float:
+def parse_times(table: Table, column: Column) -> NDArray[np.float64]:
+    """Return modified Julian dates, with NaN for a missing value."""
+    is_in_days = column.unit.lower() in ("", "d", "day", "days", "mjd")
+    days_per_unit = 1 if is_in_days else table.get_unit_scale(column, "d") or 1
+    return np.array(table.parse_column(column, partial(_parse_mjd, days_per_unit), math.nan))
+
+
+def _parse_mjd(days_per_unit: float, value: Any) -> float:
     """Accept a modified Julian date, a timestamp or ISO 8601 text. The default time zone is UTC."""
     if isinstance(value, str) and re.match(r"\d{4}-\d\d-", value):
         value = datetime.fromisoformat(value)
     if isinstance(value, datetime):
         return (value.replace(tzinfo=value.tzinfo or UTC) - _MJD_EPOCH) / timedelta(days=1)
     with suppress(ValueError):
-        if 1000 <= (mjd := parse_number(value)) <= 200_000:
+        if 1000 <= (mjd := parse_number(value) * days_per_unit) <= 200_000:
             return mjd
     raise ValueError("is neither an ISO 8601 date nor a plain modified Julian date from 1000 to 200000")
 

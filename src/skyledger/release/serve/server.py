@@ -8,12 +8,12 @@ from functools import partial
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from skyledger.formats.catalog import get_column_metadata
 from skyledger.release import hats
 from skyledger.release.serve import cone, responses, votable
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import Catalog, ReleaseFiles, load_catalog
 from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.tables.arrow import get_column_metadata
 
 logger = logging.getLogger(__name__)
 

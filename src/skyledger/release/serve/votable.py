@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import pyarrow as pa
 
-from skyledger.formats.catalog import get_column_metadata
+from skyledger.tables.arrow import get_column_metadata
 
 # The standard requires exactly one field with each of these UCD1 words, and fixes their types.
 REQUIRED_FIELDS = {

@@ -1,0 +1,76 @@
+"""Adapts a catalog's columns to a leaf, which stores Parquet's types and no Arrow schema."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from skyledger.formats.columns import convert_to_arrow
+
+MAX_ARRAY_BYTES = (1 << 31) - 2  # Of an Arrow array with 32-bit offsets, and of a Parquet page.
+
+_LARGE_TYPES = {pa.binary(): pa.large_binary(), pa.string(): pa.large_string()}
+_VARIABLE_SIZE_TYPE_IDS = {column_type.id for pair in _LARGE_TYPES.items() for column_type in pair}
+_PARQUET_EXTENSIONS = ("arrow.uuid", "arrow.json")
+
+
+def convert_durations(table: pa.Table) -> pa.Table:
+    """Turn durations into integers with a unit. Raises `ValueError` for other Arrow-only types."""
+    for index, column_type in enumerate(table.schema.types):
+        if type(column_type) is pa.DataType:  # It has no parameters.
+            continue
+        field = table.field(index)
+        is_list = isinstance(column_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
+        if pa.types.is_duration(item_type := column_type.value_type if is_list else column_type):
+            metadata = (field.metadata or {}) | {b"unit": item_type.unit}
+            field = pa.field(field.name, pa.list_(pa.int64()) if is_list else pa.int64(), metadata=metadata)
+            table = table.set_column(index, field, table.column(index).cast(field.type))
+        elif (lossy_type := next(_find_lossy_types(column_type), None)) is not None:
+            raise ValueError(
+                f"catalog column {field.name!r} contains the type {lossy_type}, which Parquet lacks; "
+                "return numbers with a unit, or text"
+            )
+    return table
+
+
+def _find_lossy_types(column_type: pa.DataType) -> Iterator[pa.DataType]:
+    if isinstance(column_type, pa.BaseExtensionType):
+        if column_type.extension_name not in _PARQUET_EXTENSIONS:
+            yield column_type
+    elif pa.types.is_duration(column_type):
+        yield column_type
+    elif pa.types.is_dictionary(column_type):
+        yield from _find_lossy_types(column_type.value_type)
+    for index in range(column_type.num_fields):
+        yield from _find_lossy_types(column_type.field(index).type)
+
+
+def wrap_ra(table: pa.Table, ra: NDArray[np.float64]) -> pa.Table:
+    """Return `table` with its column `ra` in [0, 360), and of the same type."""
+    if ra.min() < -360 or ra.max() > 720:  # Probably a sentinel, such as -999.
+        row = np.abs(ra - 180).argmax()
+        raise ValueError(f"catalog row {row} has ra = {ra[row]}; expected -360 to 720 degrees")
+    field = table.field("ra")
+    wrapped = (ra % 360).astype(f"f{field.type.byte_width}" if pa.types.is_floating(field.type) else "f8")
+    wrapped[wrapped == 360] = 0  # A small negative value rounds to 360.
+    return table.set_column(
+        table.schema.get_field_index("ra"), field, convert_to_arrow(wrapped).cast(field.type)
+    )
+
+
+def take_rows(table: pa.Table, rows: NDArray[np.int64]) -> pa.Table:
+    """`Table.take` concatenates a column's chunks, which above 2 GiB requires 64-bit offsets."""
+    if is_large_table(table):
+        table = table.cast(
+            pa.schema(field.with_type(_LARGE_TYPES.get(field.type, field.type)) for field in table.schema)
+        )
+    return table.take(convert_to_arrow(rows))
+
+
+def is_large_table(table: pa.Table) -> bool:
+    """Return whether a column of text or bytes exceeds `MAX_ARRAY_BYTES`."""
+    return any(
+        column_type.id in _VARIABLE_SIZE_TYPE_IDS and table.column(index).nbytes > MAX_ARRAY_BYTES
+        for index, column_type in enumerate(table.schema.types)
+    )

@@ -1,0 +1,154 @@
+"""Converts between columns and Arrow tables, whose metadata may declare units, masks and a pandas index."""
+
+import io
+import json
+import re
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from skyledger.tables.columns import Column, Request, Table, check_query_status
+
+COLUMN_METADATA_KEYS = ("unit", "ucd", "description")
+COLUMNS_KEY = b"skyledger.columns.v1"  # In a catalog leaf's footer: that metadata as JSON, by column name.
+
+_ASTROPY_KEY = b"table_meta_yaml"
+_VOPARQUET_KEY = b"IVOA.VOTable-Parquet.content"
+_UNNAMED_INDEX = re.compile(r"__index_level_\d+__")
+
+_Metadata = Mapping[bytes, bytes]
+_Annotations = dict[str, dict[str, str]]  # By column name, then by one of COLUMN_METADATA_KEYS.
+
+
+def read_parquet(path: Path, request: Request) -> Table:
+    with pq.ParquetFile(path, page_checksum_verification=True) as file:
+        stored_names, metadata = file.schema_arrow.names, file.metadata.metadata or {}
+        is_serialized = _has_serialized_columns(stored_names, metadata)
+        data = file.read(None if is_serialized or request.read_all else request.select_names(stored_names))
+    metadata.pop(b"ARROW:schema", None)
+    columns = extract_columns(data.replace_schema_metadata(metadata))
+    names = [column.name for column in columns]
+    if not is_serialized:
+        names = [name for name in dict.fromkeys(stored_names + names) if not _UNNAMED_INDEX.fullmatch(name)]
+    return Table(path, names, [column for column in columns if request.select_names([column.name])])
+
+
+def extract_columns(table: pa.Table) -> list[Column]:
+    """Return the columns as the table's metadata declares them. Raises `ValueError`."""
+    metadata = table.schema.metadata or {}
+    if _has_serialized_columns(table.column_names, metadata):
+        from skyledger.tables.astropy_formats import read_serialized_columns
+
+        pq.write_table(table, file := io.BytesIO(), compression="none")  # astropy reads only files.
+        file.seek(0)
+        return read_serialized_columns(file)
+    try:
+        annotations = json.loads(metadata.get(COLUMNS_KEY, "{}"))
+        annotations |= _parse_astropy_header(metadata) | _parse_voparquet_header(metadata)
+        indexes = _list_range_indexes(metadata, table)
+    except (LookupError, TypeError, AttributeError, SyntaxError) as error:
+        raise ValueError(f"the table's metadata is malformed: {error!r}") from error
+    columns = []
+    for field, data in zip(table.schema, table.columns, strict=True):
+        if not _UNNAMED_INDEX.fullmatch(field.name):  # Row labels, which pandas stores only after filtering.
+            declared = annotations.get(field.name, {}) | get_column_metadata(field)
+            columns.append(Column(field.name, data, *(declared.get(key, "") for key in COLUMN_METADATA_KEYS)))
+    return columns + indexes
+
+
+def get_column_metadata(field: pa.Field) -> dict[str, str]:
+    metadata = field.metadata or {}
+    return {
+        key: value.decode(errors="replace")
+        for key in COLUMN_METADATA_KEYS
+        if (value := metadata.get(key.encode()))
+    }
+
+
+def build_arrow_table(columns: Sequence[Column]) -> pa.Table:
+    """Return a table with units, UCDs and descriptions as field metadata. Raises `ValueError`."""
+    arrays, fields = [], []
+    for column in columns:
+        try:
+            arrays.append(array := _convert_to_array(column.data))
+        except (pa.ArrowException, OverflowError) as error:
+            raise ValueError(f"column {column.name!r} has an unsupported type: {error}") from error
+        values = (column.declared_unit, column.ucd, column.description)
+        metadata = {key: value for key, value in zip(COLUMN_METADATA_KEYS, values, strict=True) if value}
+        fields.append(pa.field(column.name, array.type, metadata=metadata or None))
+    return pa.Table.from_arrays(arrays, schema=pa.schema(fields))
+
+
+def _convert_to_array(data: Any) -> pa.Array | pa.ChunkedArray:
+    if not isinstance(data, np.ndarray):
+        return pa.array(data) if isinstance(data, list) else data
+    values, is_null = np.asarray(data).ravel(), np.ma.getmaskarray(data).ravel()
+    if values.dtype.hasobject and any(isinstance(value, np.ndarray) for value in values):
+        # Variable-length arrays, each with its own mask.
+        lengths = np.zeros(len(values) + 1, np.int32)
+        lengths[1:][~is_null] = list(map(len, values[~is_null]))
+        items = (
+            _convert_to_array(np.ma.hstack(list(values[lengths[1:] > 0]))) if lengths.any() else pa.nulls(0)
+        )
+        array = pa.ListArray.from_arrays(lengths.cumsum(), items, mask=pa.array(is_null))
+    else:
+        array = pa.array(values.astype(values.dtype.newbyteorder("="), copy=False), mask=is_null)
+    for size in reversed(data.shape[1:]):
+        array = pa.FixedSizeListArray.from_arrays(array, size)
+    return array
+
+
+def _has_serialized_columns(names: Sequence[str], metadata: _Metadata) -> bool:
+    """astropy names the parts of an object "NAME.PART"."""
+    return b"__serialized_columns__" in metadata.get(_ASTROPY_KEY, b"") and any("." in name for name in names)
+
+
+def _list_range_indexes(metadata: _Metadata, table: pa.Table) -> list[Column]:
+    """pandas stores an index of evenly spaced integers, such as consecutive ids, only in the metadata."""
+    columns = []
+    for index in json.loads(metadata.get(b"pandas", "{}")).get("index_columns", ()):
+        if isinstance(index, dict) and index["name"] not in (None, *table.column_names) and table.num_columns:
+            labels = range(index["start"], index["stop"], index["step"])
+            if len(labels) != table.num_rows:
+                raise ValueError(
+                    f"the pandas index {index['name']!r} has {len(labels)} values for {table.num_rows} rows; "
+                    "call reset_index() before converting the DataFrame"
+                )
+            columns.append(Column(str(index["name"]), np.arange(labels.start, labels.stop, labels.step)))
+    return columns
+
+
+def _parse_astropy_header(metadata: _Metadata) -> _Annotations:
+    if _ASTROPY_KEY not in metadata:
+        return {}
+    import yaml
+
+    check_query_status(metadata[_ASTROPY_KEY].decode())
+    try:
+        entries = yaml.load(metadata[_ASTROPY_KEY], yaml.BaseLoader)["datatype"]  # It constructs no objects.
+    except yaml.YAMLError as error:
+        raise ValueError(f"{_ASTROPY_KEY.decode()} is malformed: {error}") from error
+    for entry in entries:
+        meta = entry.get("meta", [])
+        for item in meta if isinstance(meta, list) else [meta]:  # An ordered map is a list of maps.
+            if "ucd" in item:
+                entry["ucd"] = item["ucd"]
+    return {entry["name"]: entry for entry in entries}
+
+
+def _parse_voparquet_header(metadata: _Metadata) -> _Annotations:
+    if _VOPARQUET_KEY not in metadata:
+        return {}
+    from xml.etree import ElementTree
+
+    document = ElementTree.fromstring(metadata[_VOPARQUET_KEY])
+    for info in document.iterfind(".//{*}INFO"):
+        check_query_status(f"{info.get('name')}={info.get('value')}")
+    return {
+        field.attrib["name"]: field.attrib | {"description": field.findtext("{*}DESCRIPTION", "").strip()}
+        for field in document.findall(".//{*}TABLE")[0].iterfind("{*}FIELD")
+    }
