@@ -4,16 +4,25 @@ import math
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
+from skyledger.config.credentials import (
+    CREDENTIAL_REMEDY,
+    find_credential,
+    find_named_credential,
+    is_secret_name,
+)
 from skyledger.system.errors import InputError
 from skyledger.tables.units import DEGREES_PER_UNIT as DEGREES_PER_UNIT
 from skyledger.tables.units import compute_unit_scale
 
 ValueT = TypeVar("ValueT")
 
+_SCAN_ROWS = 1 << 14
+_NON_TEXT_TYPES = {type(None), bool, int, float, datetime}
 _UNIT_SUFFIX = re.compile(r"[(\[]([^()\[\]]*)[)\]]$")
 NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "-", "--"))
 # How a Virtual Observatory service marks an incomplete result.
@@ -142,6 +151,23 @@ class Table:
     def describe_row(self, row: int) -> str:
         return f"line {self.line_numbers[row]}" if self.line_numbers else f"row {row + 1}"
 
+    def check_credentials(self, column: Column) -> None:
+        """Raise `InputError` if a column that the plan would store contains a credential."""
+        for start in range(0, len(column.values), _SCAN_ROWS):
+            values = column.values[start : start + _SCAN_ROWS]
+            if (value_types := set(map(type, values))) <= _NON_TEXT_TYPES:
+                continue
+            texts = values if value_types == {str} else [str(clean_value(value) or "") for value in values]
+            if not is_secret_name(column.name) and not find_credential("\n".join(texts)):
+                continue
+            for row, text in enumerate(texts, start):
+                if description := find_named_credential(column.name, clean_value(text)):
+                    raise InputError(
+                        f"{self.path}: {self.describe_row(row)}: column {column.name!r} contains a "
+                        f"credential ({description}); remove it, or omit the column from "
+                        f"exposures.keep_columns; {CREDENTIAL_REMEDY}"
+                    )
+
     def parse_column(
         self, column: Column, parse_value: Callable[[Any], ValueT], default: ValueT | None = None
     ) -> list[ValueT]:
@@ -152,7 +178,10 @@ class Table:
                 result = default if value is None else parse_value(value)
             except ValueError as error:
                 location = f"{self.path}: {self.describe_row(row)}"
-                raise InputError(f"{location}: {column.name} = {value!r} {error}") from error
+                message = f"{column.name} = {value!r} {error}"
+                if find_named_credential(column.name, str(value)):  # `error` may quote a part of it too.
+                    message = f"{column.name} is invalid; the value contains a credential, so it is not shown"
+                raise InputError(f"{location}: {message}") from None
             if result is None:
                 raise InputError(f"{self.path}: {self.describe_row(row)}: {column.name} has no value")
             parsed.append(result)

@@ -1,0 +1,123 @@
+"""Finds credentials in what a plan would store, because every release publishes its plan.
+
+A description names the kind of a credential and never its value.
+"""
+
+import re
+from collections.abc import Iterator, Mapping
+from functools import lru_cache
+from typing import Any
+from urllib.parse import unquote
+
+CREDENTIAL_REMEDY = (
+    "a plan is published with its release, so give credentials to each site's workers instead, "
+    "in environment variables or a file such as ~/.netrc or ~/.aws/credentials"
+)
+
+# The end of a name, in lower case and without separators.
+_SECRET_NAME = re.compile(
+    r"(passwords?|passwd|passphrase|secrets?|token|credentials?|authorization|jwt|cookie"
+    r"|(api|access|secret|private|account|auth|license|encryption|signing|subscription)(keys?|tokens))$"
+)
+# Switches, and the tokens of parsers and language models.
+_ORDINARY_WORD = re.compile(
+    "no|ask|use|has|is|per|max|min|pad|bos|eos|unk|sep|cls|mask|null|missing|comment|start|end|stop"
+)
+_SIGNATURE_NAME = re.compile(r"sig|.*signature|.*accesskeyid|authz?|hmac|j?sessionid|phpsessid|pass|pwd")
+_SMALL_NUMBER = re.compile(r"\d{1,3}(\.\d*)?")
+_OPAQUE_VALUE = re.compile(r"(?=.*[0-9])[\w-]*[A-Za-z0-9]{16}[\w-]*")
+# These values say where a credential is, or that there is none.
+_REFERENCE = re.compile(
+    r"\$[{(].*|\$[A-Za-z_]\w*|`.*|\{[\w.]+\}|<[\w/| -]*>|@?(~|\.{1,2}|\{\w+\}|\$\w+|/[a-z][a-z0-9_.-]*)/.*"
+    r"|(env|file):.*|[\w./-]+\.(json|pem|txt|toml|ya?ml|ini|cfg)|(Bearer|Basic)( [$`{].*)?"
+    r"|(?i:true|false|yes|no|none|null|anon|anonymous|default|auto|env)?"
+)
+_USER_INFO = re.compile(
+    r"://(?:[^\s/?#@:\[]*:(?![${]|\d+[/?#])[^\s@]+"  # A password, but not a variable or a port.
+    r"|(?:(?<=http://)|(?<=https://))[^\s/?#@:${]+)@"  # HTTP services accept a token as the user name.
+)
+# A literal prefix lets `re` skip through a large column, so these are separate patterns.
+_CREDENTIAL_FORMATS = {
+    "a URL with user information": _USER_INFO,
+    "a private key": re.compile(r"PRIVATE KEY-----"),
+    "a JSON Web Token": re.compile(r"eyJ[\w-]{8,}\.eyJ"),
+    "an AWS access key": re.compile(r"A[KS]IA[A-Z2-7]{16}\b"),
+    "a bearer token": re.compile(r"earer +(?=[\w.~+/-]*\d)[\w.~+/-]{8}"),
+    "a GitHub token": re.compile(r"gh[pousr]_[A-Za-z0-9]{30}|github_pat_\w{20}"),
+    "a GitLab token": re.compile(r"glpat-[\w-]{20}"),
+    "a Rubin Science Platform token": re.compile(r"gt-[\w-]{22}\.[\w-]{22}"),
+    "an authorization header": re.compile(r"uthorization: *\w+ +[^\s$`{\"']"),
+}
+_ASSIGNMENT = re.compile(r"""(?:^|([?&;#])|[\s"',=])([\w.-]++)=(?=["']?([^\s&;"']*))""")
+# Options, HTTP headers and JSON members.
+_SETTING = re.compile(r"""(?<![\w./-])(?:(-[\w-]++) +(?!-)|([\w-]++)["']?: *(?=[^/]))(?=["']?([^\s"']+))""")
+_USER_OPTION = re.compile(r"""curl\b.*?\s(?:-u *|--user[ =])["']?[^\s:]+:[^\s${"']""", re.DOTALL)
+
+
+def find_credential(text: str) -> str | None:
+    """Describe a credential in `text`, which may be many values on separate lines."""
+    if "%" in text:  # A URL may be the parameter of another one.
+        text = f"{text}\n{unquote(text)}"
+    for description, pattern in _CREDENTIAL_FORMATS.items():
+        if pattern.search(text):
+            return description
+    for separator, name, value in _ASSIGNMENT.findall(text) if "=" in text else ():
+        if _is_secret(name, value) or (separator and _is_signature(name, value)):
+            return f"a value for {name!r}"
+    return None
+
+
+def find_named_credential(name: str, value: object) -> str | None:
+    """Describe a credential in the value of a key or column."""
+    is_password_number = type(value) is int and "passw" in name.lower()
+    if (isinstance(value, str) or is_password_number) and _is_secret(name, str(value)):
+        return "a secret, according to its name"
+    return find_credential(value) if isinstance(value, str) else None
+
+
+def list_document_credentials(value: Any, key: str = "", name: str = "") -> Iterator[str]:
+    """Describe each credential in a TOML value. `key` is the value's dotted path, and ends with `name`."""
+    if isinstance(value, Mapping):
+        for child_name, child in value.items():
+            if description := find_credential(child_name):
+                yield f"a key of {key or 'the file'} contains a credential ({description})"
+                continue
+            is_entry = is_secret_name(name) and _OPAQUE_VALUE.fullmatch(str(child))  # Of a table of secrets.
+            child_key = f"{key}.{child_name}".lstrip(".")
+            yield from list_document_credentials(child, child_key, name if is_entry else child_name)
+    elif isinstance(value, list):
+        for index, item in enumerate(value):
+            yield from list_document_credentials(item, f"{key}[{index}]", name)
+        if description := _find_setting(" ".join(item for item in value if isinstance(item, str))):
+            yield f"{key} contains a credential ({description})"
+    elif description := find_named_credential(name, value) or _find_setting(str(value)):
+        yield f"{key} contains a credential ({description})"
+
+
+@lru_cache(maxsize=1024)
+def is_secret_name(name: str) -> bool:
+    words = [word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name)]
+    is_password = name.lower().endswith(("db_pass", "db_pwd", "sshpass", "mysql_pwd"))
+    return is_password or (
+        bool(_SECRET_NAME.search("".join(words))) and not any(map(_ORDINARY_WORD.fullmatch, words))
+    )
+
+
+def _is_secret(name: str, value: str) -> bool:
+    if name.lower() in ("auth", "pass", "pwd", "bearer", "tokens"):  # These have ordinary meanings too.
+        return bool(_OPAQUE_VALUE.fullmatch(value.rpartition(":")[2]))
+    return is_secret_name(name) and not _REFERENCE.fullmatch(value)
+
+
+def _is_signature(name: str, value: str) -> bool:
+    """These names are secret only in a URL's query."""
+    name = name.lower()
+    is_secret = _OPAQUE_VALUE.fullmatch(value) if name == "key" else _SIGNATURE_NAME.fullmatch(name)
+    return bool(is_secret) and not _REFERENCE.fullmatch(value) and not _SMALL_NUMBER.fullmatch(value)
+
+
+def _find_setting(text: str) -> str | None:
+    for option, header, value in _SETTING.findall(text):
+        if _is_secret(option or header, value):
+            return f"a value for {option or header!r}"
+    return "a password for curl's --user" if _USER_OPTION.search(text) else None
