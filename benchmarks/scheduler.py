@@ -51,7 +51,9 @@ class Site:
     def __init__(self, config: CampaignConfig, plan: Plan, tasks: asyncio.TaskGroup) -> None:
         self.name, self.graph = next(iter(config.shares)), plan.graph
         plan_file = describe_document(config.name, b"")
-        spec = CampaignSpec(config.name, plan_file, plan.graph, plan.pipeline, config.policy, config.shares)
+        spec = CampaignSpec(
+            config.name, plan_file, plan.graph, plan.pipeline, config.policy.build_spec(), config.shares
+        )
         self.ledger = Ledger()
         self.campaign = self.ledger.campaigns[spec.name] = Campaign(spec, 1)
         self.machine = RegistryMachine(self.name)

@@ -3,7 +3,6 @@
 import hashlib
 
 from skyledger.config.campaign import Policy
-from skyledger.config.pipeline import PipelineSpec, StageConfig
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.control import AuditRecord, CommitAction
@@ -18,6 +17,7 @@ from skyledger.protocol.ledger import (
     Receipt,
 )
 from skyledger.protocol.records import CampaignSpec, MoveReason
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 
 CAMPAIGN = "dr1"
 LYRA, WESTHAVEN, NORTHMOOR = SITES = ("lyra", "westhaven", "northmoor")
@@ -25,14 +25,19 @@ P0, P1, I0, I1, BORDER = range(5)
 GRAPH = BlockGraph([(1.0, 0.0, 0.0), (0.0, 1.0, 0.0)], [4, 4, 100, 100, 20], [(), (), (P0,), (P1,), (P0, P1)])
 PIPELINE = PipelineSpec(
     "1",
-    StageConfig(("image",), function="example:calibrate"),
-    StageConfig(("catalog",), function="example:stack", inputs=("image",), publish=("catalog",)),
+    StageSpec(("image",), function="example:calibrate"),
+    StageSpec(("catalog",), function="example:stack", inputs=("image",), publish=("catalog",)),
 )
 
 
 def build_spec(graph=GRAPH, name=CAMPAIGN, plan=b"plan", **policy):
     return CampaignSpec(
-        name, describe_document(name, plan), graph, PIPELINE, Policy(**policy), dict.fromkeys(SITES, 1.0)
+        name,
+        describe_document(name, plan),
+        graph,
+        PIPELINE,
+        Policy(**policy).build_spec(),
+        dict.fromkeys(SITES, 1.0),
     )
 
 

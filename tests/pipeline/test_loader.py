@@ -3,9 +3,9 @@ import sys
 
 import pytest
 
-from skyledger.config.pipeline import PipelineSpec, StageConfig
 from skyledger.pipeline.loader import CallStyle, load_pipeline
 from skyledger.pipeline.versions import pin_pipeline
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 
 SOURCE = """
@@ -42,7 +42,7 @@ def load_stage(config, allowed, directory=None):
     ],
 )
 def test_submodule_of_an_allowed_package_is_loaded(name, expected):
-    stage = load_stage(StageConfig(("image",), batch_function=f"survey.stages:{name}"), ["survey"])
+    stage = load_stage(StageSpec(("image",), batch_function=f"survey.stages:{name}"), ["survey"])
     assert (stage.function.__name__, stage.config.is_batch, stage.style) == (name, True, expected)
 
 
@@ -59,7 +59,7 @@ def test_submodule_of_an_allowed_package_is_loaded(name, expected):
 )
 def test_invalid_reference_names_the_key_and_the_cause(reference, expected):
     with pytest.raises(InputError, match=f"pipeline.image.function = '{reference}'.*{expected}"):
-        load_stage(StageConfig(("coadd",), function=reference), ["survey"])
+        load_stage(StageSpec(("coadd",), function=reference), ["survey"])
     assert "survey_other" not in sys.modules
 
 
@@ -67,7 +67,7 @@ def test_invalid_reference_names_the_key_and_the_cause(reference, expected):
     "allowed", ["sh", ("sh",), ("sh", "-c"), ("sh", "-c", "false"), ("sh", "-c", "true", "")]
 )
 def test_command_is_allowed_only_with_exactly_its_arguments(allowed):
-    config = StageConfig(("image",), command=("sh", "-c", "true"))
+    config = StageSpec(("image",), command=("sh", "-c", "true"))
     with pytest.raises(InputError, match="not in this site's allowed_pipelines"):
         load_stage(config, [allowed])
     assert load_stage(config, [allowed, config.command]).arguments == ["-c", "true"]
@@ -76,7 +76,7 @@ def test_command_is_allowed_only_with_exactly_its_arguments(allowed):
 @pytest.mark.parametrize("program", ["./survey_other.py", "skyledger-missing-program"])
 def test_program_must_be_executable(tmp_path, program):
     with pytest.raises(InputError, match="is not an executable file"):
-        load_stage(StageConfig(("image",), command=(program,)), [(program,)], tmp_path)
+        load_stage(StageSpec(("image",), command=(program,)), [(program,)], tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -92,15 +92,15 @@ def test_program_must_be_executable(tmp_path, program):
 def test_digest_covers_the_package_the_scripts_and_the_listed_files(tmp_path, name, is_covered):
     (tmp_path / "settings").mkdir()
     (tmp_path / "stack.py").touch()
-    image = StageConfig(("image",), function="survey.stages:run_sync")
-    patch = StageConfig(("coadd",), command=("{python}", "{pipeline}/stack.py"))
+    image = StageSpec(("image",), function="survey.stages:run_sync")
+    patch = StageSpec(("coadd",), command=("{python}", "{pipeline}/stack.py"))
     spec = pin_pipeline(PipelineSpec("1", image, patch, files=("settings",)), tmp_path)
     (tmp_path / name).write_text("changed")
     assert (pin_pipeline(spec, tmp_path) != spec) == is_covered
 
 
 def test_module_beside_the_campaign_must_equal_an_installed_one(tmp_path):
-    config, directory = StageConfig(("image",), function="survey_other:run_sync"), tmp_path / "campaign"
+    config, directory = StageSpec(("image",), function="survey_other:run_sync"), tmp_path / "campaign"
     spec = PipelineSpec("1", config, config)
     directory.mkdir()
     (directory / "survey_other.py").write_text(SOURCE)
@@ -125,7 +125,7 @@ def test_main_module_does_not_import_from_the_working_directory(tmp_path):
 
 def test_new_version_reloads_every_module_of_the_package(tmp_path):
     (tmp_path / "survey/stages.py").write_text("from . import constants\ndef run(job): return constants.GAIN")
-    config, functions = StageConfig(("image",), function="survey.stages:run"), []
+    config, functions = StageSpec(("image",), function="survey.stages:run"), []
     for gain in (1, 2):
         (tmp_path / "survey/constants.py").write_text(f"GAIN = {gain}")
         spec = pin_pipeline(PipelineSpec(str(gain), config, config), tmp_path)

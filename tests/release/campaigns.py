@@ -122,7 +122,7 @@ class FakeCampaign:
         self._expander = _get_expander(plan)
         contents = encode_plan(plan)
         self.spec = CampaignSpec(
-            NAME, describe_document(NAME, contents), plan.graph, plan.pipeline, Policy(), {}
+            NAME, describe_document(NAME, contents), plan.graph, plan.pipeline, Policy().build_spec(), {}
         )
         self.stores.add_files([(self.spec.plan, contents)], SITES[1:])
         self.history = [OwnershipEvent(1.8e9, MoveReason.FENCE, SITES[2], [BlockRecord(0, SITES[0], 2)])]

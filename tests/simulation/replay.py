@@ -56,7 +56,7 @@ class TraceReplay:
         self._ledger = LedgerMachine()
         self._registries = {site: RegistryMachine(site) for site in SITES}
         self._versions: dict[str, _Version] = {}
-        plan, policy = describe_document(CAMPAIGN, b"plan"), Policy(keep_intermediates=False)
+        plan, policy = describe_document(CAMPAIGN, b"plan"), Policy(keep_intermediates=False).build_spec()
         spec = CampaignSpec(
             CAMPAIGN, plan, GRAPH, resolve_pipeline(PIPELINE), policy, dict.fromkeys(SITES, 1.0)
         )

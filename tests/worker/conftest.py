@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec import structs
 
-from skyledger.config.pipeline import PipelineSpec, StageConfig
 from skyledger.pipeline.versions import pin_pipeline
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from tests.worker.pipelines import calibrate_image, concatenate_inputs
 from tests.worker.site import PIPELINE_MODULE, FakeSite, build_one_shard_plan
 
@@ -20,7 +20,7 @@ def create_site(monkeypatch):
 
         def configure_stage(name, *outputs, **keys):
             key = "batch_function" if name in batch_stages else "function"
-            return StageConfig(outputs, **{key: f"{PIPELINE_MODULE}:{name}"}, **keys)
+            return StageSpec(outputs, **{key: f"{PIPELINE_MODULE}:{name}"}, **keys)
 
         pipeline = PipelineSpec(
             version="1.0",

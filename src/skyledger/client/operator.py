@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING
 
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.leader import RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.plan.graph import BlockGraph
@@ -29,6 +28,7 @@ from skyledger.protocol.files import describe_document
 from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
 from skyledger.protocol.records import CampaignSpec
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
 
 # Modules that import numpy or pyarrow are imported on use, so that `status` starts quickly.
@@ -115,7 +115,13 @@ class OperatorClient:
         file = describe_document(config.name, contents)
         await self.stores.put_files([(file, contents)])
         spec = CampaignSpec(
-            config.name, file, plan.graph, plan.pipeline, config.policy, config.shares, get_operator_name()
+            config.name,
+            file,
+            plan.graph,
+            plan.pipeline,
+            config.policy.build_spec(),
+            config.shares,
+            get_operator_name(),
         )
         request = operator.SubmitRequest(spec, owners)
         await self.call_leader(operator.SUBMIT_CAMPAIGN, request, call_timeout_s=COMMAND_TIMEOUT_S)

@@ -19,7 +19,9 @@ from skyledger.config.schema import (
     PositiveSeconds,
     Seconds,
     Section,
+    convert_section,
 )
+from skyledger.specs.policy import PolicySpec
 
 MAX_PATCH_ORDER = 13
 COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector")
@@ -136,6 +138,9 @@ class Policy(Section, frozen=True):
     max_unaccepted_jobs: PositiveInt = 20_000_000
     checkpoint_interval_s: Seconds = 0.4
     push_borders_early: bool = True
+
+    def build_spec(self) -> PolicySpec:
+        return convert_section(self, PolicySpec)
 
 
 class OutputSizes(Section, frozen=True):

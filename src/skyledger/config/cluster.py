@@ -11,8 +11,8 @@ import tomlkit
 
 from skyledger.config.hosts import expand_ranges, split_address, validate_address, validate_host
 from skyledger.config.loading import load_toml
-from skyledger.config.pipeline import AllowedPipeline
 from skyledger.config.schema import SITE_NAME, SITE_NAME_RULE, PositiveInt, Section
+from skyledger.specs.pipeline import AllowedPipeline
 from skyledger.system.errors import InputError
 
 SITE_COUNT = 3

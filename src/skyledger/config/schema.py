@@ -1,10 +1,12 @@
 """Types that the tables of several configuration files share."""
 
 import re
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta
+
+SpecT = TypeVar("SpecT", bound=msgspec.Struct)
 
 # Every float has both bounds, which also rejects TOML's inf and nan.
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
@@ -18,3 +20,8 @@ SITE_NAME_RULE = "a site name is a letter and up to 31 letters, digits or unders
 
 class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A TOML table in which an unknown key is an error."""
+
+
+def convert_section(section: Section, spec_type: type[SpecT]) -> SpecT:
+    """Return the stored form of `section`: the keys that `spec_type` has a field for."""
+    return spec_type(**{name: getattr(section, name) for name in spec_type.__struct_fields__})

@@ -10,7 +10,6 @@ import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 from pyroaring import BitMap
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.formats.columns import convert_to_arrow, get_value_buffers
 from skyledger.formats.digests import Digests, hash_ranges
 from skyledger.formats.rows_header import (
@@ -24,6 +23,7 @@ from skyledger.formats.rows_header import (
 )
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.disk import Buffer
 from skyledger.system.text import truncate_text
 

@@ -13,9 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.protocol.files import FileKind, Message
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
+from skyledger.specs.pipeline import PipelineSpec
 
 ROWS_MAGIC = b"SLR\x01"  # The last byte is the format version.
 DIGEST_BYTES = 32

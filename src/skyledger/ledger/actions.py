@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.protocol import control
 from skyledger.protocol.codec import decode_jobs
 from skyledger.protocol.control import AuditRecord, JobSet, SiteAction
+from skyledger.specs.pipeline import PipelineSpec
 
 MAX_TEXT_LENGTH = 1000
 

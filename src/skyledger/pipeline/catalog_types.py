@@ -7,15 +7,15 @@ from collections.abc import Mapping
 
 import pyarrow as pa
 
-from skyledger.config.pipeline import StageConfig
 from skyledger.formats.leaf_columns import convert_durations
+from skyledger.specs.pipeline import StageSpec
 from skyledger.tables.arrow import build_arrow_table, extract_columns, get_column_metadata
 from skyledger.tables.units import compute_unit_scale
 
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
 
 
-def resolve_column_types(config: StageConfig) -> dict[str, pa.DataType]:
+def resolve_column_types(config: StageSpec) -> dict[str, pa.DataType]:
     return {name: _resolve_type(alias) for name, alias in config.parse_catalog_columns().items()}
 
 

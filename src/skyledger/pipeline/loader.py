@@ -14,8 +14,9 @@ from pathlib import Path
 from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
-from skyledger.config.pipeline import SYNTHETIC_MODULE, AllowedPipeline, PipelineSpec, StageConfig
+from skyledger.config.pipeline import SYNTHETIC_MODULE
 from skyledger.pipeline.versions import InstalledCode
+from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 
 
@@ -27,14 +28,14 @@ class CallStyle(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class FunctionStage:
-    config: StageConfig
+    config: StageSpec
     function: Callable[[Any], Any]
     style: CallStyle
 
 
 @dataclass(frozen=True, slots=True)
 class CommandStage:
-    config: StageConfig
+    config: StageSpec
     program: str  # An absolute path.
     arguments: list[str]  # With placeholders.
     site_values: dict[str, str]  # Of `SITE_PLACEHOLDERS`.
@@ -65,7 +66,7 @@ def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], direct
     return Pipeline(spec, code, stages)
 
 
-def load_function(name: str, config: StageConfig) -> FunctionStage:
+def load_function(name: str, config: StageSpec) -> FunctionStage:
     """Import the function of `[pipeline.NAME]`."""
     setting = _format_setting(name, config)
     module_name, _, function_name = (config.batch_function or config.function or "").partition(":")
@@ -85,7 +86,7 @@ def load_function(name: str, config: StageConfig) -> FunctionStage:
     return FunctionStage(config, function, style)
 
 
-def _check_permission(name: str, config: StageConfig, allowed: Sequence[AllowedPipeline]) -> None:
+def _check_permission(name: str, config: StageSpec, allowed: Sequence[AllowedPipeline]) -> None:
     """An allowed package includes its submodules. A command must be allowed with exactly its arguments."""
     if config.command is None:
         packages = [SYNTHETIC_MODULE, *(entry for entry in allowed if isinstance(entry, str))]
@@ -100,7 +101,7 @@ def _check_permission(name: str, config: StageConfig, allowed: Sequence[AllowedP
         )
 
 
-def _load_command(name: str, config: StageConfig, directory: Path | None) -> Stage:
+def _load_command(name: str, config: StageSpec, directory: Path | None) -> Stage:
     setting, command = _format_setting(name, config), qualify_program(config.command or ())
     if directory is None and any("{pipeline}" in argument for argument in command):
         raise InputError(f"{setting} requires the worker option --pipeline-path")
@@ -111,7 +112,7 @@ def _load_command(name: str, config: StageConfig, directory: Path | None) -> Sta
     return CommandStage(config, str(Path(program).absolute()), command[1:], site_values)
 
 
-def _format_setting(name: str, config: StageConfig) -> str:
+def _format_setting(name: str, config: StageSpec) -> str:
     if config.command is not None:
         return f"pipeline.{name}.command = {json.dumps(config.command)}"
     key = "batch_function" if config.is_batch else "function"

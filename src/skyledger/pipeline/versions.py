@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from skyledger.config.command import PIPELINE_PREFIX, list_placeholders, qualify_program
-from skyledger.config.pipeline import PipelineSpec, StageConfig
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 
 
@@ -62,7 +62,7 @@ def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Pat
     return files
 
 
-def _list_command_files(stage: StageConfig) -> list[str]:
+def _list_command_files(stage: StageSpec) -> list[str]:
     names = [argument.partition(PIPELINE_PREFIX)[2] for argument in qualify_program(stage.command or ())]
     return [name.lstrip("/") for name in names if name and not list_placeholders(name)]
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from skyledger.config.campaign import CampaignConfig, SkyConfig
-from skyledger.config.pipeline import PipelineSpec, resolve_pipeline
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.camera import Camera
 from skyledger.plan.candidates import compute_cell_vectors
@@ -18,6 +18,7 @@ from skyledger.plan.scan import ScanResult, scan_images
 from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
 from skyledger.plan.survey import load_survey
 from skyledger.plan.tables.exposure_table import Survey
+from skyledger.specs.pipeline import PipelineSpec
 
 
 def build_plan(config: CampaignConfig) -> Plan:

@@ -9,7 +9,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.camera import Camera
 from skyledger.plan.compression import (
@@ -26,6 +25,7 @@ from skyledger.plan.exposures import Exposures
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.rows import ExposureRows
 from skyledger.plan.shards import Shards
+from skyledger.specs.pipeline import PipelineSpec
 
 _MAGIC = b"SKYPLAN\0"
 # Also versions the geometry: any change to the arithmetic of expansion changes the meaning of a stored plan.

@@ -6,9 +6,9 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from skyledger.config.campaign import OutputSizes
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import assign_blocks
+from skyledger.specs.pipeline import PipelineSpec
 
 
 class SiteWorkload(msgspec.Struct):

@@ -1,9 +1,9 @@
 """Operators' actions. All but `SitePause` are ledger facts, so they reach every site."""
 
 from skyledger.config.cluster import Role
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import Message
+from skyledger.specs.pipeline import PipelineSpec
 
 
 class JobSet(Message, frozen=True):

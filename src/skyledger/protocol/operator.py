@@ -5,11 +5,11 @@ from typing import Literal
 import msgspec
 
 from skyledger.config.cluster import Role
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.control import AuditRecord, FenceSite, SitePause
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
+from skyledger.specs.pipeline import PipelineSpec
 
 # "blocked": nothing more can run, and `Status.problems` prevent the release.
 CampaignState = Literal["none", "running", "paused", "blocked", "complete", "published", "cancelled"]

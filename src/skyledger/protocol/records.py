@@ -2,10 +2,10 @@
 
 import enum
 
-from skyledger.config.campaign import Policy
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileRef, Message, Seal
+from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.policy import PolicySpec
 
 MAX_CATALOG_SCHEMA_BYTES = 2 << 20
 
@@ -17,7 +17,7 @@ class CampaignSpec(Message, frozen=True):
     plan: FileRef
     graph: BlockGraph
     pipeline: PipelineSpec
-    policy: Policy
+    policy: PolicySpec
     shares: dict[str, float]
     submitted_by: str = ""
 

@@ -3,9 +3,9 @@
 import enum
 
 from skyledger.config.cluster import Role
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileKind, FileRef, Message
+from skyledger.specs.pipeline import PipelineSpec
 
 BlockKey = tuple[str, int]  # Campaign and block.
 

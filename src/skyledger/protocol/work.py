@@ -1,10 +1,10 @@
 """Between a worker and its site's registry leader. Job sets are serialized pyroaring bitmaps."""
 
 from skyledger.config.cluster import Role
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.records import CatalogSchema
+from skyledger.specs.pipeline import PipelineSpec
 
 MAX_COMPLETION_JOBS = 16384
 MAX_FAILURE_MESSAGE_LENGTH = 2000

@@ -3,11 +3,11 @@
 import msgspec
 from pyroaring import BitMap
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.ledger.audit_log import describe_record
 from skyledger.plan.plan import Plan
 from skyledger.protocol.control import AuditRecord, ExcludeJobs, RetryJobs, UpdatePipeline
 from skyledger.protocol.operator import CampaignRecords
+from skyledger.specs.pipeline import PipelineSpec
 
 
 class LogEntry(msgspec.Struct, omit_defaults=True):

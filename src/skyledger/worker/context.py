@@ -4,9 +4,9 @@ import asyncio
 from dataclasses import dataclass
 from pathlib import Path
 
-from skyledger.config.pipeline import AllowedPipeline
 from skyledger.net.leader import LeaderClient
 from skyledger.protocol.work import POLL_INTERVAL_S
+from skyledger.specs.pipeline import AllowedPipeline
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time, wait_for_event
 from skyledger.worker.faults import LocalFaults

@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import hash_manifests
@@ -22,6 +21,7 @@ from skyledger.protocol.work import (
     HeldLease,
     Lease,
 )
+from skyledger.specs.pipeline import PipelineSpec
 
 # Durations within 19% of each other share a sample, which is enough for the leader's percentiles.
 _BUCKETS_PER_OCTAVE = 4

@@ -9,13 +9,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.config.pipeline import StageConfig
 from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
 from skyledger.formats.columns import get_value_buffers
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.specs.pipeline import StageSpec
 from skyledger.worker.failures import OutputError, ProcessError, format_failure
 
 
@@ -51,7 +51,7 @@ class ResultConverter:
     """Converts results for jobs of `batch`, which is a whole lease."""
 
     batch: ImageBatch | PatchBatch
-    config: StageConfig
+    config: StageSpec
 
     def convert_job_results(self, indexes: IntArray, returned: Sequence[Any]) -> Results:
         """Convert what each call of a `function` returned or raised."""

@@ -8,12 +8,12 @@ from pathlib import Path
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.net.leader import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.work import POLL_INTERVAL_S, POLL_WORK, PollReply, PollRequest
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError, find_first_error

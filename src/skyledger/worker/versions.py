@@ -3,9 +3,9 @@
 import asyncio
 import logging
 
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.pipeline.loader import Pipeline, load_pipeline
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import wait_for_event
 from skyledger.system.errors import InputError
 from skyledger.system.text import truncate_text

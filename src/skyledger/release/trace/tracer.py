@@ -10,7 +10,6 @@ import numpy as np
 from skyledger.client import lookup
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
-from skyledger.config.pipeline import PipelineSpec
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.protocol.trace import (
@@ -23,6 +22,7 @@ from skyledger.protocol.trace import (
 )
 from skyledger.release.trace.geometry import iterate_patch_inputs, list_overlapped_patches
 from skyledger.release.trace.model import Impact, Trace, TracedImage, TracedPatch, describe_record
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import run_pipelined
 from skyledger.system.errors import InputError

@@ -7,7 +7,6 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from skyledger.config.pipeline import LOG_OUTPUT, StageConfig
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
@@ -15,6 +14,7 @@ from skyledger.pipeline.catalog_files import read_catalog
 from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
+from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import OutputError, ProcessError
 from skyledger.worker.outbox import Outbox
@@ -80,7 +80,7 @@ async def _run_program(stage: CommandStage, batch: ImageBatch | PatchBatch, chil
     return log
 
 
-def _measure_outputs(config: StageConfig, child: ChildProcess) -> int:
+def _measure_outputs(config: StageSpec, child: ChildProcess) -> int:
     byte_count = 0
     for name in config.outputs:
         with contextlib.suppress(OSError):  # `_read_results` reports it.
@@ -100,7 +100,7 @@ async def _build_arguments(builder: ArgumentBuilder) -> list[str]:
 
 
 def _read_results(
-    config: StageConfig, batch: ImageBatch | PatchBatch, child: ChildProcess, log: str
+    config: StageSpec, batch: ImageBatch | PatchBatch, child: ChildProcess, log: str
 ) -> Results:
     def read_output(name: str) -> bytes | pa.Table:
         if name == LOG_OUTPUT:

@@ -16,10 +16,10 @@ from typing import Any, NamedTuple
 import numpy as np
 import numpy.random
 
-from skyledger.config.pipeline import StageConfig
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.plan.arrays import IntArray
+from skyledger.specs.pipeline import StageSpec
 from skyledger.worker.calls import StageJobs
 from skyledger.worker.function_calls import AsyncCall, BlockingCall
 from skyledger.worker.processes.memory import read_resident_bytes
@@ -30,7 +30,7 @@ LENGTH_BYTES = 8
 
 class Setup(NamedTuple):
     stage_name: str
-    config: StageConfig
+    config: StageSpec
     working_directory: str | None  # None for the scratch directory, which is then emptied after each call.
 
 

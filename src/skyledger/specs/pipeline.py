@@ -1,0 +1,118 @@
+"""A pipeline as plans and logs store it.
+
+Decoding runs these checks, so they can never become stricter. A new check belongs in `config.pipeline`.
+"""
+
+import re
+from pathlib import PurePosixPath
+from typing import Annotated, Any
+
+from msgspec import Meta
+
+from skyledger.specs.stored import StoredMap
+
+AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
+
+LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
+_OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
+_FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
+_CATALOG_TYPES = "bool|string|float32|float64|int8|int16|int32|int64|uint8|uint16|uint32|uint64"
+_CATALOG_COLUMN = re.compile(rf"(.*\S) *: *((?:{_CATALOG_TYPES})(?:\[\])?)")
+_FUNCTION_REFERENCE = re.compile(r"\w+(\.\w+)*:\w+")
+
+
+class StageSpec(StoredMap, frozen=True):
+    """One stage. It has a `command`, or else a `function` or a `batch_function` as "module:name"."""
+
+    outputs: Annotated[tuple[str, ...], Meta(min_length=1, max_length=64)]
+    function: str | None = None
+    batch_function: str | None = None
+    inputs: tuple[str, ...] = ()  # Patch stage only.
+    publish: tuple[str, ...] = ()  # Patch stage only.
+    command: Annotated[tuple[str, ...], Meta(min_length=1, max_length=1024)] | None = None
+    timeout_s: Annotated[float, Meta(gt=0, le=1e9)] | None = None
+    max_file_bytes: Annotated[int, Meta(ge=1, le=1 << 60)] = 16 << 30  # For a child process's writes.
+    file_names: dict[str, str] = {}  # Of a command's outputs and inputs. The default is their names.
+    exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
+    catalog_columns: tuple[str, ...] = ()  # Patch stage only. Each is "name: type".
+
+    @property
+    def is_batch(self) -> bool:
+        return self.batch_function is not None
+
+    @property
+    def module_name(self) -> str:
+        return (self.function or self.batch_function or "").partition(":")[0]
+
+    def __post_init__(self) -> None:
+        if [self.function, self.batch_function, self.command].count(None) != 2:
+            raise ValueError("set exactly one of function, batch_function and command")
+        for key, reference in (("function", self.function), ("batch_function", self.batch_function)):
+            if reference is not None and not _FUNCTION_REFERENCE.fullmatch(reference):
+                raise ValueError(f'{key} = {reference!r} must have the form "module:name"')
+        for key, names in (("outputs", self.outputs), ("inputs", self.inputs), ("publish", self.publish)):
+            if len(set(names)) != len(names):
+                raise ValueError(f"{key} = {list(names)} contains a duplicate")
+            for name in names:
+                if not _OUTPUT_NAME.fullmatch(name):
+                    raise ValueError(
+                        f"{key}: {name!r} must be a letter and at most 63 letters, digits or '_'"
+                    )
+        for name in self.publish:
+            if name not in self.outputs:
+                raise ValueError(f"publish: {name!r} is not in outputs")
+        self._validate_command_keys()
+        self.parse_catalog_columns()
+
+    def parse_catalog_columns(self) -> dict[str, str]:
+        """Return each column's type by its name, in the declared order."""
+        types: dict[str, str] = {}
+        for column in self.catalog_columns:
+            if not (match := _CATALOG_COLUMN.fullmatch(column)) or match[1] in types:
+                raise ValueError(
+                    f'catalog_columns: {column!r} must be "name: type" or "name: type[]", with a distinct '
+                    f"name and one of the types {_CATALOG_TYPES}"
+                )
+            types[match[1]] = match[2]
+        if types and not ("catalog" in self.outputs and types.keys() >= {"ra", "dec"}):
+            raise ValueError("catalog_columns requires the output 'catalog', and the columns 'ra' and 'dec'")
+        return types
+
+    def get_file_name(self, name: str) -> str:
+        return self.file_names.get(name, name)
+
+    def _validate_command_keys(self) -> None:
+        if self.command is None and (self.file_names or self.exclude_exit_code):
+            raise ValueError("file_names and exclude_exit_code require command")
+        for name, file_name in self.file_names.items():
+            if name not in self.outputs + self.inputs:
+                raise ValueError(f"file_names: {name!r} is not in outputs or inputs")
+            if not _FILE_NAME.fullmatch(file_name):
+                raise ValueError(f"file_names.{name} = {file_name!r} must match {_FILE_NAME.pattern}")
+        for names in (self.outputs, self.inputs):
+            if len(set(map(self.get_file_name, names))) != len(names):
+                raise ValueError(f"file_names gives two of {list(names)} the same file name")
+
+
+class PipelineSpec(StoredMap, frozen=True):
+    """`[pipeline.synthetic]` resolves to one of these like any other."""
+
+    version: str
+    image: StageSpec
+    patch: StageSpec
+    parameters: dict[str, Any] = {}  # Passed to jobs as `job.parameters`.
+    files: tuple[str, ...] = ()  # More files or directories that `code_digest` covers.
+    code_digest: str = ""  # SHA-256 in hexadecimal, from `pipeline.versions.pin_pipeline`.
+
+    def __post_init__(self) -> None:
+        for path in map(PurePosixPath, self.files):
+            if path.is_absolute() or ".." in path.parts:
+                raise ValueError(f"files: {str(path)!r} must be a relative path without '..'")
+
+    @property
+    def stages(self) -> dict[str, StageSpec]:
+        return {"image": self.image, "patch": self.patch}
+
+    def list_permissions(self) -> tuple[AllowedPipeline, ...]:
+        """Return the entries that a site's `allowed_pipelines` needs for this pipeline."""
+        return tuple(dict.fromkeys(stage.command or stage.module_name for stage in self.stages.values()))
