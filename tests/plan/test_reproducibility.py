@@ -32,7 +32,10 @@ def build_spiral_plan():
         band_codes=(index % 2).astype(np.uint16),
         band_names=("g", "r"),
     )
-    return assemble_plan(exposures, build_lsstcam(), SkyConfig(9, 1), resolve_pipeline(PIPELINE_CONFIG))
+    camera = build_lsstcam()
+    # Plans of format 2 store the mirror image of this camera, and must still expand to the same jobs.
+    camera = dataclasses.replace(camera, corners=camera.corners[:, [1, 0, 3, 2]] * np.float32([-1, 1]))
+    return assemble_plan(exposures, camera, SkyConfig(9, 1), resolve_pipeline(PIPELINE_CONFIG))
 
 
 @pytest.fixture(scope="module")

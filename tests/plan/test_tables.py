@@ -214,6 +214,7 @@ def test_public_corner_tables_are_read():
     directory = DATA_DIRECTORY / "cameras"
     assert read_camera_table(directory / "DES_ccd_corners.csv", CameraConfig()).detector_count == 61
     measured = read_camera_table(
-        directory / "LSST_detector_corners_100123.csv", CameraConfig(angle_unit="rad")
+        directory / "LSST_detector_corners_100123.csv",
+        CameraConfig(path="", angle_unit="rad", parity="x_west"),
     )
     np.testing.assert_allclose(measured.corners, build_lsstcam().corners, rtol=0, atol=math.radians(0.006))

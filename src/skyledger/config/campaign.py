@@ -108,11 +108,14 @@ class CameraConfig(Section, frozen=True):
     name: str | None = None
     path: str | None = None
     angle_unit: AngleUnit | None = None
+    parity: Literal["x_east", "x_west"] | None = None  # Where the corner table's +x points if +y is north.
     detector_size_deg: tuple[DetectorSide, DetectorSide] | None = None
 
     def __post_init__(self) -> None:
         if self.path is not None and self.detector_size_deg is not None:
             raise ValueError("set at most one of path and detector_size_deg")
+        if self.parity is not None and self.path is None:
+            raise ValueError("parity applies only to a corner table; set path")
         is_built_in = self.path is None and self.detector_size_deg is None
         if is_built_in and self.name is not None and self.name.lower() != "lsstcam":
             raise ValueError(

@@ -22,6 +22,7 @@ class Camera:
     """A job's `detector` is an index into `detector_names`.
 
     `corners` has the shape (detector, 4, 2): convex, counterclockwise, as tangent-plane (x, y) in radians.
+    At rotation 0, x points east and y points north.
     """
 
     name: str
@@ -60,10 +61,13 @@ class Camera:
 
 
 def build_lsstcam() -> Camera:
-    """Build Rubin's camera: 5 x 5 rafts without the four corner rafts, each of 3 x 3 detectors."""
+    """Build Rubin's camera: 5 x 5 rafts without the four corner rafts, each of 3 x 3 detectors.
+
+    Rubin numbers its columns along an x axis that points west at rotation 0.
+    """
     centers = {
         f"R{raft_row}{raft_column}_S{row}{column}": (
-            _LSSTCAM_RAFT_PITCH_DEG * (raft_column - 2) + _LSSTCAM_DETECTOR_PITCH_DEG * (column - 1),
+            _LSSTCAM_RAFT_PITCH_DEG * (2 - raft_column) + _LSSTCAM_DETECTOR_PITCH_DEG * (1 - column),
             _LSSTCAM_RAFT_PITCH_DEG * (raft_row - 2) + _LSSTCAM_DETECTOR_PITCH_DEG * (row - 1),
         )
         for raft_row, raft_column, row, column in itertools.product(range(5), range(5), range(3), range(3))

@@ -36,6 +36,8 @@ def read_camera_table(path: Path, config: CameraConfig) -> Camera:
         raise InputError(f"{path}: found {len(rows_by_name)} detectors; expected 1 to {_MAX_DETECTOR_COUNT}")
     names = sorted(rows_by_name, key=int) if all(map(str.isdecimal, rows_by_name)) else list(rows_by_name)
     offsets = _parse_offsets(table, x, y, config.angle_unit)
+    if config.parity == "x_west":
+        offsets[:, 0] *= -1
     corners = [_sort_corners(path, name, offsets[rows_by_name[name]]) for name in names]
     return Camera(config.name or path.stem, tuple(names), np.array(corners, np.float32))
 
