@@ -39,6 +39,7 @@ SMALL_CONSTANTS = {
     "skyledger.store.cleanup.SWEEP_INTERVAL_S": 3.0,
     "skyledger.store.scrub.PASS_INTERVAL_S": 6.0,
     "skyledger.store.staging.PROBE_BYTES": 4096,
+    "skyledger.system.disk_monitor.STALL_TIMEOUT_S": 1.5,
 }
 
 

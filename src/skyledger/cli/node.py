@@ -90,8 +90,9 @@ def serve_store(
     disk = _open_disk(cluster_path, name, data_directory)
 
     async def run_node(network: Network) -> None:
-        Diagnostics(name, cluster, cluster_path.parent, network, disk).register_handlers()
-        await run_store(name, cluster, network, disk, Random())
+        diagnostics = Diagnostics(name, cluster, cluster_path.parent, network, disk)
+        diagnostics.register_handlers()
+        await run_store(name, cluster, network, disk, Random(), diagnostics.set_disk_failure)
 
     _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
 

@@ -117,7 +117,7 @@ class ClusterChecker:
         report = NodeReport(node.name, node.site, node.address)
         async with self._limit:
             if description := await self._describe_node(report):
-                report.build_id, report.free_bytes = description.build_id, description.free_bytes
+                report.build_id, report.free_bytes = description.build_id, description.free_bytes or 0
                 for problem in self._find_problems(report, description):
                     self._subjects[problem].append(node.name)
         return report
@@ -152,7 +152,7 @@ class ClusterChecker:
             yield f"the version is {description.build_id}, but this machine has {self._build_id}"
         if description.cluster_digest != self._cluster_digest:
             yield "the cluster file differs from this machine's in its nodes, addresses or pack_copies"
-        if description.free_bytes < MIN_FREE_BYTES:
+        if description.free_bytes is not None and description.free_bytes < MIN_FREE_BYTES:
             yield f"the disk has less than {MIN_FREE_BYTES / 1e9:g} GB free"
         yield from filter(
             None, (self._find_certificate_problem(description.certificate), description.problem)

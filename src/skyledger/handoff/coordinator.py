@@ -8,7 +8,7 @@ from skyledger.handoff.fetcher import Fetcher
 from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.storage import Availability, FetchOptions
+from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, FetchOptions
 from skyledger.protocol.store import ReplicaRequest
 from skyledger.store.concurrency import SingleFlight
 from skyledger.store.inventory import Inventory
@@ -21,7 +21,6 @@ from skyledger.store.writer import Upload, write_copies
 from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
-SHARED_FILE_COPIES = 2  # At each site, for a file that another site holds too (R2).
 MAX_ATTEMPTS = 3
 MAX_CONCURRENT_COPIES = 32
 MAX_CONCURRENT_REREADS = 4
@@ -68,7 +67,7 @@ class FileReplicator:
         return results
 
     async def _reread_file(self, file: FileRef) -> None:
-        """A read drops each corrupt copy that it meets, which the search for holders then misses."""
+        """A read quarantines each corrupt copy that it meets, which the search for holders then misses."""
         with suppress(RpcError):
             for offset in range(0, file.size, REREAD_BYTES):
                 await self._reader.read_ranges([(file, offset, min(REREAD_BYTES, file.size - offset))])

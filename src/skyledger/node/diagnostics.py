@@ -22,6 +22,7 @@ from skyledger.system.disk import Disk
 from skyledger.system.version import compute_build_id
 
 CALL_TIMEOUT_S = 20.0
+FREE_SPACE_TIMEOUT_S = 1.0
 DIRECT_CONNECT_TIMEOUT_S = 2.0
 ROUND_TRIP_SAMPLE_COUNT = 3
 PADDING_BYTES = 64 << 10
@@ -48,6 +49,7 @@ class Diagnostics:
         self._disk = disk
         self._certificate = get_certificate_path(directory, identity.site, identity.role).read_bytes()
         self._get_problem = get_problem
+        self._disk_failure: str | None = None
         self._build_id = compute_build_id()  # At the start, because an upgrade changes the files.
         self._measurement_lock = asyncio.Lock()
         self._send_budgets = create_budgets(network, cluster, Direction.SEND)
@@ -58,16 +60,25 @@ class Diagnostics:
         self._network.register_handler(MEASURE_LINK, self._measure_link)
         self._network.register_handler(READ_PADDING, self._read_padding)
 
+    def set_disk_failure(self, failure: str | None) -> None:
+        self._disk_failure = failure
+
     async def _describe_node(self, _caller: Identity, _request: None) -> NodeDescription:
         return NodeDescription(
             name=self._name,
             build_id=self._build_id,
             cluster_digest=self._cluster.compute_digest(),
             certificate=self._certificate,
-            free_bytes=await asyncio.to_thread(self._disk.get_free_bytes),
+            free_bytes=await self._measure_free_bytes(),
             time=time.time(),
-            problem=self._get_problem(),
+            problem=self._disk_failure or self._get_problem(),
         )
+
+    async def _measure_free_bytes(self) -> int | None:
+        try:
+            return await asyncio.wait_for(asyncio.to_thread(self._disk.get_free_bytes), FREE_SPACE_TIMEOUT_S)
+        except OSError:  # Includes `TimeoutError`.
+            return None
 
     async def _read_padding(self, caller: Identity, size: int) -> bytes:
         if not 0 <= size <= PADDING_BYTES:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
@@ -26,29 +27,41 @@ from skyledger.store.cleanup import Cleaner
 from skyledger.store.client import StoreClient
 from skyledger.store.documents import DocumentCache
 from skyledger.store.inventory import Inventory
+from skyledger.store.layout import MONITOR_PROBE_PATH
 from skyledger.store.locations import LocationServer
-from skyledger.store.loopback import LoopbackNetwork
+from skyledger.store.network import StoreNetwork
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.receiver import FileReceiver
 from skyledger.store.scrub import run_scrub
 from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
 from skyledger.system.disk import Disk
+from skyledger.system.disk_monitor import DiskMonitor
 
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_TIMEOUT_S = 3.0
 
 
-async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: Disk, random: Random) -> None:
-    """Serve as the store `name` until cancelled."""
+async def run_store(
+    name: str,
+    cluster: ClusterConfig,
+    network: Network,
+    disk: Disk,
+    random: Random,
+    report_disk_failure: Callable[[str | None], None] = lambda _: None,
+) -> None:
+    """Serve as the store `name` until cancelled. `report_disk_failure` gets None after a recovery."""
     async with asyncio.TaskGroup() as tasks:
-        inventory = Inventory(tasks, disk, random)
-        receiver = FileReceiver(disk, inventory)
+        monitor = DiskMonitor(disk, MONITOR_PROBE_PATH)
+        monitor.listeners.append(lambda: report_disk_failure(monitor.failure))
+        tasks.create_task(monitor.run())
+        inventory = Inventory(tasks, monitor.disk, random)
+        receiver = FileReceiver(monitor.disk, inventory)
         await inventory.load_index()
         await receiver.load_partial_files()
 
-        network = LoopbackNetwork(tasks, network, name)
+        network = StoreNetwork(tasks, network, name, monitor)
         client = StoreClient(network, cluster)
         pack_lists = PackLists(tasks, client)
         cleaner = Cleaner(inventory, receiver, pack_lists)
@@ -71,12 +84,14 @@ async def run_store(name: str, cluster: ClusterConfig, network: Network, disk: D
         fetcher.start_links(name)
         tasks.create_task(cleaner.run_deletions())
         tasks.create_task(cleaner.run_sweeps())
-        tasks.create_task(run_scrub(inventory, random))
+        tasks.create_task(run_scrub(inventory, monitor, random))
         tasks.create_task(releases.evict_idle_plans())
         leader = LeaderClient(network, cluster.list_nodes(network.identity.site, Role.REGISTRY))
         interval_s = compute_heartbeat_interval(len(cluster.sites[network.identity.site].stores))
         incarnation = cluster.get_incarnation(name)
-        await _send_heartbeats(name, incarnation, interval_s, leader, inventory, receiver, fetcher, cleaner)
+        await _send_heartbeats(
+            name, incarnation, interval_s, leader, inventory, receiver, fetcher, cleaner, monitor
+        )
 
 
 async def _send_heartbeats(
@@ -88,6 +103,7 @@ async def _send_heartbeats(
     receiver: FileReceiver,
     fetcher: Fetcher,
     cleaner: Cleaner,
+    monitor: DiskMonitor,
 ) -> None:
     while True:
         heartbeat = StoreHeartbeat(
@@ -99,6 +115,8 @@ async def _send_heartbeats(
             links={site: link.get_counters() for site, link in fetcher.links.items()},
             incarnation=incarnation,
             requested_blocks=inventory.retention.list_requested_blocks(),
+            disk_failure=monitor.failure,
+            unreadable_file_count=len(inventory.unreadable_files),
         )
         try:
             update = await leader.call(SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S)

@@ -20,7 +20,7 @@ class NodeDescription(msgspec.Struct, frozen=True):
     build_id: str
     cluster_digest: str
     certificate: bytes  # PEM
-    free_bytes: int
+    free_bytes: int | None  # None if the disk does not answer.
     time: float  # Unix seconds
     problem: str | None
 

@@ -9,6 +9,8 @@ from skyledger.specs.pipeline import PipelineSpec
 
 BlockKey = tuple[str, int]  # Campaign and block.
 
+SHARED_FILE_COPIES = 2  # At each site, for a file that another site holds too (R2).
+
 
 class Purpose(enum.StrEnum):
     """Why bytes cross a link."""
@@ -82,7 +84,7 @@ class LinkCounters(Message, frozen=True):
 
 class StoreHeartbeat(Message, frozen=True):
     store: str
-    # Random; drawn again at each start and whenever the store finds a file corrupt or missing.
+    # Random; drawn again at each start and whenever a file is found corrupt, missing or unreadable.
     # A new token makes the registry check and repair the copies of everything that the site holds.
     contents_token: int
     ledger_sequence: int  # Of the last `RetentionUpdate` applied; 0 after a start.
@@ -91,6 +93,8 @@ class StoreHeartbeat(Message, frozen=True):
     links: dict[str, LinkCounters]
     incarnation: int = 0  # The leader answers REVOKED once it has heard a higher one.
     requested_blocks: tuple[BlockKey, ...] = ()  # Of superseded campaigns; at most MAX_REQUESTED_BLOCKS.
+    disk_failure: str | None = None  # While it is set, the store fails every call as UNREACHABLE.
+    unreadable_file_count: int = 0
 
 
 class Retention(Message, frozen=True):

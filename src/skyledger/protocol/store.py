@@ -22,6 +22,7 @@ class FileState(enum.IntEnum):
     ABSENT = 1
     IN_FLIGHT = 2  # Not held, but the store is receiving or sending a copy.
     REFUSED = 3  # Revoked or dropped (R8).
+    UNREADABLE = 4  # An I/O error. It neither counts as a copy nor proves a loss.
 
 
 class Piece(Message, frozen=True):

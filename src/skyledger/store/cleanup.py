@@ -1,6 +1,7 @@
 """Deletes what the ledger's facts allow, and nothing else (R8)."""
 
 import asyncio
+import contextlib
 import logging
 
 from skyledger.net.rpc import RpcError
@@ -10,6 +11,7 @@ from skyledger.store.inventory import Inventory
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.receiver import FileReceiver
 from skyledger.system.clock import wait_for_event
+from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
@@ -53,6 +55,8 @@ class Cleaner:
         """Delete the packs of duplicate and unreported completions from accepted blocks."""
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_S)
+            with contextlib.suppress(OSError, SkyledgerError):
+                await self._inventory.retry_failed_reads(self._inventory.unreadable_files)
             for block in list(self._inventory.unswept_blocks):
                 del self._inventory.unswept_blocks[block]
                 try:

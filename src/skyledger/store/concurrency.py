@@ -30,12 +30,19 @@ def split_batches(
         yield batch
 
 
-async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[], Awaitable[ResultT]]) -> None:
-    try:
-        future.set_result(await compute())
-    except Exception as error:
+def fail_future(future: asyncio.Future[ResultT], error: Exception) -> None:
+    if not future.done():
         future.set_exception(error)
         future.exception()  # Marks it as retrieved: every waiter may have been cancelled.
+
+
+async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[], Awaitable[ResultT]]) -> None:
+    try:
+        result = await compute()
+        if not future.done():
+            future.set_result(result)
+    except Exception as error:
+        fail_future(future, error)
     finally:
         future.cancel()
 

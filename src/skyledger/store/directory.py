@@ -1,9 +1,9 @@
 """Blocking operations on the complete files in a store's directory."""
 
+import enum
 import errno
 import logging
-from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Collection, Sequence
 
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FileRanges
@@ -15,12 +15,18 @@ from skyledger.store.layout import (
     format_path,
     list_files,
 )
+from skyledger.store.quarantine import quarantine_file
 from skyledger.system.disk import Disk
 
 logger = logging.getLogger(__name__)
 
-# Other errors, such as a lack of descriptors, say nothing about the file.
-_DAMAGE_ERRNOS = (errno.ENOENT, errno.ENOTDIR, errno.EIO)
+_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # They say nothing about the file.
+
+
+class FileFault(enum.StrEnum):
+    MISSING = "missing"
+    CORRUPT = "corrupt"  # Its bytes fail their checksums.
+    UNREADABLE = "unreadable"  # An I/O error, which may be transient.
 
 
 class StoreDirectory:
@@ -42,29 +48,39 @@ class StoreDirectory:
             self._disk.rename_file(path, format_path(file))
         self._disk.sync_directory(FILES_DIRECTORY)
 
-    def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | None]:
-        """Return None for each file that is corrupt or missing."""
-        results: list[bytes | None] = [None] * len(requests)
-        for index, request in enumerate(requests):
-            with (
-                _suppress_damage(),
-                open_container(self._disk, format_path(request.file), request.file) as container,
-            ):
-                container.verify_header()
-                results[index] = container.read_ranges(request.offsets, request.sizes)
+    def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileFault]:
+        results: list[bytes | FileFault] = []
+        for request in requests:
+            try:
+                with open_container(self._disk, format_path(request.file), request.file) as container:
+                    container.verify_header()
+                    data = container.read_ranges(request.offsets, request.sizes)
+                results.append(data)
+            except (CorruptFileError, OSError) as error:
+                results.append(_classify_error(error))
         return results
 
-    def check_files(self, files: Sequence[FileRef], unsynced: Collection[FileRef]) -> list[bool]:
-        """Return whether each file exists with its header and size. Make those in `unsynced` durable."""
-        results = [False] * len(files)
-        for index, file in enumerate(files):
-            with _suppress_damage(), open_container(self._disk, format_path(file), file) as container:
-                container.verify_header()
-                container.verify_size()
-                if file in unsynced:
-                    container.handle.sync()
-                results[index] = True
-        return results
+    def check_files(
+        self, files: Sequence[FileRef], unsynced: Collection[FileRef]
+    ) -> dict[FileRef, FileFault]:
+        """Return the faults found in the headers and sizes of `files`. Make those in `unsynced` durable."""
+        faults = {}
+        for file in files:
+            try:
+                with open_container(self._disk, format_path(file), file) as container:
+                    container.verify_header()
+                    container.verify_size()
+                    if file in unsynced:
+                        container.handle.sync()
+            except (CorruptFileError, OSError) as error:
+                faults[file] = _classify_error(error)
+        return faults
+
+    def quarantine_file(self, file: FileRef) -> None:
+        try:
+            quarantine_file(self._disk, file)
+        except OSError as error:
+            logger.warning("cannot quarantine %s: %s", file, error)
 
     def remove_files(self, files: Sequence[FileRef]) -> None:
         for file in files:
@@ -74,11 +90,9 @@ class StoreDirectory:
                 logger.warning("cannot remove %s: %s", file, error)
 
 
-@contextmanager
-def _suppress_damage() -> Iterator[None]:
-    try:
-        yield
-    except (CorruptFileError, OSError) as error:
-        if isinstance(error, OSError) and error.errno not in _DAMAGE_ERRNOS:
-            raise
-        logger.debug("%s", error)
+def _classify_error(error: CorruptFileError | OSError) -> FileFault:
+    if isinstance(error, CorruptFileError):
+        return FileFault.CORRUPT
+    if error.errno in _RESOURCE_ERRNOS:
+        raise error
+    return FileFault.MISSING if error.errno in (errno.ENOENT, errno.ENOTDIR) else FileFault.UNREADABLE

@@ -11,7 +11,7 @@ from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.concurrency import Batcher, split_batches
-from skyledger.store.directory import StoreDirectory
+from skyledger.store.directory import FileFault, StoreDirectory
 from skyledger.store.retention import RetentionTable
 from skyledger.system.disk import Disk, is_disk_full
 
@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 DELETE_BATCH_FILES = 64
 FULL_DISK_RETRY_S = 2.0
+_INDEXED_STATES = (FileState.HELD, FileState.UNREADABLE)
 
 
 class Inventory:
@@ -33,6 +34,7 @@ class Inventory:
         self._blocks: dict[BlockKey, dict[FileRef, int]] = {}
         self._commit_count = 0
         self._unsynced_files: set[FileRef] = set()  # Found at the start, and possibly only in the page cache.
+        self.unreadable_files: dict[FileRef, FileRanges] = {}  # With the read that failed.
         self._copies_in_flight: Counter[FileRef] = Counter()
         self._committer: Batcher[tuple[FileRef, str], FileState] = Batcher(tasks, self._commit_batch)
         self._commit_lock = asyncio.Lock()
@@ -56,6 +58,7 @@ class Inventory:
     def _add_files(self, files: Iterable[FileRef]) -> None:
         for file in files:
             self._blocks.setdefault((file.campaign, file.block), {})[file] = self._commit_count
+            self.unreadable_files.pop(file, None)
 
     def _remove_file(self, file: FileRef) -> bool:
         """Return whether `file` was in the index."""
@@ -65,6 +68,7 @@ class Inventory:
         if not self._blocks[block]:
             del self._blocks[block]
         self._unsynced_files.discard(file)
+        self.unreadable_files.pop(file, None)
         return True
 
     def list_blocks(self) -> list[BlockKey]:
@@ -78,7 +82,8 @@ class Inventory:
         if self.retention.is_refused(file):
             return FileState.REFUSED
         if file in self._blocks.get((file.campaign, file.block), ()):
-            return FileState.HELD
+            is_unreadable = self.unreadable_files and file in self.unreadable_files
+            return FileState.UNREADABLE if is_unreadable else FileState.HELD
         return FileState.IN_FLIGHT if file in self._copies_in_flight else FileState.ABSENT
 
     @contextmanager
@@ -113,38 +118,56 @@ class Inventory:
 
     async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:
         """Answer HELD only for files that are durably on the disk now."""
+        if self.unreadable_files:
+            await self.retry_failed_reads(files)
         commit_count = self._commit_count
         if held := [file for file in files if self.get_state(file) == FileState.HELD]:
             unsynced = self._unsynced_files.intersection(held)
-            results = await asyncio.to_thread(self._directory.check_files, held, unsynced)
-            for file, is_intact in zip(held, results, strict=True):
-                if not is_intact:
-                    await self._drop_damaged(file, commit_count)
-            self._unsynced_files -= unsynced
+            faults = await asyncio.to_thread(self._directory.check_files, held, unsynced)
+            for file, fault in faults.items():
+                await self._record_fault(FileRanges(file, [0], [0]), fault, commit_count)
+            self._unsynced_files -= unsynced.difference(faults)
         return [self.get_state(file) for file in files]
+
+    async def retry_failed_reads(self, files: Iterable[FileRef]) -> None:
+        """An unreadable file counts as a copy again once the read that failed succeeds."""
+        for request in list(filter(None, map(self.unreadable_files.get, files))):
+            if isinstance((await self.read_ranges([request]))[0], bytes):
+                self.unreadable_files.pop(request.file, None)
 
     async def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileState]:
         commit_count = self._commit_count
         results: list[bytes | FileState] = [self.get_state(request.file) for request in requests]
-        if indexes := [index for index, state in enumerate(results) if state == FileState.HELD]:
+        if indexes := [index for index, state in enumerate(results) if state in _INDEXED_STATES]:
             buffers = await asyncio.to_thread(
                 self._directory.read_ranges, [requests[index] for index in indexes]
             )
             for index, data in zip(indexes, buffers, strict=True):
-                if data is None:
-                    await self._drop_damaged(requests[index].file, commit_count)
-                results[index] = FileState.ABSENT if data is None else data
+                if isinstance(data, FileFault):
+                    await self._record_fault(requests[index], data, commit_count)
+                    results[index] = (
+                        FileState.UNREADABLE if data == FileFault.UNREADABLE else FileState.ABSENT
+                    )
+                else:
+                    results[index] = data
         return results
 
-    async def _drop_damaged(self, file: FileRef, commit_count: int) -> None:
-        """Remove `file`, unless a commit after the first `commit_count` has replaced the damaged copy."""
+    async def _record_fault(self, request: FileRanges, fault: FileFault, commit_count: int) -> None:
+        """Stop counting the copy, unless a commit after the first `commit_count` has replaced it."""
+        file = request.file
         async with self._commit_lock:
             files = self._blocks.get((file.campaign, file.block), {})
-            if file in files and files[file] <= commit_count:
-                logger.warning("dropping %s: it is corrupt or missing", file)
+            is_known = fault == FileFault.UNREADABLE and file in self.unreadable_files
+            if file not in files or files[file] > commit_count or is_known:
+                return
+            logger.warning("%s is %s", file, fault)
+            self.contents_token = self._random.getrandbits(63)
+            if fault == FileFault.UNREADABLE:
+                self.unreadable_files[file] = request
+            else:
                 self._remove_file(file)
-                self.contents_token = self._random.getrandbits(63)
-                await asyncio.to_thread(self._directory.remove_files, [file])
+            if fault == FileFault.CORRUPT:
+                await asyncio.to_thread(self._directory.quarantine_file, file)
 
     def schedule_sweeps(self, blocks: Iterable[BlockKey]) -> None:
         for block in blocks:

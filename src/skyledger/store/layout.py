@@ -12,6 +12,8 @@ from skyledger.system.disk import Disk
 FILES_DIRECTORY = "files"
 PARTIAL_DIRECTORY = "partial"  # Files that arrive in pieces. They survive a restart.
 TEMPORARY_DIRECTORY = "temporary"  # Emptied at each start.
+QUARANTINE_DIRECTORY = "quarantine"
+MONITOR_PROBE_PATH = f"{TEMPORARY_DIRECTORY}/monitor"
 MAX_FILE_BYTES = 1 << 40
 MAX_NUMBER = 1 << 32
 

@@ -132,6 +132,8 @@ class RangeReader:
         for read, data in zip(batch, reply, strict=True):
             if not isinstance(data, FileState):
                 read.data = data
+            elif data == FileState.UNREADABLE:
+                read.has_failed_call = True
         return True
 
     @contextlib.contextmanager

@@ -8,6 +8,7 @@ from random import Random
 from skyledger.protocol.store import FileRanges
 from skyledger.store.concurrency import split_batches
 from skyledger.store.inventory import Inventory
+from skyledger.system.disk_monitor import DiskMonitor
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
@@ -18,12 +19,14 @@ BATCH_BYTES = 4 << 20
 FILE_OVERHEAD_BYTES = 64 << 10  # Limits small files to 256 per second.
 
 
-async def run_scrub(inventory: Inventory, random: Random) -> None:
+async def run_scrub(inventory: Inventory, monitor: DiskMonitor, random: Random) -> None:
     while True:
         await asyncio.sleep(PASS_INTERVAL_S)
         for batch in split_batches(_iterate_extents(inventory, random), BATCH_BYTES, _get_cost):
+            while monitor.failure:  # Otherwise every file would be recorded as unreadable.
+                await asyncio.sleep(PASS_INTERVAL_S)
             try:
-                await inventory.read_ranges(batch)  # Drops the files that fail their checksums.
+                await inventory.read_ranges(batch)  # Quarantines the files that fail their checksums.
             except (OSError, SkyledgerError) as error:
                 logger.warning("cannot scrub: %s", error)
             await asyncio.sleep(sum(map(_get_cost, batch)) / BYTES_PER_S)

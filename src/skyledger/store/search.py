@@ -18,7 +18,7 @@ class SearchResult:
     """What the stores of one site answered about one file."""
 
     holders: list[str]
-    is_complete: bool  # R8 refuses the file, or every store answered and none has a copy in flight.
+    is_complete: bool  # R8 refuses the file, or every store answered HELD or ABSENT.
     absence_tokens: list[int | None] | None  # Their contents tokens, if each is sure that it is ABSENT.
     is_in_flight: bool
 
@@ -42,7 +42,7 @@ async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> lis
         unresolved = [
             file
             for file in unresolved
-            if all(state in (FileState.ABSENT, FileState.IN_FLIGHT) for state, _ in answers[file].values())
+            if all(state not in (FileState.HELD, FileState.REFUSED) for state, _ in answers[file].values())
             and (answers[file] or site == peers.site)  # Otherwise that site is cut off.
         ]
     return [_summarize_answers(answers[file], len(placement.stores)) for file in files]
@@ -65,6 +65,6 @@ def _summarize_answers(answers: _Answers, store_count: int) -> SearchResult:
     states, tokens = [answers[store][0] for store in stores], [answers[store][1] for store in stores]
     holders = [store for store, state in zip(stores, states, strict=True) if state == FileState.HELD]
     is_in_flight = FileState.IN_FLIGHT in states
-    is_complete = FileState.REFUSED in states or (len(states) == store_count and not is_in_flight)
+    is_complete = FileState.REFUSED in states or len(holders) + states.count(FileState.ABSENT) == store_count
     is_absent = states.count(FileState.ABSENT) == store_count and None not in tokens
     return SearchResult(holders, is_complete, tokens if is_absent else None, is_in_flight)

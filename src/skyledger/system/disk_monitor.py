@@ -17,8 +17,8 @@ from skyledger.system.disk import Disk, is_disk_full
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_S = 1.0
-STALL_TIMEOUT_S = 10.0  # A call waits for this long, while no other call of the same method returns.
-CALL_TIMEOUT_S = 120.0  # One call waits for this long, although others return.
+STALL_TIMEOUT_S = 10.0  # A call waits for this long, and the disk makes no progress.
+CALL_TIMEOUT_S = 120.0  # One call waits for this long, although the disk makes progress.
 
 
 @dataclass(slots=True)
@@ -26,7 +26,7 @@ class _Call:
     """Durations advance only at checks, so the time for which the process was stopped does not count."""
 
     method: str
-    return_count: int  # Of `method`, at the last check.
+    progress: int  # At the last check.
     age_s: float = 0.0
     stalled_s: float = 0.0
 
@@ -88,8 +88,12 @@ class DiskMonitor:
 
     def _start_call(self, method: str) -> int:
         call_id = next(self._call_ids)
-        self._calls[call_id] = _Call(method, self._return_counts[method])
+        self._calls[call_id] = _Call(method, self._get_progress(method))
         return call_id
+
+    def _get_progress(self, method: str) -> int:
+        """Most calls can return from a cache, so only an fsync shows progress, or a read for other reads."""
+        return self._return_counts["read" if method == "read" else "sync"]
 
     def _run_call(self, target: object, method: str, *arguments: Any, **options: Any) -> Any:
         call_id = self._start_call(method)
@@ -103,9 +107,9 @@ class DiskMonitor:
     def _check_calls(self, elapsed_s: float) -> None:
         failure = self._probe_error
         for call in self._calls.copy().values():  # Threads modify the original.
-            return_count = self._return_counts[call.method]
-            call.stalled_s = call.stalled_s + elapsed_s if return_count == call.return_count else 0.0
-            call.return_count = return_count
+            progress = self._get_progress(call.method)
+            call.stalled_s = call.stalled_s + elapsed_s if progress == call.progress else 0.0
+            call.progress = progress
             call.age_s += elapsed_s
             if failure is None and (call.stalled_s > STALL_TIMEOUT_S or call.age_s > CALL_TIMEOUT_S):
                 failure = f"the disk hangs: a {call.method} call has waited for over {STALL_TIMEOUT_S:g} s"

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 
 import msgspec
@@ -26,6 +26,12 @@ MAX_HEARTBEAT_DELAY_S = 2.5
 # A store that restarts within this time costs no extra copies.
 REPLACE_COPIES_AFTER_S = 20.0
 MAX_CACHED_UPDATES = 16
+MAX_NAMED_STORES = 5
+
+
+def format_stores(stores: Collection[str]) -> str:
+    names = ", ".join(sorted(stores)[:MAX_NAMED_STORES])
+    return f"{names} and {len(stores) - MAX_NAMED_STORES} more" if len(stores) > MAX_NAMED_STORES else names
 
 
 class StoreMonitor:
@@ -49,7 +55,8 @@ class StoreMonitor:
             if heartbeat.ledger_sequence:
                 self._predecessor_tokens[heartbeat.store] = heartbeat.contents_token
             raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, previous.incarnation)))
-        self._heard_at[heartbeat.store] = get_time()
+        if heartbeat.disk_failure is None:
+            self._heard_at[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
         update = self._get_update(heartbeat.ledger_sequence, self._context.machine.ledger.sequence)
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
@@ -81,12 +88,25 @@ class StoreMonitor:
                     retentions.append(retention)
         return RetentionUpdate(sequence, retentions, superseded_campaigns)
 
+    def list_down_stores(self) -> list[str]:
+        """Return the stores that are silent, or whose disks have failed."""
+        oldest = get_time() - self._timeout_s
+        failed = {store for store, heartbeat in self._heartbeats.items() if heartbeat.disk_failure}
+        return [store for store, heard_at in self._heard_at.items() if heard_at < oldest or store in failed]
+
     def count_writable_stores(self) -> int:
-        now = get_time()
-        return sum(
-            heartbeat.is_writable and now - self._heard_at[store] <= self._timeout_s
-            for store, heartbeat in self._heartbeats.items()
-        )
+        down_stores = set(self.list_down_stores())
+        return sum(item.is_writable and store not in down_stores for store, item in self._heartbeats.items())
+
+    def describe_disk_problems(self) -> Iterator[str]:
+        stores_by_problem: defaultdict[str, list[str]] = defaultdict(list)
+        for store, heartbeat in self._heartbeats.items():
+            if heartbeat.disk_failure:
+                stores_by_problem[f"out of service because {heartbeat.disk_failure}"].append(store)
+            elif heartbeat.unreadable_file_count:
+                stores_by_problem["reading some files fails with an I/O error"].append(store)
+        for problem, stores in stores_by_problem.items():
+            yield f"{format_stores(stores)}: {problem}; repair or replace the disk"
 
     def count_refused_files(self) -> int:
         return sum(heartbeat.refused_file_count for heartbeat in self._heartbeats.values())
