@@ -59,7 +59,12 @@ def test_receipt_without_inputs_is_declared_once_its_readers_are_accepted():
 
 def test_cancellation_empties_the_queue_of_missing_inputs():
     site = SiteHarness(LedgerHarness([NORTHMOOR, WESTHAVEN, NORTHMOOR, WESTHAVEN, NORTHMOOR]), WESTHAVEN)
-    receiver = Receiver(Mock(machine=site.machine), replicator=Mock(), get_priority=Mock())
+    receiver = Receiver(
+        Mock(machine=site.machine),
+        repairer=Mock(find_blocks_to_copy=lambda _: BitMap()),
+        replicator=Mock(),
+        get_priority=Mock(),
+    )
     site.ledger.accept_blocks(NORTHMOOR, build_seal(BORDER))
     site.copy_ledger()
     assert receiver.list_missing_inputs() == [build_seal(BORDER).manifest]

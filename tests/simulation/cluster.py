@@ -20,9 +20,11 @@ from skyledger.release.publish import publish_release
 from skyledger.system.clock import get_time
 from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.hosts import Host, RegistryHost, StoreHost, WorkerHost
+from tests.simulation.invariants.files import StoreDisk
 from tests.simulation.invariants.ledger import CampaignFacts
 from tests.simulation.invariants.monitor import Monitor
 from tests.simulation.invariants.outcome import check_accepted_manifests, iterate_pending_repairs
+from tests.simulation.invariants.replicas import ReplicaChecker
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.loop import SimulatedProcess, run_simulation
 from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNetwork
@@ -61,6 +63,7 @@ class SimulatedCluster:
         self.surviving_sites = list(SITES)
         self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
         self.trace = hashlib.sha256()  # Of the time, endpoints and method of every call.
+        self._replica_checker = ReplicaChecker(self.monitor.ledger, self._list_serving_disks)
         self._random = Random(f"hosts-{settings.seed}")
         self._event_waiters: dict[asyncio.Future[NetworkEvent], Callable[[NetworkEvent], object]] = {}
 
@@ -97,6 +100,10 @@ class SimulatedCluster:
         return [
             host for host in self.hosts.values() if site in (None, host.site) and role in (None, host.role)
         ]
+
+    def _list_serving_disks(self) -> list[StoreDisk]:
+        hosts = self.list_hosts(role=Role.STORE)
+        return [host.disk for host in hosts if host.process and not host.disk_hang_count]
 
     def find_leader(self, site: str) -> RegistryHost | None:
         hosts = self.list_hosts(site, Role.REGISTRY)
@@ -195,7 +202,7 @@ class SimulatedCluster:
         while site in self.surviving_sites:
             await asyncio.sleep(self._random.uniform(0.1, 1.0))
             with contextlib.suppress(RpcError):
-                await self.operators[site].get_status(timeout_s=0.1)
+                self._replica_checker.check_status(await self.operators[site].get_status(timeout_s=0.1))
 
     def _observe_event(self, event: NetworkEvent) -> None:
         if event.kind != "message":

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping
 
 from skyledger.ledger.mobility import split_unaccepted_blocks
+from skyledger.ledger.replicas import Reports, find_underreplicated_blocks
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.protocol.operator import FenceCost, SiteStatus
 from skyledger.protocol.problems import Problem
@@ -27,9 +28,9 @@ def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[Probl
             )
 
 
-def describe_drain_blockers(ledger: Ledger, report: SiteReport, sites: Sites) -> Iterator[str]:
-    """Yield each reason why switching off `report.site` now would lose work, a copy or the quorum."""
-    site, campaign = report.site, ledger.latest_campaign
+def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: Sites) -> Iterator[str]:
+    """Yield each reason why switching off `site` now would lose work, a copy or the quorum."""
+    report, campaign = reports[site].report, ledger.latest_campaign
     if campaign and not campaign.is_closed:
         movable, immovable = split_unaccepted_blocks(campaign, site, sites)
         if done_job_count := sum(count for _, count in campaign.iterate_done_blocks(report)):
@@ -45,7 +46,10 @@ def describe_drain_blockers(ledger: Ledger, report: SiteReport, sites: Sites) ->
             yield "started blocks cannot finish without a worker"
         if immovable and not (report.is_quiescent or has_no_workers):
             yield "jobs that only this site can run may still be running"
-    if block_count := sum(each.dependent_block_counts[site] for each in ledger.campaigns.values()):
+    if block_count := sum(
+        len(find_underreplicated_blocks(each, [site], reports) & each.held_blocks[site])
+        for each in ledger.campaigns.values()
+    ):
         yield f"{block_count:,} accepted block(s) are not yet at both other sites"
     if not sites[site].stale:
         for other in sorted(sites.keys() - {site, *list_available_sites(sites)}):

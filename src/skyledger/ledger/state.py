@@ -52,8 +52,8 @@ class Campaign:
         self.totals: defaultdict[str, SiteTotals] = defaultdict(SiteTotals)
         self.unaccepted_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # By owner.
         self.moved_job_counts: Counter[MoveReason] = Counter()
-        # By site: the accepted blocks that would have fewer than two holders without it.
-        self.dependent_block_counts: Counter[str] = Counter()
+        self.accepted_blocks = BitMap()
+        self.held_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # By site in `BlockRecord.holders`.
         self.output_row_count = 0
         self.catalog_row_count = 0
         self.work_sequence = sequence  # Of the last change that may have made a job runnable.
@@ -124,11 +124,18 @@ class Campaign:
             self.unaccepted_blocks[previous.owner].discard(record.block)
             self._shards[previous.owner].discard(record.block)
             del self._block_sequences[record.block]
+            self.accepted_blocks.discard(record.block)
+            for site in previous.holders:
+                self.held_blocks[site].discard(record.block)
         if previous is None or previous.seal is None:  # Otherwise only a holder is added.
             self.work_sequence = sequence
         self._add_to_totals(record, 1)
         if record.seal is None:
             self.unaccepted_blocks[record.owner].add(record.block)
+        else:
+            self.accepted_blocks.add(record.block)
+        for site in record.holders:
+            self.held_blocks[site].add(record.block)
         if self.graph.is_patch_block(record.block):
             self._shards[record.owner].add(record.block)
         self.records[record.block] = record
@@ -210,9 +217,6 @@ class Campaign:
         if record.seal:
             self.output_row_count += sign * record.seal.output_row_count
             self.catalog_row_count += sign * record.seal.catalog_row_count
-        if len(record.holders) <= 2:
-            for site in record.holders:
-                self.dependent_block_counts[site] += sign
 
 
 class Ledger:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 
-from skyledger.ledger import outages
+from skyledger.ledger import outages, replicas
 from skyledger.ledger.state import Campaign, Ledger, SiteTotals
 from skyledger.protocol.files import Message
 from skyledger.protocol.ledger import CampaignHeader
@@ -32,7 +32,7 @@ def build_status(
     moved_job_counts = dict(campaign.moved_job_counts) if campaign else {}
     rebalanced_job_count = moved_job_counts.pop(MoveReason.REBALANCE, 0)
     for name in ledger.site_modes.drained:
-        blockers = tuple(outages.describe_drain_blockers(ledger, reports[name].report, sites))
+        blockers = tuple(outages.describe_drain_blockers(ledger, name, reports, sites))
         sites[name].drain, sites[name].drain_blockers = "draining" if blockers else "drained", blockers
     return Status(
         time=time,
@@ -51,7 +51,7 @@ def build_status(
         ledger_write_count=header.write_count,
         refused_checkpoint_count=header.refused_checkpoint_count,
         release=header.release.root_digest.hex() if header.release else None,
-        problems=list(dict.fromkeys(map(str, _find_problems(campaign, reports, sites)))),
+        problems=list(dict.fromkeys(map(str, _find_problems(ledger, campaign, reports, sites)))),
         sites=sites,
     )
 
@@ -75,10 +75,12 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
 
 
 def _find_problems(
-    campaign: Campaign | None, reports: Mapping[str, AgedReport], sites: outages.Sites
+    ledger: Ledger, campaign: Campaign | None, reports: Mapping[str, AgedReport], sites: outages.Sites
 ) -> Iterator[Problem]:
     for aged in reports.values():
         yield from aged.report.problems
+    for each in ledger.campaigns.values():
+        yield from replicas.describe_shortage(each, reports, sites)
     if campaign and not campaign.is_closed:
         yield from outages.describe_unrunnable_jobs(campaign, sites)
 

@@ -44,6 +44,8 @@ class SiteReport(Message, frozen=True):
     inbound_links: dict[str, dict[str, int]] = msgspec.field(default_factory=dict)
     slow_transfers: tuple[Transfer, ...] = ()
     link_mbit_s: dict[str, float] = msgspec.field(default_factory=dict)
+    # By campaign: a roaring bitmap of the blocks that the site should hold, and has failed to restore.
+    missing_blocks: dict[str, bytes] = msgspec.field(default_factory=dict)
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})

@@ -103,7 +103,7 @@ class SiteCampaign:
 
     def holds_accepted_block(self, record: BlockRecord, *, with_inputs: bool) -> bool:
         return record.seal is not None and (
-            record.owner == self.site
+            (record.owner == self.site and self.site in record.holders)
             or self.get_receipt(record.seal.manifest, with_inputs=with_inputs) is not None
         )
 

@@ -37,6 +37,7 @@ class StoreDisk(SimulatedDisk):
         self._unsynced_files: dict[FileRef, None] = {}
 
     def rename_file(self, source: str, target: str) -> None:
+        self._observe_removal(source)
         super().rename_file(source, target)
         if target.startswith(FILES_DIRECTORY) and (file := parse_path(target)):
             self.paths[file] = target

@@ -35,12 +35,14 @@ class Duties:
         peers = Peers(context)
         replicator = BlockReplicator(context, peers)
         self.monitor = StoreMonitor(context)
-        repairer = Repairer(context, link, replicator, self.monitor)
+        repairer = Repairer(context, link, peers, replicator, self.monitor)
         self.dispatcher = Dispatcher(context, link, repairer.suspect_blocks)
         self.recorder = OutcomeRecorder(context)
         DocumentFetcher(context, replicator)
-        self.receiver = Receiver(context, replicator, self.dispatcher.get_input_priority)
-        self.reporter = Reporter(context, peers, self.monitor, replicator, self.dispatcher, self.receiver)
+        self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
+        self.reporter = Reporter(
+            context, peers, self.monitor, repairer, replicator, self.dispatcher, self.receiver
+        )
         self.queries = QueryHandler(context, link, self.reporter)
         self.publisher = Publisher(context, link, peers, replicator, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 
+from skyledger.ledger.replicas import REQUIRED_SITES
 from skyledger.ledger.rules import list_unaccepted_work
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef, Seal
@@ -23,7 +24,6 @@ from skyledger.registry.validation import validate_submission
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import process_items
 
-REQUIRED_SITES = 2
 CONFIRM_BATCH_BYTES = 256 << 20
 BLOCK_OVERHEAD_BYTES = 128 << 10
 CONFIRMS_PER_STORE = 2

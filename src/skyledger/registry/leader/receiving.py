@@ -3,8 +3,11 @@
 import asyncio
 import heapq
 import itertools
+from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
+
+from pyroaring import BitMap
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef, Seal
@@ -15,6 +18,7 @@ from skyledger.protocol.sites import OFFER_HOLD_S, Offer, OfferReply
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.replication import FAILURE_CAUSES, BlockReplicator
 from skyledger.store.placement import SMALL_FILE_BYTES
 from skyledger.system.clock import get_time
@@ -32,9 +36,14 @@ class FailedTransfer(NamedTuple):
 
 class Receiver:
     def __init__(
-        self, context: LeaderContext, replicator: BlockReplicator, get_priority: Callable[[int], float]
+        self,
+        context: LeaderContext,
+        repairer: Repairer,
+        replicator: BlockReplicator,
+        get_priority: Callable[[int], float],
     ) -> None:
         self._context = context
+        self._repairer = repairer
         self._replicator = replicator
         self._get_priority = get_priority
         self._transfers: dict[Purpose, dict[Offer, asyncio.Task[Availability | None]]] = {
@@ -44,7 +53,9 @@ class Receiver:
         self._started_at: dict[tuple[Purpose, Offer], float] = {}
         self._failed_inputs: dict[Offer, FailedTransfer] = {}  # A subset of the missing inputs.
         self._scanned_sequence = 0
-        self._scanned_outages: tuple[str, ...] = ()
+        self._underreplicated: defaultdict[str, BitMap] = defaultdict(
+            BitMap
+        )  # By campaign, at the last scan.
         self._prefetch_count = 0
         self.refused_file_count = 0
         self._changed = context.watch_entries(LedgerDelta, Receipt)
@@ -157,15 +168,17 @@ class Receiver:
                 self._start_transfer(self._context.get_campaign(name), offer, purpose)
 
     def _scan_ledger(self) -> None:
-        ledger = self._context.machine.ledger
-        base_sequence = self._scanned_sequence if ledger.out_of_service_sites == self._scanned_outages else 0
         for campaign in self._context.machine.campaigns.values():
-            changed = [record.block for record in campaign.ledger.list_changed_records(base_sequence)]
+            previous = self._underreplicated[campaign.name]
+            current = self._underreplicated[campaign.name] = self._repairer.find_blocks_to_copy(campaign)
+            changed = [
+                record.block for record in campaign.ledger.list_changed_records(self._scanned_sequence)
+            ]
             inputs = itertools.chain.from_iterable(map(campaign.graph.inputs.__getitem__, changed))
-            for block in dict.fromkeys([*changed, *inputs]):
+            for block in dict.fromkeys([*changed, *inputs, *(previous ^ current)]):
                 if (record := campaign.ledger.records[block]).seal or campaign.ledger.is_cancelled:
                     self._classify_block(campaign, record)
-        self._scanned_sequence, self._scanned_outages = ledger.sequence, ledger.out_of_service_sites
+        self._scanned_sequence = self._context.machine.ledger.sequence
 
     def _classify_block(self, campaign: SiteCampaign, record: BlockRecord) -> None:
         """Put an accepted block that this site should hold, and does not, at the end of its queue."""
@@ -180,7 +193,7 @@ class Receiver:
             offer = self._missing[Purpose.INPUT][key] = Offer(record.seal, with_inputs=True)
             if failure:
                 self._failed_inputs[offer] = failure
-        elif len(set(record.holders).difference(self._context.machine.ledger.out_of_service_sites)) < 2:
+        elif record.block in self._underreplicated[campaign.name]:
             self._missing[Purpose.REPAIR][key] = Offer(record.seal, with_inputs=bool(readers))
 
 

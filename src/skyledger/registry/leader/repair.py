@@ -2,24 +2,33 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 
-from skyledger.protocol.files import Seal
+from pyroaring import BitMap
+
+from skyledger.ledger.replicas import find_underreplicated_blocks, format_campaign
+from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.ledger import Reassign, Receipt
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose
+from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, BlockFiles, FetchOptions, Purpose
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry, StoresAudited, decode_completion
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.ledger_link import LedgerLink
-from skyledger.registry.leader.replication import BlockReplicator
-from skyledger.registry.leader.stores import StoreMonitor
+from skyledger.registry.leader.peers import Peers
+from skyledger.registry.leader.replication import BlockReplicator, describe_loss
+from skyledger.registry.leader.stores import StoreMonitor, format_stores
+from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
 
 AUDIT_INTERVAL_S = 1.0
 AUDIT_CONCURRENCY = 32
+LOST_FILE_RETRY_S = 30.0
+REPORT_AUDIT_AFTER_S = 5.0  # A shorter audit, as after a restart of a small site, is no problem.
 READ_BATCH_BYTES = 8 << 20
 LOCAL_FETCH_OPTIONS = FetchOptions((), Purpose.REPAIR)
 SETTLED = (Availability.HELD, Availability.LOST)
@@ -27,23 +36,73 @@ SETTLED = (Availability.HELD, Availability.LOST)
 
 class Repairer:
     def __init__(
-        self, context: LeaderContext, link: LedgerLink, replicator: BlockReplicator, monitor: StoreMonitor
+        self,
+        context: LeaderContext,
+        link: LedgerLink,
+        peers: Peers,
+        replicator: BlockReplicator,
+        monitor: StoreMonitor,
     ) -> None:
         self._context = context
         self._link = link
+        self._peers = peers
         self._replicator = replicator
         self._monitor = monitor
         self._audit_tokens = context.machine.audited_tokens
         self._unaudited: dict[tuple[SiteCampaign, int], int] = {}  # The log index at which each was added.
+        self._tokens_changed_at = self._retried_at = get_time()
+        # By campaign: the blocks that the audit has not reached since the tokens changed.
+        self._unchecked_blocks: defaultdict[SiteCampaign, BitMap] = defaultdict(BitMap)
+        # By campaign: the blocks whose last repair failed. Other sites do not count these copies.
+        self._missing_blocks: defaultdict[SiteCampaign, BitMap] = defaultdict(BitMap)
+        self._lost_documents: list[FileRef] = []
+        self._is_settled = True  # The last audit found every file held or lost.
         # An earlier leader may have seen a store change.
         self._has_store_changed = bool(context.machine.audited_tokens)
         self.suspect_blocks: set[int] = set()  # Of the latest campaign: a read or a handoff of them failed.
         context.start_task(repeat_step, self._check_replicas, None, AUDIT_INTERVAL_S)
         context.start_task(repeat_step, self._repair_suspect_blocks)
+        context.problem_sources += [self._describe_lost_documents, self._describe_pending_audit]
         context.machine.observers.append(self._observe_entry)
         # The previous leader's list of unaudited blocks is lost.
         if campaign := context.machine.latest_campaign:
             self._schedule_audit(campaign, campaign.ledger.records)
+
+    def find_blocks_to_copy(self, campaign: SiteCampaign) -> BitMap:
+        """Return the accepted blocks that every site which does not hold them should fetch."""
+        excluded_sites = self._context.machine.ledger.out_of_service_sites
+        return find_underreplicated_blocks(campaign.ledger, excluded_sites, self._peers.get_reports())
+
+    def serialize_missing_blocks(self) -> dict[str, bytes]:
+        return {
+            campaign.name: blocks.serialize() for campaign, blocks in self._missing_blocks.items() if blocks
+        }
+
+    def _describe_lost_documents(self) -> Iterator[Problem]:
+        for document in self._lost_documents:
+            yield Problem(describe_loss(document), "restore a store's directory from a backup")
+
+    def _describe_pending_audit(self) -> Iterator[Problem]:
+        """Until the audit has reached a block, any of its files may be missing from this site."""
+        site, machine = self._context.site, self._context.machine
+        down_stores = self._monitor.list_down_stores()
+        stores = {store for store, _ in machine.audited_tokens.items() - self._audit_tokens.items()}
+        may_lack_files = len(down_stores) >= SHARED_FILE_COPIES
+        if not may_lack_files and (not stores or get_time() - self._tokens_changed_at < REPORT_AUDIT_AFTER_S):
+            return
+        awaits_audit = may_lack_files and not self._audit_tokens.keys().isdisjoint(down_stores)
+        for campaign in machine.campaigns.values():
+            if (
+                blocks := campaign.ledger.held_blocks[site]
+                if awaits_audit
+                else self._unchecked_blocks[campaign]
+            ):
+                yield Problem(
+                    f"{format_campaign(campaign.ledger)} may be short of copies: {site} has yet to check and "
+                    f"repair {len(blocks):,} block(s), because {format_stores(stores.union(down_stores))} "
+                    "stopped, restarted or lost a file",
+                    "start or replace the stores that are down" if down_stores else "wait for the repair",
+                )
 
     def _observe_entry(self, entry: Entry) -> None:
         """An audit misses the files that were stored before it and are registered after it."""
@@ -64,47 +123,69 @@ class Repairer:
 
     async def _check_replicas(self) -> None:
         machine, tokens = self._context.machine, self._monitor.get_contents_tokens()
-        if tokens == machine.audited_tokens and not self._unaudited:
+        if self._has_losses() and get_time() - self._retried_at > LOST_FILE_RETRY_S:
+            self._retried_at = get_time()  # Another site may have been restored from a backup.
+            for campaign, blocks in self._missing_blocks.items():
+                self._schedule_audit(campaign, blocks)
+        elif tokens == self._audit_tokens and not self._unaudited and self._is_settled:
             return
+        self._is_settled = False
         campaigns = list(machine.campaigns.values())
         if tokens != self._audit_tokens:
             self._has_store_changed |= not self._audit_tokens.items() <= tokens.items()
+            if not any(self._unchecked_blocks.values()):
+                self._tokens_changed_at = get_time()
             self._audit_tokens = tokens
             for campaign in campaigns:
+                self._unchecked_blocks[campaign] = campaign.ledger.held_blocks[campaign.site].copy()
                 self._schedule_audit(campaign, campaign.ledger.records)
         documents = [document for campaign in campaigns for document in campaign.ledger.list_documents()]
-        has_documents = all(
-            result in SETTLED for result in await self._replicator.replicate_documents(documents)
-        )
+        results = dict(zip(documents, await self._replicator.replicate_documents(documents), strict=True))
+        self._lost_documents = [file for file, result in results.items() if result == Availability.LOST]
         pending = iter(list(self._unaudited.items()))
 
         async def audit_blocks() -> None:
             for key, log_index in pending:
                 if await self._repair_block(*key) in SETTLED and self._unaudited[key] == log_index:
                     del self._unaudited[key]
+                self._unchecked_blocks[key[0]].discard(key[1])
 
         await asyncio.wait([self._context.start_task(audit_blocks) for _ in range(AUDIT_CONCURRENCY)])
-        if has_documents and not self._unaudited and tokens != machine.audited_tokens:
-            await self._context.commit_entry(StoresAudited(tokens))
+        if not self._unaudited and set(results.values()).issubset(SETTLED):
+            # Without the entry, the next leader repeats the audit and so finds the losses again.
+            if tokens != machine.audited_tokens and not self._has_losses():
+                await self._context.commit_entry(StoresAudited(tokens))
+            self._is_settled = True
+
+    def _has_losses(self) -> bool:
+        return bool(self._lost_documents) or any(self._missing_blocks.values())
 
     async def _repair_block(self, campaign: SiteCampaign, block: int) -> Availability:
-        record, receipt = campaign.ledger.records[block], campaign.facts.receipts.get(block)
-        has_readers = bool(campaign.ledger.list_unaccepted_readers(block))
         if block in campaign.progress:
+            self._missing_blocks[campaign].discard(block)
             return await self._repair_unaccepted_block(campaign, block)
-        if record.seal is not None and record.owner == campaign.site:
-            availability = await self._replicator.replicate_block(
-                campaign, record.seal, Purpose.REPAIR, with_inputs=has_readers
-            )
-            if campaign.policy.keep_intermediates and await self._repair_packs(record.seal) not in SETTLED:
-                return max(availability, Availability.DEGRADED)
-            return availability
-        if receipt is not None and not campaign.ledger.is_revoked(receipt.seal.manifest):
-            with_inputs = has_readers and receipt.has_inputs
-            return await self._replicator.replicate_block(
-                campaign, receipt.seal, Purpose.REPAIR, with_inputs=with_inputs
-            )
-        return Availability.HELD
+        record = campaign.ledger.records[block]
+        availability = await self._repair_shared_files(campaign, block)
+        if availability == Availability.HELD:
+            self._missing_blocks[campaign].discard(block)
+        else:
+            self._missing_blocks[campaign].add(block)
+        keeps_intermediates = campaign.policy.keep_intermediates and record.owner == campaign.site
+        if keeps_intermediates and record.seal and await self._repair_packs(record.seal) not in SETTLED:
+            return max(availability, Availability.DEGRADED)
+        return availability
+
+    async def _repair_shared_files(self, campaign: SiteCampaign, block: int) -> Availability:
+        """Restore the files that R6 requires at two sites, if this site is one of them."""
+        record, receipt = campaign.ledger.records[block], campaign.facts.receipts.get(block)
+        with_inputs = bool(campaign.ledger.list_unaccepted_readers(block))
+        if record.seal and campaign.holds_accepted_block(record, with_inputs=with_inputs):
+            seal = record.seal
+        elif receipt and not campaign.ledger.is_revoked(receipt.seal.manifest):
+            seal, with_inputs = receipt.seal, with_inputs and receipt.has_inputs
+        else:
+            return Availability.HELD
+        return await self._replicator.replicate_block(campaign, seal, Purpose.REPAIR, with_inputs=with_inputs)
 
     async def _repair_unaccepted_block(self, campaign: SiteCampaign, block: int) -> Availability:
         """Repair the block from this site's copies, or have it redone if a file has no copy left."""

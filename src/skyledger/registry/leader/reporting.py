@@ -14,6 +14,7 @@ from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
+from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.replication import BlockReplicator, describe_loss
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.system.clock import get_time
@@ -28,6 +29,7 @@ class Reporter:
         context: LeaderContext,
         peers: Peers,
         monitor: StoreMonitor,
+        repairer: Repairer,
         replicator: BlockReplicator,
         dispatcher: Dispatcher,
         receiver: Receiver,
@@ -35,6 +37,7 @@ class Reporter:
         self._context = context
         self._peers = peers
         self._monitor = monitor
+        self._repairer = repairer
         self._replicator = replicator
         self._dispatcher = dispatcher
         self._receiver = receiver
@@ -73,6 +76,7 @@ class Reporter:
             inbound_links=self._monitor.sum_link_counters(),
             slow_transfers=self._receiver.list_slow_transfers(),
             link_mbit_s=context.cluster.get_link_caps(context.site),
+            missing_blocks=self._repairer.serialize_missing_blocks(),
         )
         if campaign is None:
             return report

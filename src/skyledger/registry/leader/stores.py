@@ -10,6 +10,7 @@ import msgspec
 from skyledger.config.cluster import Role
 from skyledger.ledger import rules
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.storage import (
     MAX_REQUESTED_BLOCKS,
     BlockKey,
@@ -43,6 +44,7 @@ class StoreMonitor:
         self._predecessor_tokens: dict[str, int] = {}  # Of replaced machines that were still serving.
         # Most stores ask for the same few ranges of the ledger.
         self._get_update = lru_cache(MAX_CACHED_UPDATES)(self._build_update)
+        context.problem_sources.append(self._find_disk_problems)
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
         if heartbeat.store not in self._heard_at:
@@ -98,7 +100,7 @@ class StoreMonitor:
         down_stores = set(self.list_down_stores())
         return sum(item.is_writable and store not in down_stores for store, item in self._heartbeats.items())
 
-    def describe_disk_problems(self) -> Iterator[str]:
+    def _find_disk_problems(self) -> Iterator[Problem]:
         stores_by_problem: defaultdict[str, list[str]] = defaultdict(list)
         for store, heartbeat in self._heartbeats.items():
             if heartbeat.disk_failure:
@@ -106,7 +108,7 @@ class StoreMonitor:
             elif heartbeat.unreadable_file_count:
                 stores_by_problem["reading some files fails with an I/O error"].append(store)
         for problem, stores in stores_by_problem.items():
-            yield f"{format_stores(stores)}: {problem}; repair or replace the disk"
+            yield Problem(f"{format_stores(stores)}: {problem}", "repair the disk, or replace the store")
 
     def count_refused_files(self) -> int:
         return sum(heartbeat.refused_file_count for heartbeat in self._heartbeats.values())

@@ -1,0 +1,84 @@
+"""Which accepted blocks have fewer replicas than R6 requires. A replica is one site's copies of a block.
+
+The ledger lists the sites that have stored a block, and a site's report those that it now fails to hold.
+Reports are hints: a wrong one costs or delays an extra replica, and never removes one.
+"""
+
+import itertools
+from collections.abc import Collection, Iterator, Mapping
+
+from pyroaring import BitMap
+
+from skyledger.ledger.state import Campaign
+from skyledger.protocol.operator import SiteStatus
+from skyledger.protocol.problems import Problem
+from skyledger.protocol.sites import AgedReport
+from skyledger.protocol.storage import SHARED_FILE_COPIES
+
+REQUIRED_SITES = 2
+
+Reports = Mapping[str, AgedReport]
+
+
+def find_underreplicated_blocks(
+    campaign: Campaign, excluded_sites: Collection[str], reports: Reports, replica_count: int = REQUIRED_SITES
+) -> BitMap:
+    """Return the accepted blocks with fewer than `replica_count` replicas outside `excluded_sites`."""
+    replicas = [
+        blocks - _get_missing_blocks(campaign, reports, site)
+        for site, blocks in campaign.held_blocks.items()
+        if site not in excluded_sites
+    ]
+    blocks = campaign.accepted_blocks.copy()
+    for group in itertools.combinations(replicas, replica_count):
+        blocks -= BitMap.intersection(*group)
+    return blocks
+
+
+def _get_missing_blocks(campaign: Campaign, reports: Reports, site: str) -> BitMap:
+    data = reports[site].report.missing_blocks.get(campaign.name) if site in reports else None
+    return BitMap.deserialize(data) if data else BitMap()
+
+
+def format_campaign(campaign: Campaign) -> str:
+    return f"{'release' if campaign.header.release else 'campaign'} {campaign.name}"
+
+
+def describe_shortage(
+    campaign: Campaign, reports: Reports, sites: Mapping[str, SiteStatus]
+) -> Iterator[Problem]:
+    # Before a fence, silence matters only for a release: publication itself checks the copies (R10).
+    is_published = campaign.header.release is not None
+    excluded = [name for name, site in sites.items() if site.fenced or (site.stale and is_published)]
+    if not (blocks := find_underreplicated_blocks(campaign, excluded, reports)):
+        return
+    outages = [
+        _describe_outage(name, site)
+        for name, site in sites.items()
+        if name in excluded
+        or blocks.intersect(_get_missing_blocks(campaign, reports, name))
+        or (site.store_count < SHARED_FILE_COPIES and blocks - campaign.held_blocks[name])
+    ]
+    remedy = " and ".join(outage.remedy for outage in outages)
+    awaits_fence = any(not (sites[name].fenced or sites[name].drain) for name in excluded)
+    if lost_blocks := find_underreplicated_blocks(campaign, excluded, reports, replica_count=1):
+        remedy += f"; {len(lost_blocks):,} of the blocks are at no available site, and may need a backup"
+    elif len(sites) - len(outages) >= REQUIRED_SITES and not awaits_fence:
+        remedy = f"wait while the other sites copy the blocks, or {remedy}"
+    yield Problem(
+        f"{format_campaign(campaign)} is short of copies: {len(blocks):,} of "
+        f"{len(campaign.accepted_blocks):,} accepted block(s) are at fewer than {REQUIRED_SITES} "
+        f"available sites, because {' and '.join(outage.cause for outage in outages)}",
+        remedy,
+    )
+
+
+def _describe_outage(name: str, site: SiteStatus) -> Problem:
+    if site.fenced:
+        return Problem(f"{name} is fenced", f"return {name} to service")
+    if site.stale:
+        return Problem(f"{name} is silent", f"reconnect {name} or run `skyledger site fence {name}`")
+    if site.store_count < SHARED_FILE_COPIES:
+        cause = f"{name} has {site.store_count} writable store(s)"
+        return Problem(cause, f"start, replace or free space on the stores of {name}")
+    return Problem(f"{name} lost files and cannot fetch them", f"check the stores and links of {name}")

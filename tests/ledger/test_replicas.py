@@ -1,0 +1,47 @@
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.ledger.replicas import find_underreplicated_blocks
+from skyledger.ledger.view import build_status
+from skyledger.protocol.records import Release
+from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
+from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness, build_seal
+
+
+@pytest.fixture
+def ledger():
+    """Northmoor and Lyra hold I0 and BORDER."""
+    harness = LedgerHarness()
+    harness.accept_blocks(NORTHMOOR, build_seal(I0), build_seal(BORDER))
+    return harness.machine.ledger
+
+
+def build_report(site, age_s=0.0, **fields):
+    return AgedReport(SiteReport(site, (1, 1), capacity=Capacity(store_count=3), **fields), age_s)
+
+
+def test_replica_counts_unless_its_site_is_excluded_or_reports_it_missing(ledger):
+    campaign = ledger.latest_campaign
+    reports = {LYRA: build_report(LYRA, missing_blocks={CAMPAIGN: BitMap([I0]).serialize()})}
+    assert find_underreplicated_blocks(campaign, [WESTHAVEN], {}) == BitMap()
+    assert find_underreplicated_blocks(campaign, [LYRA], {}) == BitMap([I0, BORDER])
+    assert find_underreplicated_blocks(campaign, [], reports) == BitMap([I0])
+    assert find_underreplicated_blocks(campaign, [NORTHMOOR], reports, replica_count=1) == BitMap([I0])
+
+
+def test_owner_that_is_not_a_holder_has_no_replica(ledger):
+    campaign = ledger.latest_campaign
+    campaign.put_record(replace(campaign.records[I0], holders=(LYRA,)), ledger.sequence)
+    assert find_underreplicated_blocks(campaign, [], {}) == BitMap([I0])
+
+
+def test_release_at_a_silent_site_is_a_problem_before_the_fence(ledger):
+    campaign = ledger.latest_campaign
+    campaign.header = replace(campaign.header, release=Release(bytes(32), {}))
+    reports = {site: build_report(site, 60.0 * (site == NORTHMOOR)) for site in (LYRA, WESTHAVEN, NORTHMOOR)}
+    assert (
+        f"release {CAMPAIGN} is short of copies: 2 of 2 accepted block(s) are at fewer than 2 "
+        "available sites, because northmoor is silent; "
+        "remedy: reconnect northmoor or run `skyledger site fence northmoor`"
+    ) in build_status(ledger, campaign, reports, LYRA, 0.0).problems
