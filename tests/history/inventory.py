@@ -11,7 +11,7 @@ from tests.history.recorder import Recorder
 
 def count_block_files(store_directory: Path) -> Counter[str]:
     """Count each campaign's complete and partial files, except documents such as the plan."""
-    names = (path.name for path in store_directory.glob("*/*+*"))
+    names = (path.name for path in store_directory.glob("*/*+*") if path.parent.name != "quarantine")
     return Counter(name.partition("+")[0] for name in names if "+document+" not in name)
 
 

@@ -81,6 +81,7 @@ class DiskMonitor:
                 file.write(0, b"\0")
                 file.sync()
                 file.read(0, 1)
+            self.disk.remove_file(self._probe_path)
         except OSError as error:
             if not is_disk_full(error):
                 return f"the disk fails: {error}"

@@ -50,7 +50,7 @@ class Repairer:
         self._monitor = monitor
         self._audit_tokens = context.machine.audited_tokens
         self._unaudited: dict[tuple[SiteCampaign, int], int] = {}  # The log index at which each was added.
-        self._tokens_changed_at = self._retried_at = get_time()
+        self._tokens_changed_at = self._retried_at = 0.0
         # By campaign: the blocks that the audit has not reached since the tokens changed.
         self._unchecked_blocks: defaultdict[SiteCampaign, BitMap] = defaultdict(BitMap)
         # By campaign: the blocks whose last repair failed. Other sites do not count these copies.
