@@ -1,11 +1,11 @@
 from msgspec.structs import replace
-from skyledger.protocol.problems import Problem
 
 from skyledger.ledger import view
 from skyledger.ledger.outages import estimate_fence_cost
 from skyledger.protocol.control import Cancel, RetryJobs
 from skyledger.protocol.ledger import AddHolder
 from skyledger.protocol.operator import FenceCost
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, SITES, LedgerHarness, build_seal
 

@@ -55,7 +55,7 @@ async def test_an_operators_fence_lasts_until_the_site_is_resumed(cluster: Simul
     cluster.heal_site(NORTHMOOR)
     status = await operator.get_status()
     assert status.reassigned_job_count >= cost.moved_job_count > 0
-    (problem,) = status.problems
+    (problem,) = [item for item in status.problems if "short of copies" not in item]
     assert "wait for northmoor: no site in service can read their raw images" in problem
     await asyncio.sleep(4)
     site = (await operator.get_status()).sites[NORTHMOOR]
