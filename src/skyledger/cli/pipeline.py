@@ -14,15 +14,20 @@ from skyledger.cli.common import (
     print_json,
     run_as_operator,
 )
+from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import pin_pipeline
+from skyledger.system.errors import InputError
 
 
 def update_pipeline(
     campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml")],
     reason: ReasonOption = "",
+    is_pipeline_only: Annotated[
+        bool, typer.Option("--pipeline-only", help="Ignore the file's other sections, even if they differ.")
+    ] = False,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     as_json: JsonOption = False,
@@ -32,6 +37,11 @@ def update_pipeline(
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
     async def commit_update(client: OperatorClient) -> str:
+        if not is_pipeline_only and (sections := await list_changed_sections(client, config)):
+            raise InputError(
+                f"{campaign_path} differs from campaign {config.name} in [{'], ['.join(sections)}], and only "
+                "[pipeline] can change; pass --pipeline-only to update just that, or submit a new campaign"
+            )
         return await client.update_pipeline(config.name, pipeline, reason)
 
     previous_version, version = run_as_operator(cluster_path, site, commit_update), pipeline.version

@@ -1,0 +1,46 @@
+"""Compares a campaign file with the parts of a submitted campaign that can never change."""
+
+import asyncio
+import dataclasses
+from typing import Any
+
+import numpy as np
+
+from skyledger.client.operator import OperatorClient
+from skyledger.client.plans import read_plan
+from skyledger.config.campaign import CampaignConfig
+from skyledger.plan.builder import build_plan
+from skyledger.plan.plan import Plan, decode_plan, encode_plan
+
+
+async def list_changed_sections(client: OperatorClient, config: CampaignConfig) -> list[str]:
+    """Return the sections of `config`, other than the pipeline, that differ from those submitted."""
+    spec = (await client.get_records(config.name)).spec
+    sections = await asyncio.to_thread(_compare_plans, await read_plan(client, spec), config)
+    if config.shares != spec.shares:
+        sections.append("shares")
+    if config.policy.build_spec() != spec.policy:
+        sections.append("policy")
+    return sections
+
+
+def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
+    """Compare values, because the digest of an earlier format version would always differ."""
+    plan = decode_plan(encode_plan(build_plan(config)))
+
+    def is_changed(*names: str) -> bool:
+        return not all(_is_equal(getattr(plan, name), getattr(submitted, name)) for name in names)
+
+    changes = {"exposures": is_changed("exposures", "rows"), "camera": is_changed("camera")}
+    # The shards also depend on the exposures and the camera.
+    changes["sky"] = is_changed("patch_order") or (is_changed("shards") and not any(changes.values()))
+    return [section for section in changes if changes[section]]
+
+
+def _is_equal(first: Any, second: Any) -> bool:
+    if dataclasses.is_dataclass(first) and dataclasses.is_dataclass(second):
+        names = (field.name for field in dataclasses.fields(first))
+        return all(_is_equal(getattr(first, name), getattr(second, name)) for name in names)
+    if isinstance(first, np.ndarray) and isinstance(second, np.ndarray):
+        return first.dtype == second.dtype and first.tobytes() == second.tobytes()  # NaN equals itself.
+    return type(first) is type(second) and bool(first == second)
