@@ -136,7 +136,7 @@ def test_failure_state_is_bounded_and_keeps_exact_counts_in_a_snapshot():
     for job in range(500):
         site.fail_jobs(I1, [job], 1, "x" * (job + 1))
     site.machine.restore(site.machine.take_snapshot())
-    groups = site.campaign.facts.failures.groups.values()
+    groups = site.campaign.state.failures.groups.values()
     assert len(groups) == MAX_CAUSES + 1
     assert max(len(group.reports) for group in groups) <= MAX_REPORTS_PER_CAUSE
     assert describe_failed_jobs(site.campaign)[0] == 500

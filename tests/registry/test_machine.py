@@ -2,7 +2,7 @@ from pyroaring import BitMap
 
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.work import Completion
-from skyledger.registry.entries import BlockSealed, Donation, Relocation
+from skyledger.registry.entries import BlockSealed, PendingReassignment, Relocation
 from skyledger.registry.failure_queries import describe_failed_jobs
 from skyledger.registry.machine import RegistryMachine
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, LedgerHarness, build_seal
@@ -15,7 +15,7 @@ def test_first_outcome_of_each_job_wins():
     assert BitMap.deserialize(site.complete_jobs(I0, range(5, 20)).duplicate_jobs) == BitMap(range(5, 10))
     site.complete_jobs(I0, range(20))
     assert len(site.campaign.progress[I0].rows) == 2
-    usage = site.campaign.facts.slot_seconds
+    usage = site.campaign.state.slot_seconds
     assert (usage.useful, usage.speculative) == (20, 25)
 
 
@@ -33,7 +33,7 @@ def test_revocation_voids_done_jobs_and_their_readers():
     site.ledger.move_blocks(NORTHMOOR, LYRA, BORDER)
     site.copy_ledger()
     assert list(site.campaign.progress) == [I0]
-    assert site.campaign.facts.refused_job_count == 24
+    assert site.campaign.state.refused_job_count == 24
     assert site.complete_jobs(BORDER, [0]).is_revoked
     assert site.complete_jobs(P0, [0], epoch=2).is_revoked
 
@@ -51,10 +51,10 @@ def test_another_sites_block_is_readable_only_once_accepted_and_held():
 def test_donation_never_voids_a_done_job():
     site = SiteHarness()
     site.complete_jobs(I0, [0])
-    site.apply_entry(Donation(CAMPAIGN, [Move(I0, 1, LYRA), Move(I1, 1, LYRA)]))
-    assert site.campaign.list_donations() == []
-    site.apply_entry(Donation(CAMPAIGN, [Move(I1, 1, LYRA)]))
-    assert site.campaign.list_donations() == [Move(I1, 1, LYRA)]
+    site.apply_entry(PendingReassignment(CAMPAIGN, [Move(I0, 1, LYRA), Move(I1, 1, LYRA)]))
+    assert site.campaign.list_pending_moves() == []
+    site.apply_entry(PendingReassignment(CAMPAIGN, [Move(I1, 1, LYRA)]))
+    assert site.campaign.list_pending_moves() == [Move(I1, 1, LYRA)]
     assert site.complete_jobs(I1, [0]).is_revoked
 
 
@@ -89,5 +89,5 @@ def test_snapshot_restores_every_fact():
     site.fail_jobs(I1, [7], attempt=1)
     restored = RegistryMachine(NORTHMOOR)
     restored.restore(site.machine.take_snapshot())
-    assert restored.campaigns[CAMPAIGN].facts == site.campaign.facts
+    assert restored.campaigns[CAMPAIGN].state == site.campaign.state
     assert restored.take_snapshot() == site.machine.take_snapshot()

@@ -1,6 +1,6 @@
 import pytest
 
-from skyledger.registry.entries import Donation
+from skyledger.registry.entries import PendingReassignment
 from tests.ledger.fixtures import BORDER, I0, I1, LYRA, NORTHMOOR, P0, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
 
@@ -83,7 +83,7 @@ def test_image_block_whose_readers_are_all_donated_is_still_leased():
     site = SiteHarness()
     site.poll_work("a", 1000)
     moves = [site.campaign.describe_move(block, LYRA) for block in range(BORDER)]
-    site.apply_entry(Donation(site.campaign.name, moves))
+    site.apply_entry(PendingReassignment(site.campaign.name, moves))
     assert [lease.block for lease in site.poll_work("a", 1000)] == [BORDER]
 
 
@@ -119,7 +119,7 @@ def test_entries_between_the_steps_of_a_rebuild_take_effect(step_count, monkeypa
         site.scheduler.queue.advance_rebuild()
     site.seal_block(I0)
     site.seal_block(BORDER)
-    site.apply_entry(Donation(site.campaign.name, [site.campaign.describe_move(I1, LYRA)]))
+    site.apply_entry(PendingReassignment(site.campaign.name, [site.campaign.describe_move(I1, LYRA)]))
     assert [lease.block for lease in site.poll_work("a", 1000)] == [P0]
     assert (site.scheduler.queue.image_job_count, site.scheduler.queue.patch_job_count) == (0, 0)
 

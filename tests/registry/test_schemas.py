@@ -50,7 +50,7 @@ def test_ledger_accepts_only_blocks_with_the_first_proposed_schema():
 
     def propose_checkpoint(block):
         seal = site.seal_block(block)
-        digest = site.campaign.facts.schemas.get_digest(block)
+        digest = site.campaign.state.schemas.get_digest(block)
         item = CheckpointBlock(seal, Receipt(seal, LYRA, True), digest)
         return site.ledger.apply_command(NORTHMOOR, Checkpoint(CAMPAIGN, [item]))
 
@@ -60,7 +60,7 @@ def test_ledger_accepts_only_blocks_with_the_first_proposed_schema():
     assert propose_checkpoint(P0).refusal and not propose_checkpoint(P1).refusal
     assert site.ledger.campaign.build_delta(decision.sequence).catalog_schema is None
     site.copy_ledger()
-    assert list(site.campaign.facts.schemas.schemas.values()) == [INTEGERS]
+    assert list(site.campaign.state.schemas.schemas.values()) == [INTEGERS]
 
 
 @pytest.mark.parametrize(("is_converted", "expected"), [(True, []), (False, [P0])])

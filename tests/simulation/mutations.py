@@ -29,7 +29,7 @@ _record_completion = BlockProgress.record_completion
 
 def _donate_unconditionally(campaign, moves):
     for move in moves:
-        campaign._open_block(move.block).donated_to = move.owner
+        campaign._open_block(move.block).pending_owner = move.owner
 
 
 def _create_single_copy_client(network, cluster):
@@ -43,7 +43,7 @@ def _record_duplicates_as_new(progress, completion, location):
 
 
 def _read_any_stored_version(campaign, block):
-    receipt = campaign.facts.receipts.get(block)
+    receipt = campaign.state.receipts.get(block)
     return _get_readable_manifest(campaign, block) or (receipt and receipt.seal.manifest)
 
 
@@ -134,7 +134,9 @@ MUTATIONS = {
     "no_r9_stale": {"skyledger.ledger.view.freeze_status": lambda *_: None},
     "no_r10_complete": {f"{_RULES}.list_unaccepted_work": lambda _: []},
     "r10_trusts_receipts": {
-        "skyledger.registry.leader.publishing.judge_findings": lambda *_: PublishReply([], is_permanent=False)
+        "skyledger.registry.leader.publishing.check_replica_counts": lambda *_: PublishReply(
+            [], is_permanent=False
+        )
     },
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
@@ -145,7 +147,7 @@ MUTATIONS = {
     "digest_receipts": {f"{_RULES}.is_held_elsewhere": _has_receipt_of_any_epoch},
     "drain_moves_started_blocks": {
         "skyledger.registry.scheduling.draining.find_started_blocks": lambda *_: set(),
-        "skyledger.registry.campaign.SiteCampaign.record_donation": _donate_unconditionally,
+        "skyledger.registry.campaign.SiteCampaign.record_pending_moves": _donate_unconditionally,
     },
     "drain_waits_for_nothing": {"skyledger.ledger.outages.describe_drain_blockers": lambda *_: ()},
     "idle_takeover": {

@@ -146,7 +146,7 @@ class TraceReplay:
         """Propose each version with the strongest receipt that another site has for its block."""
         items = []
         for version in map(self._get_version, names):
-            facts = [self._registries[other].campaigns[CAMPAIGN].facts for other in SITES if other != site]
+            facts = [self._registries[other].campaigns[CAMPAIGN].state for other in SITES if other != site]
             receipts = [item.receipts[version.block] for item in facts if version.block in item.receipts]
             own_receipt = ledger.Receipt(version.seal, site, has_inputs=True)
             receipt = max(receipts, key=lambda item: item.has_inputs, default=own_receipt)

@@ -67,7 +67,7 @@ async def test_isolated_site_works_on_and_redoes_blocks_of_another_schema(cluste
     cluster.pipeline.build_columns = lambda job: {"flux": [1]}
     await start_campaign(cluster, done_job_count=1)
     await set_site_pauses(LYRA, WESTHAVEN, is_paused=True)
-    await cluster.wait_until(lambda: get_site_campaign(cluster, NORTHMOOR).facts.has_plan, "it has the plan")
+    await cluster.wait_until(lambda: get_site_campaign(cluster, NORTHMOOR).state.has_plan, "it has the plan")
     cluster.isolate_site(NORTHMOOR)
     await cluster.wait_until(get_site_campaign(cluster, NORTHMOOR).find_sealed_schema, "a shard is sealed")
     await set_site_pauses(NORTHMOOR, is_paused=True)

@@ -11,7 +11,7 @@ from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import AgedReport
 
-STALE_AFTER_S = 2.0
+STALE_AFTER_S = 2.0  # An older report is displayed as stale.
 
 
 class LedgerSummary(Message, frozen=True):

@@ -21,7 +21,7 @@ from skyledger.registry.schemas import ProvisionalSchemas
 MAX_SITE_PAUSES = 1000
 
 
-class SiteFacts(msgspec.Struct, array_like=True):
+class SiteCampaignState(msgspec.Struct, array_like=True):
     """What the site's log says about a campaign, besides the copy of the ledger."""
 
     has_plan: bool = False
@@ -38,15 +38,15 @@ class SiteFacts(msgspec.Struct, array_like=True):
 
 
 class SiteCampaign:
-    def __init__(self, site: str, ledger: Campaign, facts: SiteFacts) -> None:
+    def __init__(self, site: str, ledger: Campaign, state: SiteCampaignState) -> None:
         self.site = site
         self.ledger = ledger
-        self.facts = facts
+        self.state = state
         self.name = ledger.name
         self.graph = ledger.graph
         self.policy = ledger.spec.policy
-        self.progress = facts.progress
-        self._undeclared_blocks = BitMap(facts.receipts)  # A superset, which each listing prunes.
+        self.progress = state.progress
+        self._undeclared_blocks = BitMap(state.receipts)  # A superset, which each listing prunes.
 
     def is_assigned(self, block: int, epoch: int | None = None) -> bool:
         """Return whether this site is to produce `block`, under `epoch` if that is given."""
@@ -55,7 +55,7 @@ class SiteCampaign:
             record.owner == self.site
             and record.seal is None
             and epoch in (None, record.epoch)
-            and (progress is None or progress.donated_to is None)
+            and (progress is None or progress.pending_owner is None)
         )
 
     def has_assigned_reader(self, block: int) -> bool:
@@ -96,7 +96,7 @@ class SiteCampaign:
         return progress.seal if progress else None
 
     def get_receipt(self, manifest: FileRef, *, with_inputs: bool) -> Receipt | None:
-        receipt = self.facts.receipts.get(manifest.block)
+        receipt = self.state.receipts.get(manifest.block)
         if receipt and receipt.seal.manifest == manifest and (receipt.has_inputs or not with_inputs):
             return receipt
         return None
@@ -143,18 +143,18 @@ class SiteCampaign:
 
     def find_sealed_schema(self) -> CatalogSchema | None:
         """Return the provisional schema of a sealed block, on which all its leaves therefore agree."""
-        schemas = self.facts.schemas
+        schemas = self.state.schemas
         return next(map(schemas.get_schema, filter(self.get_local_seal, schemas.blocks)), None)
 
     def list_stale_schema_blocks(self) -> list[int]:
-        return self.facts.schemas.list_stale_blocks(self.ledger.catalog_schema)
+        return self.state.schemas.list_stale_blocks(self.ledger.catalog_schema)
 
-    def list_donations(self) -> list[Move]:
+    def list_pending_moves(self) -> list[Move]:
         """Return the moves that the site has committed to, and that the ledger has yet to make."""
         return [
-            self.describe_move(block, item.donated_to)
+            self.describe_move(block, item.pending_owner)
             for block, item in self.progress.items()
-            if item.donated_to
+            if item.pending_owner
         ]
 
     def list_undeclared_holdings(self) -> list[int]:
@@ -162,7 +162,7 @@ class SiteCampaign:
         ledger, blocks = self.ledger, []
         for block in list(self._undeclared_blocks):
             record = ledger.records[block]
-            if self.site in record.holders or ledger.is_revoked(self.facts.receipts[block].seal.manifest):
+            if self.site in record.holders or ledger.is_revoked(self.state.receipts[block].seal.manifest):
                 self._undeclared_blocks.remove(block)
             elif self.holds_accepted_block(record, with_inputs=bool(ledger.list_unaccepted_readers(block))):
                 blocks.append(block)
@@ -177,7 +177,7 @@ class SiteCampaign:
         return Move(block, self.ledger.records[block].epoch, owner)
 
     def record_completion(self, completion: Completion, location: RowsLocation) -> Verdict:
-        block, usage = completion.block, self.facts.slot_seconds
+        block, usage = completion.block, self.state.slot_seconds
         record, inputs = self.ledger.records[block], self.get_inputs(block)
         if record.seal is not None and (record.owner, record.epoch) == (self.site, completion.epoch):
             usage.speculative += completion.slot_seconds
@@ -187,13 +187,13 @@ class SiteCampaign:
             usage.redone += completion.slot_seconds
             return Verdict(is_revoked=True, duplicate_jobs=serialize_jobs(BitMap()))
         progress, final_schema = self._open_block(block), self.ledger.catalog_schema
-        if refusal := self.facts.schemas.admit_completion(completion, final_schema):
+        if refusal := self.state.schemas.admit_completion(completion, final_schema):
             return refusal
         previous_seconds, previous_count = progress.slot_seconds, len(progress.done)
         duplicates = progress.record_completion(completion, location)
         useful_seconds = progress.slot_seconds - previous_seconds
         if useful_seconds > 0 and (job_count := len(progress.done) - previous_count):
-            self.facts.job_seconds[self.graph.is_patch_block(block)] = useful_seconds / job_count
+            self.state.job_seconds[self.graph.is_patch_block(block)] = useful_seconds / job_count
         usage.useful += useful_seconds
         usage.speculative += max(0.0, completion.slot_seconds - useful_seconds)
         return Verdict(
@@ -203,11 +203,11 @@ class SiteCampaign:
         )
 
     def record_failure(self, failure: Failure) -> None:
-        self.facts.slot_seconds.redone += failure.slot_seconds
+        self.state.slot_seconds.redone += failure.slot_seconds
         if self.is_current_failure(failure):
             progress, jobs = self._open_block(failure.block), BitMap.deserialize(failure.jobs)
             if counted := progress.record_failure(jobs, failure.attempt, self.policy.max_attempts):
-                self.facts.failures.add_failure(failure, counted, self.progress)
+                self.state.failures.add_failure(failure, counted, self.progress)
 
     def record_action(self, action: Action | LedgerEvent) -> None:
         """Follow an operator's action that has just entered the site's copy of the ledger."""
@@ -220,11 +220,11 @@ class SiteCampaign:
                 for block, progress in self.progress.items():
                     if failed_jobs := progress.find_failed_jobs():
                         progress.reset_attempts(failed_jobs)
-                        self.facts.schemas.record_pipeline_update(block, failed_jobs)
+                        self.state.schemas.record_pipeline_update(block, failed_jobs)
 
     def record_site_pause(self, pause: SitePause) -> None:
-        if pause not in (pauses := self.facts.site_pauses):
-            self.facts.site_pauses = [*pauses, pause][-MAX_SITE_PAUSES:]
+        if pause not in (pauses := self.state.site_pauses):
+            self.state.site_pauses = [*pauses, pause][-MAX_SITE_PAUSES:]
 
     def record_seal(self, seal: Seal) -> None:
         block = seal.manifest.block
@@ -233,19 +233,19 @@ class SiteCampaign:
 
     def record_receipt(self, receipt: Receipt) -> None:
         manifest = receipt.seal.manifest
-        previous = self.facts.receipts.get(manifest.block)
+        previous = self.state.receipts.get(manifest.block)
         if previous is None or (previous.seal.manifest.epoch, previous.has_inputs) < (
             manifest.epoch,
             receipt.has_inputs,
         ):
-            self.facts.receipts[manifest.block] = receipt
+            self.state.receipts[manifest.block] = receipt
             self._undeclared_blocks.add(manifest.block)
 
-    def record_donation(self, moves: Sequence[Move]) -> None:
+    def record_pending_moves(self, moves: Sequence[Move]) -> None:
         has_done_job = any(move.block in self.progress and self.progress[move.block].done for move in moves)
         if not has_done_job and all(self.is_assigned(move.block, move.expected_epoch) for move in moves):
             for move in moves:
-                self._open_block(move.block).donated_to = move.owner
+                self._open_block(move.block).pending_owner = move.owner
 
     def relocate_rows(self, block: int, previous_index: int, log_index: int) -> None:
         for location in self.progress[block].rows if block in self.progress else ():
@@ -256,14 +256,14 @@ class SiteCampaign:
         """Forget a block's progress just before `record`, which accepts or revokes it, enters the copy."""
         if record.epoch > self.ledger.records[record.block].epoch:
             if progress := self.progress.pop(record.block, None):
-                self.facts.refused_job_count += len(progress.done)
-                self.facts.slot_seconds.useful -= progress.slot_seconds
-                self.facts.slot_seconds.redone += progress.slot_seconds
+                self.state.refused_job_count += len(progress.done)
+                self.state.slot_seconds.useful -= progress.slot_seconds
+                self.state.slot_seconds.redone += progress.slot_seconds
         elif record.seal is not None:
             self.progress.pop(record.block, None)
         if record.block not in self.progress:
-            self.facts.schemas.remove_block(record.block)
-            self.facts.failures.remove_block(record.block)
+            self.state.schemas.remove_block(record.block)
+            self.state.failures.remove_block(record.block)
 
     def _open_block(self, block: int) -> BlockProgress:
         if block not in self.progress:

@@ -88,7 +88,7 @@ class CheckpointPlanner:
         self._receipts = {seal: self._receipts[seal] for seal in seals if seal in self._receipts}
         if self._failures:
             self._failures = {seal: self._failures[seal] for seal in seals if seal in self._failures}
-        get_schema_digest = self.campaign.facts.schemas.get_digest
+        get_schema_digest = self.campaign.state.schemas.get_digest
         candidates = {
             seal.manifest.block: CheckpointBlock(seal, item, get_schema_digest(seal.manifest.block))
             for seal, item in self._receipts.items()

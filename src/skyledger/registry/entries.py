@@ -16,7 +16,7 @@ class PlanHeld(Message, frozen=True, tag="plan"):
     campaign: str
 
 
-class Donation(Message, frozen=True, tag="donation"):
+class PendingReassignment(Message, frozen=True, tag="donation"):
     """Refuse further outcomes for these blocks, so that moving them voids no done job."""
 
     campaign: str
@@ -70,7 +70,7 @@ Entry = (
     | Receipt
     | LedgerDelta
     | PlanHeld
-    | Donation
+    | PendingReassignment
     | SlotsUsed
     | WorkerChange
     | StoresAudited

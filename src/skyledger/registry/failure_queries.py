@@ -16,7 +16,7 @@ FAILED_JOBS_REMEDY = "see `skyledger jobs failed`, then run `jobs retry`, `jobs 
 def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[Problem]]:
     """Return the number of jobs that have exhausted their attempts, and one problem for each cause."""
     lines = []
-    for cause, group in campaign.facts.failures.groups.items():
+    for cause, group in campaign.state.failures.groups.items():
         exhausted = _find_exhausted_jobs(campaign, group)
         if job_count := sum(map(len, exhausted.values())):
             labels = _list_examples(group, exhausted)
@@ -31,7 +31,7 @@ def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[Problem]]:
 
 def list_failure_groups(campaign: SiteCampaign) -> list[FailureGroup]:
     groups = []
-    for cause, group in campaign.facts.failures.groups.items():
+    for cause, group in campaign.state.failures.groups.items():
         exhausted = _find_exhausted_jobs(campaign, group)
         retrying = {
             block: runnable
@@ -56,7 +56,7 @@ def list_failure_groups(campaign: SiteCampaign) -> list[FailureGroup]:
 def list_failure_reports(campaign: SiteCampaign, jobs: Mapping[int, BitMap]) -> list[FailureReport]:
     """Return the kept reports of `jobs`, highest attempt first."""
     reports = []
-    for group in campaign.facts.failures.groups.values():
+    for group in campaign.state.failures.groups.values():
         if failures := list(group.iterate_reports(jobs)):
             reports += [FailureReport(failure, is_substitute=False) for failure in failures]
         elif any(block in group.jobs and group.jobs[block].intersect(jobs[block]) for block in jobs):
@@ -66,7 +66,7 @@ def list_failure_reports(campaign: SiteCampaign, jobs: Mapping[int, BitMap]) -> 
 
 def find_failure_message(campaign: SiteCampaign, block: int, job: int) -> str:
     """Return the first line of the job's latest failure, or its cause if that report was not kept."""
-    groups = campaign.facts.failures.groups
+    groups = campaign.state.failures.groups
     cause = next(cause for cause, group in groups.items() if job in group.jobs.get(block, ()))
     return _find_message(groups[cause], {block: BitMap([job])}) or cause
 

@@ -10,14 +10,14 @@ from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.work import Completion, Failure, Verdict
 from skyledger.registry import entries
-from skyledger.registry.campaign import SiteCampaign, SiteFacts
+from skyledger.registry.campaign import SiteCampaign, SiteCampaignState
 from skyledger.registry.entries import ENTRY_CODEC, Entry
 from skyledger.registry.progress import RowsLocation
 
 
 class _Snapshot(msgspec.Struct, array_like=True):
     ledger: LedgerDelta
-    campaigns: dict[str, SiteFacts]
+    campaigns: dict[str, SiteCampaignState]
     workers: list[str]
     audited_tokens: dict[str, int]
     is_paused: bool
@@ -62,11 +62,11 @@ class RegistryMachine:
             case LedgerDelta() if self.ledger.can_apply(entry):
                 self._copy_ledger(entry)
             case entries.PlanHeld(campaign):
-                self.campaigns[campaign].facts.has_plan = True
-            case entries.Donation(campaign, moves):
-                self.campaigns[campaign].record_donation(moves)
+                self.campaigns[campaign].state.has_plan = True
+            case entries.PendingReassignment(campaign, moves):
+                self.campaigns[campaign].record_pending_moves(moves)
             case entries.SlotsUsed():
-                usage = self.campaigns[entry.campaign].facts.slot_seconds
+                usage = self.campaigns[entry.campaign].state.slot_seconds
                 usage.speculative += entry.speculative
                 usage.waiting_for_inputs += entry.waiting_for_inputs
             case entries.WorkerChange(worker, is_present=True):
@@ -76,9 +76,9 @@ class RegistryMachine:
             case entries.StoresAudited(tokens):
                 self.audited_tokens = tokens
             case entries.ViewFrozen():
-                self.campaigns[entry.campaign].facts.frozen_view = entry
+                self.campaigns[entry.campaign].state.frozen_view = entry
             case entries.ViewUnfrozen(campaign):
-                self.campaigns[campaign].facts.frozen_view = None
+                self.campaigns[campaign].state.frozen_view = None
             case entries.Relocation(previous_index, completion):
                 self.campaigns[completion.campaign].relocate_rows(completion.block, previous_index, index)
             case SitePause(is_paused):
@@ -90,9 +90,9 @@ class RegistryMachine:
         return verdict
 
     def take_snapshot(self) -> bytes:
-        facts = {name: campaign.facts for name, campaign in self.campaigns.items()}
+        states = {name: campaign.state for name, campaign in self.campaigns.items()}
         snapshot = _Snapshot(
-            self.ledger.build_delta(0), facts, sorted(self.workers), self.audited_tokens, self.is_paused
+            self.ledger.build_delta(0), states, sorted(self.workers), self.audited_tokens, self.is_paused
         )
         return _SNAPSHOT_CODEC.encode(snapshot)
 
@@ -101,8 +101,8 @@ class RegistryMachine:
         self.ledger = Ledger()
         self.ledger.apply_delta(state.ledger)
         self.campaigns = {
-            name: SiteCampaign(self.site, self.ledger.campaigns[name], facts)
-            for name, facts in state.campaigns.items()
+            name: SiteCampaign(self.site, self.ledger.campaigns[name], campaign_state)
+            for name, campaign_state in state.campaigns.items()
         }
         self.workers = set(state.workers)
         self.audited_tokens = state.audited_tokens
@@ -117,6 +117,6 @@ class RegistryMachine:
         self.ledger.apply_delta(delta)
         for name, records in self.ledger.campaigns.items():
             if name not in self.campaigns:
-                self.campaigns[name] = SiteCampaign(self.site, records, SiteFacts())
+                self.campaigns[name] = SiteCampaign(self.site, records, SiteCampaignState())
             for audit_record in records.actions[action_counts.get(name, 0) :]:
                 self.campaigns[name].record_action(audit_record.action)

@@ -19,7 +19,7 @@ class BlockProgress(msgspec.Struct, array_like=True):
     rows: list[RowsLocation] = []
     slot_seconds: float = 0.0
     seal: Seal | None = None
-    donated_to: str | None = None
+    pending_owner: str | None = None
     failed_by_attempt: dict[int, BitMap] = {}
     # Item `n` has the jobs with more than `n` failed attempts since an operator last retried them.
     failure_levels: list[BitMap] = []

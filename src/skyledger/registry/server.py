@@ -1,4 +1,4 @@
-"""Serves one replica of a site's registry, and takes up the leader's duties whenever it is elected."""
+"""Serves one replica of a site's registry, and runs the leader's services whenever it is elected."""
 
 import asyncio
 import logging
@@ -13,7 +13,7 @@ from skyledger.protocol import control, jobs, monitoring, operator, sites, stora
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
-from skyledger.registry.leader.duties import Duties
+from skyledger.registry.leader.services import LeaderServices
 from skyledger.registry.machine import RegistryMachine
 from skyledger.store.client import StoreClient
 
@@ -24,7 +24,7 @@ CATCH_UP_TIMEOUT_S = 1.0
 
 
 class _TermEndedError(Exception):
-    """Cancels the duties' task group."""
+    """Cancels the services' task group."""
 
 
 class RegistryServer:
@@ -43,30 +43,30 @@ class RegistryServer:
         self._group = group
         self._machine = machine
         self._ledger_replica = ledger_replica
-        self._duties: Duties | None = None
+        self._services: LeaderServices | None = None
         network.register_handler(storage.READ_ROWS, self._read_rows)
-        self._route_to_leader(storage.SEND_HEARTBEAT, lambda duties: duties.monitor.receive_heartbeat)
-        self._route_to_leader(work.POLL_WORK, lambda duties: duties.dispatcher.poll_work)
-        self._route_to_leader(work.PROBE_LEADER, lambda duties: duties.recorder.answer_probe)
-        self._route_to_leader(work.REPORT_WORK, lambda duties: duties.recorder.report_work)
-        self._route_to_leader(jobs.PAUSE_SITE, lambda duties: duties.controller.pause_site)
-        self._route_to_leader(jobs.LIST_FAILURES, lambda duties: duties.triage.list_failures)
-        self._route_to_leader(jobs.LIST_FAILURE_REPORTS, lambda duties: duties.triage.list_reports)
-        self._route_to_leader(jobs.EXPLAIN_JOBS, lambda duties: duties.triage.explain_jobs)
-        self._route_to_leader(sites.GET_REPORTS, lambda duties: duties.reporter.get_reports)
-        self._route_to_leader(sites.OFFER_BLOCK, lambda duties: duties.controller.receive_offer)
-        self._route_to_leader(sites.PREFETCH_PACKS, lambda duties: duties.receiver.prefetch_packs)
-        self._route_to_leader(sites.CONFIRM_FILES, lambda duties: duties.publisher.confirm_files)
-        self._route_to_leader(trace.QUERY_ROWS, lambda duties: duties.row_router.query_rows)
-        self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda duties: duties.publisher.submit_campaign)
-        self._route_to_leader(operator.PUBLISH_RELEASE, lambda duties: duties.publisher.publish_release)
-        self._route_to_leader(control.COMMIT_ACTION, lambda duties: duties.controller.commit_action)
-        self._route_to_leader(operator.PREVIEW_FENCE, lambda duties: duties.queries.preview_fence)
-        self._route_to_leader(operator.GET_STATUS, lambda duties: duties.queries.get_status)
-        self._route_to_leader(operator.GET_OUTLINE, lambda duties: duties.queries.get_outline)
-        self._route_to_leader(operator.GET_RECORDS, lambda duties: duties.queries.get_records)
-        self._route_to_leader(monitoring.GET_LEDGER_DELTA, lambda duties: duties.queries.get_ledger_delta)
-        self._route_to_leader(monitoring.GET_SITE_REPORTS, lambda duties: duties.queries.get_site_reports)
+        self._route_to_leader(storage.SEND_HEARTBEAT, lambda services: services.monitor.receive_heartbeat)
+        self._route_to_leader(work.POLL_WORK, lambda services: services.dispatcher.poll_work)
+        self._route_to_leader(work.PROBE_LEADER, lambda services: services.recorder.answer_probe)
+        self._route_to_leader(work.REPORT_WORK, lambda services: services.recorder.report_work)
+        self._route_to_leader(jobs.PAUSE_SITE, lambda services: services.controller.pause_site)
+        self._route_to_leader(jobs.LIST_FAILURES, lambda services: services.triage.list_failures)
+        self._route_to_leader(jobs.LIST_FAILURE_REPORTS, lambda services: services.triage.list_reports)
+        self._route_to_leader(jobs.EXPLAIN_JOBS, lambda services: services.triage.explain_jobs)
+        self._route_to_leader(sites.GET_REPORTS, lambda services: services.reporter.get_reports)
+        self._route_to_leader(sites.OFFER_BLOCK, lambda services: services.controller.receive_offer)
+        self._route_to_leader(sites.PREFETCH_PACKS, lambda services: services.receiver.prefetch_packs)
+        self._route_to_leader(sites.CONFIRM_FILES, lambda services: services.publisher.confirm_files)
+        self._route_to_leader(trace.QUERY_ROWS, lambda services: services.row_router.query_rows)
+        self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda services: services.publisher.submit_campaign)
+        self._route_to_leader(operator.PUBLISH_RELEASE, lambda services: services.publisher.publish_release)
+        self._route_to_leader(control.COMMIT_ACTION, lambda services: services.controller.commit_action)
+        self._route_to_leader(operator.PREVIEW_FENCE, lambda services: services.queries.preview_fence)
+        self._route_to_leader(operator.GET_STATUS, lambda services: services.queries.get_status)
+        self._route_to_leader(operator.GET_OUTLINE, lambda services: services.queries.get_outline)
+        self._route_to_leader(operator.GET_RECORDS, lambda services: services.queries.get_records)
+        self._route_to_leader(monitoring.GET_LEDGER_DELTA, lambda services: services.queries.get_ledger_delta)
+        self._route_to_leader(monitoring.GET_SITE_REPORTS, lambda services: services.queries.get_site_reports)
 
     async def run(self) -> None:
         while True:
@@ -77,7 +77,7 @@ class RegistryServer:
             except* _TermEndedError:
                 logger.info("term %d ended", term, extra={"term": term})
             finally:
-                self._duties = None
+                self._services = None
                 self._machine.observers.clear()
 
     async def _lead_term(self, term: int) -> None:
@@ -88,21 +88,21 @@ class RegistryServer:
                 self._node, machine.site, term, cluster, network, self._group, machine, stores, tasks
             )
             if context.is_current:
-                self._duties = Duties(context, self._ledger_replica)
+                self._services = LeaderServices(context, self._ledger_replica)
                 await self._group.wait_for_step_down(term)
             raise _TermEndedError
 
     def _route_to_leader(
         self,
         method: Method[RequestT, ReplyT],
-        select_handler: Callable[[Duties], Callable[[Identity, RequestT], Awaitable[ReplyT]]],
+        select_handler: Callable[[LeaderServices], Callable[[Identity, RequestT], Awaitable[ReplyT]]],
     ) -> None:
         async def handle_call(caller: Identity, request: RequestT) -> ReplyT:
-            if self._duties is None or not self._duties.context.is_current:
+            if self._services is None or not self._services.context.is_current:
                 raise RpcError(
                     ErrorCode.NOT_LEADER, f"{self._node} is not the leader", leader=self._group.leader
                 )
-            return await select_handler(self._duties)(caller, request)
+            return await select_handler(self._services)(caller, request)
 
         self._network.register_handler(method, handle_call)
 

@@ -9,7 +9,7 @@ from skyledger.formats.rows_header import decode_rows, get_record_dtype
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.records import CampaignSpec
 from skyledger.protocol.work import Completion, Verdict
-from skyledger.registry.entries import Donation, Entry
+from skyledger.registry.entries import Entry, PendingReassignment
 from skyledger.registry.machine import RegistryMachine
 from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.ledger import CampaignFacts, LedgerChecker, copy_facts
@@ -25,7 +25,7 @@ def summarize_registry(machine: RegistryMachine) -> object:
     return machine.ledger.sequence, [
         (
             dict(campaign.ledger.records),
-            dict(campaign.facts.receipts),
+            dict(campaign.state.receipts),
             {
                 block: (list(progress.done), progress.seal, [rows.log_index for rows in progress.rows])
                 for block, progress in campaign.progress.items()
@@ -71,7 +71,7 @@ class RegistryChecker:
         self.entry_counts[type(entry).__name__] += 1
         if isinstance(entry, Completion):
             self._check_completion(site, views[entry.campaign], entry, verdict)
-        elif isinstance(entry, Donation):
+        elif isinstance(entry, PendingReassignment):
             self._donations.update((entry.campaign, move.block, move.expected_epoch) for move in entry.moves)
         for name, view in views.items():
             for block, record in view.records.items():

@@ -1,4 +1,4 @@
-"""What the duties of one leader's term share."""
+"""What the services of one leader's term share."""
 
 import asyncio
 import logging
@@ -91,7 +91,7 @@ class LeaderContext:
 async def attempt_step(
     function: Callable[[*ArgumentsT], Awaitable[ResultT]], *arguments: *ArgumentsT
 ) -> ResultT | None:
-    """Every duty derives its next step from current state, so a failed step needs no cleanup."""
+    """Every service derives its next step from current state, so a failed step needs no cleanup."""
     try:
         return await function(*arguments)
     except RpcError as error:

@@ -182,7 +182,7 @@ class Dispatcher:
     def _follow_campaign(self) -> None:
         campaign = self._context.machine.latest_campaign
         if campaign and (
-            not campaign.facts.has_plan or campaign.ledger.is_complete or campaign.ledger.is_cancelled
+            not campaign.state.has_plan or campaign.ledger.is_complete or campaign.ledger.is_cancelled
         ):
             campaign = None
         if campaign is not (self.scheduler.campaign if self.scheduler else None):

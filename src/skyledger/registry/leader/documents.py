@@ -17,7 +17,7 @@ class DocumentFetcher:
 
     async def _fetch_plan(self) -> None:
         campaign = self._context.machine.latest_campaign
-        if campaign and not campaign.facts.has_plan:
+        if campaign and not campaign.state.has_plan:
             (availability,) = await self._replicator.replicate_documents([campaign.ledger.spec.plan])
             if availability == Availability.HELD:
                 await self._context.commit_entry(PlanHeld(campaign.name))

@@ -70,8 +70,8 @@ class JobExplainer:
             yield _Part(
                 jobs, "unknown", self._describe_silence(record.owner) or f"{record.owner} did not answer"
             )
-        elif progress and progress.donated_to:
-            yield _Part(jobs, "moving", f"waits for the ledger to move it to {progress.donated_to}")
+        elif progress and progress.pending_owner:
+            yield _Part(jobs, "moving", f"waits for the ledger to move it to {progress.pending_owner}")
         elif progress and progress.seal:
             yield _Part(jobs, "sealed", self._describe_acceptance(campaign, progress.seal))
         elif (scheduler := self.dispatcher.scheduler) is None:

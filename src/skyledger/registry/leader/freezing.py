@@ -17,7 +17,7 @@ class ViewFreezer:
 
     async def unfreeze_view(self, campaign: SiteCampaign) -> None:
         """Call before serving a fresh status, or the next leader could serve older, lower counts."""
-        if campaign.facts.frozen_view or campaign in self._proposed_campaigns:
+        if campaign.state.frozen_view or campaign in self._proposed_campaigns:
             await self._context.commit_entry(ViewUnfrozen(campaign.name))
             self._proposed_campaigns.discard(campaign)
 
@@ -25,11 +25,11 @@ class ViewFreezer:
         self._last_views[campaign] = self._build_entry(campaign, status)
 
     async def freeze_status(self, campaign: SiteCampaign, status: Status) -> None:
-        entry = self._last_views.get(campaign, campaign.facts.frozen_view)
+        entry = self._last_views.get(campaign, campaign.state.frozen_view)
         if entry is None or entry.summary is None or self._lacks_command(campaign, entry):
             entry = self._build_entry(campaign, status)
         self._last_views[campaign] = entry
-        if entry != campaign.facts.frozen_view:
+        if entry != campaign.state.frozen_view:
             self._proposed_campaigns.add(campaign)
             await self._context.commit_entry(entry)
         assert entry.summary is not None

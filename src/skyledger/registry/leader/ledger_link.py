@@ -5,7 +5,6 @@ import time
 
 from skyledger.config.cluster import Role
 from skyledger.ledger.machine import LedgerMachine
-from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import PROPOSE_COMMAND, READ_SEQUENCE, Command, Decision, LedgerDelta, Proposal
@@ -13,6 +12,8 @@ from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.system.clock import get_time, wait_for_event
 
 CONFIRM_INTERVAL_S = 0.25
+MAX_COPY_AGE_S = 2.0  # With an older confirmation, the site freezes its view and proposes nothing.
+READ_TIMEOUT_S = 2.0
 COPY_TIMEOUT_S = 2.0
 PROPOSAL_TIMEOUT_S = 15.0
 
@@ -37,7 +38,7 @@ class LedgerLink:
     @property
     def is_fresh(self) -> bool:
         """Whether the site's copy has every decision that was committed a moment ago."""
-        return get_time() - self._confirmed_at <= STALE_AFTER_S
+        return get_time() - self._confirmed_at <= MAX_COPY_AGE_S
 
     async def propose_command(self, command: Command) -> Decision:
         """Return the decision, normally once the site's copy has it. After an error it is unknown (R8)."""
@@ -57,7 +58,7 @@ class LedgerLink:
     async def confirm_copy(self) -> None:
         """Compare the site's copy with a linearizable read of the ledger."""
         started_at = get_time()
-        sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=STALE_AFTER_S)
+        sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=READ_TIMEOUT_S)
         if await self._wait_for_copy(sequence):
             self._confirmed_at = max(self._confirmed_at, started_at)
 

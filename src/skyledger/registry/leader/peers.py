@@ -4,13 +4,14 @@ import asyncio
 from functools import partial
 
 from skyledger.config.cluster import Role
-from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.sites import GET_REPORTS, AgedReport, SiteReport
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.system.clock import get_time
 
 POLL_INTERVAL_S = 0.25
+POLL_TIMEOUT_S = 4.0
+PEER_TIMEOUT_S = 2.0  # A site whose latest report is older gets no offers, blocks or calls.
 
 
 class Peers:
@@ -27,7 +28,7 @@ class Peers:
                 context.start_task(repeat_step, partial(self._poll_node, site, node), None, POLL_INTERVAL_S)
 
     def is_live(self, site: str) -> bool:
-        return site in self._live_since and get_time() - self._heard_at[site] <= STALE_AFTER_S
+        return site in self._live_since and get_time() - self._heard_at[site] <= PEER_TIMEOUT_S
 
     def list_live_sites(self) -> list[str]:
         return list(filter(self.is_live, self._reports))
@@ -61,7 +62,7 @@ class Peers:
 
     async def _poll_node(self, site: str, node: str) -> None:
         sent_at = get_time()
-        aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=2 * STALE_AFTER_S)
+        aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
         self._leaders[site] = node
         for aged in aged_reports:
             subject = aged.report.site

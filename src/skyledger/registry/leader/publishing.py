@@ -119,7 +119,9 @@ class Publisher:
         documents = campaign.ledger.list_documents()
         if built.release and not is_check_only:
             documents += built.release.documents.values()
-        found = judge_findings(campaign, await self._find_files(campaign, list(dict.fromkeys(documents))))
+        found = check_replica_counts(
+            campaign, await self._find_files(campaign, list(dict.fromkeys(documents)))
+        )
         if reasons := found.refusal_reasons + built.refusal_reasons:
             return PublishReply(reasons, found.is_permanent or built.is_permanent)
         return built
@@ -171,7 +173,7 @@ class Publisher:
         return await self._peers.call_leader(site, CONFIRM_FILES, request, timeout_s=CONFIRM_TIMEOUT_S)
 
 
-def judge_findings(campaign: SiteCampaign, findings: Findings) -> PublishReply:
+def check_replica_counts(campaign: SiteCampaign, findings: Findings) -> PublishReply:
     """R10: refuse unless this attempt found every file at two sites."""
     reasons, is_permanent = [], False
     for file, results in findings.items():

@@ -91,5 +91,5 @@ def collect_records(site_campaign: SiteCampaign) -> CampaignRecords:
         published_at=header.published_at,
         actions=earlier,
         later_actions=actions[len(earlier) :],
-        site_pauses=site_campaign.facts.site_pauses,
+        site_pauses=site_campaign.state.site_pauses,
     )

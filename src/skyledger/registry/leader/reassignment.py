@@ -6,7 +6,7 @@ from skyledger.protocol.ledger import Move, Reassign, Rejoin
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import SiteReport
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.entries import Donation
+from skyledger.registry.entries import PendingReassignment
 from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
@@ -60,9 +60,11 @@ class Reassigner:
         if campaign is None or not self._link.is_fresh or not live_sites:
             return
         if site in modes.silent:
-            logger.info("rejoining; %d results were refused", campaign.facts.refused_job_count)
+            logger.info("rejoining; %d results were refused", campaign.state.refused_job_count)
             await self._link.propose_command(Rejoin())
-        elif command := self._plan_fence(campaign, reports) or self._plan_surrender(campaign, reports):
+        elif command := self._plan_fence(campaign, reports) or self._plan_stall_reassignment(
+            campaign, reports
+        ):
             await self._propose_moves(command)
         elif scheduler and not is_over:
             await self._donate_blocks(scheduler, reports)
@@ -98,7 +100,9 @@ class Reassigner:
         takes_all = campaign.policy.reassign == "all" or owner in modes.fenced
         return balancer.plan_takeover(owner) if takes_all else balancer.plan_demand(owner)
 
-    def _plan_surrender(self, campaign: SiteCampaign, reports: dict[str, SiteReport]) -> Reassign | None:
+    def _plan_stall_reassignment(
+        self, campaign: SiteCampaign, reports: dict[str, SiteReport]
+    ) -> Reassign | None:
         """Give up everything if this site has long been unable to work, since nobody will fence it."""
         timeout_s = max(MIN_STALL_S, STALL_FENCE_RATIO * campaign.policy.fence_after_s)
         if get_time() - self._could_work_at <= timeout_s or not any(
@@ -145,14 +149,14 @@ class Reassigner:
             return
         is_drained = campaign.site in modes.drained
         plan_moves = self._plan_drain if is_drained else self._plan_rebalance
-        if not campaign.list_donations() and (moves := plan_moves(scheduler, reports)):
+        if not campaign.list_pending_moves() and (moves := plan_moves(scheduler, reports)):
             blocks = scheduler.queue.withheld_blocks.union(move.block for move in moves)
             scheduler.queue.withhold_blocks(blocks)  # Until the next review.
-            await self._context.commit_entry(Donation(campaign.name, moves))
+            await self._context.commit_entry(PendingReassignment(campaign.name, moves))
         # Only a new epoch ends a donation, so a block whose recipient has left service moves to this site.
         moves = [
             campaign.describe_move(move.block, campaign.site) if modes.is_disabled(move.owner) else move
-            for move in campaign.list_donations()
+            for move in campaign.list_pending_moves()
         ]
         if moves:
             reason = MoveReason.DRAIN if is_drained else MoveReason.REBALANCE

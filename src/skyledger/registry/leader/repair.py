@@ -177,7 +177,7 @@ class Repairer:
 
     async def _repair_shared_files(self, campaign: SiteCampaign, block: int) -> Availability:
         """Restore the files that R6 requires at two sites, if this site is one of them."""
-        record, receipt = campaign.ledger.records[block], campaign.facts.receipts.get(block)
+        record, receipt = campaign.ledger.records[block], campaign.state.receipts.get(block)
         with_inputs = bool(campaign.ledger.list_unaccepted_readers(block))
         if record.seal and campaign.holds_accepted_block(record, with_inputs=with_inputs):
             seal = record.seal

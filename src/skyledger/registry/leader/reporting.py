@@ -89,9 +89,9 @@ class Reporter:
             ),
             is_quiescent=self._is_quiescent(campaign),
             refused_workers=scheduler.list_refused_workers() if scheduler else (),
-            refused_job_count=campaign.facts.refused_job_count,
+            refused_job_count=campaign.state.refused_job_count,
             failed_job_count=failed_job_count,
-            slot_seconds=replace(campaign.facts.slot_seconds),
+            slot_seconds=replace(campaign.state.slot_seconds),
         )
 
     def _find_lost_inputs(self) -> Iterator[Problem]:

@@ -24,7 +24,7 @@ class SchemaProposer:
         """The proposal overlaps the block's handoff, so that its checkpoint does not wait for the schema."""
         if isinstance(entry, BlockSealed):
             manifest = entry.seal.manifest
-            if manifest.block in self._context.get_campaign(manifest.campaign).facts.schemas.blocks:
+            if manifest.block in self._context.get_campaign(manifest.campaign).state.schemas.blocks:
                 self._has_candidate.set()
 
     async def _review_schemas(self) -> None:

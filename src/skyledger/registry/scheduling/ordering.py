@@ -14,7 +14,7 @@ def order_blocks(campaign: SiteCampaign) -> Generator[None, None, list[int]]:
     """Return the blocks that other sites wait for, then shard by shard. Yields between steps."""
     graph, ledger = campaign.graph, campaign.ledger
     assigned = dict.fromkeys(ledger.list_unaccepted_blocks(campaign.site))
-    for move in campaign.list_donations():
+    for move in campaign.list_pending_moves():
         del assigned[move.block]
     other_regions = [ledger.list_shards(site) for site in sorted(ledger.totals) if site != campaign.site]
     samples = [region[:: 1 + len(region) // MAX_REGION_SAMPLES] for region in other_regions]

@@ -18,7 +18,7 @@ from skyledger.protocol.work import (
     Lease,
 )
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.entries import BlockSealed, Donation, Entry
+from skyledger.registry.entries import BlockSealed, Entry, PendingReassignment
 from skyledger.registry.scheduling.durations import DurationModel, Estimate
 from skyledger.registry.scheduling.grants import GrantBuilder
 from skyledger.registry.scheduling.health import StageHealth
@@ -59,7 +59,7 @@ class Scheduler:
                 self.health[campaign.graph.is_patch_block(entry.block)].record_failure(entry.worker)
             case BlockSealed(seal) | Receipt(seal) if seal.manifest.campaign == campaign.name:
                 self._refresh_blocks(campaign.graph.readers[seal.manifest.block])
-            case Donation(name, moves) if name == campaign.name:
+            case PendingReassignment(name, moves) if name == campaign.name:
                 self._refresh_blocks(move.block for move in moves if move.block in self.queue.unleased)
             case LedgerDelta():
                 self._follow_records(entry.base_sequence)
@@ -169,7 +169,7 @@ class Scheduler:
     def _estimate_duration(self, block: int) -> Estimate | None:
         """A new leader has no samples, and gets none if only stragglers remain, so it uses the site's log."""
         estimate = self.durations.estimate_duration(block)
-        mean_s = self.campaign.facts.job_seconds[self.campaign.graph.is_patch_block(block)]
+        mean_s = self.campaign.state.job_seconds[self.campaign.graph.is_patch_block(block)]
         if estimate is None and mean_s:
             return Estimate(mean_s, DEFAULT_P90_TO_MEAN_RATIO * mean_s)
         return estimate
@@ -188,7 +188,7 @@ class Scheduler:
         records = [
             item
             for item in ledger.list_changed_records(base_sequence)
-            if item.block in self.campaign.facts.receipts
+            if item.block in self.campaign.state.receipts
         ]
         self._refresh_blocks(sorted({reader for record in records for reader in readers[record.block]}))
 

@@ -1,4 +1,4 @@
-"""Starts the duties of one term. They end with the context's task group."""
+"""Starts the services of one term. They end with the context's task group."""
 
 from functools import partial
 
@@ -28,7 +28,7 @@ from skyledger.registry.leader.tracing import RowRouter
 from skyledger.registry.leader.triage import TriageHandler
 
 
-class Duties:
+class LeaderServices:
     def __init__(self, context: LeaderContext, ledger_replica: LedgerMachine) -> None:
         self.context = context
         link = LedgerLink(context, ledger_replica)
