@@ -97,3 +97,10 @@ def test_other_parquet_file_is_rejected():
     pq.write_table(pa.table({"a": [1]}), sink)
     with pytest.raises(ValueError, match=r"not a skyledger\.manifest\.v1 file"):
         Manifest(sink.getvalue())
+
+
+def test_completion_from_other_inputs_is_not_sealed():
+    completion, _ = complete_jobs(range(JOB_COUNT))
+    current_input = FileRef("dr1", 0, 2, FileKind.MANIFEST, bytes(32), 1)
+    with pytest.raises(ValueError, match="inputs_digest"):
+        build_manifest(make_seal_request(JOB_COUNT, inputs=[current_input]), [completion])

@@ -1,5 +1,6 @@
 from pyroaring import BitMap
 
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.work import Completion
 from skyledger.registry.entries import BlockSealed, PendingReassignment, Relocation
@@ -91,3 +92,18 @@ def test_snapshot_restores_every_fact():
     restored.restore(site.machine.take_snapshot())
     assert restored.campaigns[CAMPAIGN].state == site.campaign.state
     assert restored.take_snapshot() == site.machine.take_snapshot()
+
+
+def test_revocation_reaches_the_end_of_a_chain_of_three_blocks():
+    last, middle, first = range(3)
+    graph = BlockGraph([(1.0, 0.0, 0.0)] * 2, [4, 4, 4], [(), (last,), (middle,)])
+    site = SiteHarness(LedgerHarness([NORTHMOOR] * 3, graph))
+    site.seal_block(first)
+    site.seal_block(middle)
+    site.complete_jobs(last, [0, 1])
+    assert len(site.campaign.progress[last].done) == 2
+    site.ledger.move_blocks(NORTHMOOR, LYRA, first)
+    site.copy_ledger()
+    records = [site.campaign.ledger.records[block] for block in (first, middle, last)]
+    assert [(item.owner, item.epoch) for item in records] == [(LYRA, 2), (NORTHMOOR, 2), (NORTHMOOR, 2)]
+    assert site.campaign.progress == {}

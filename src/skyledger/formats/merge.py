@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from skyledger.formats.rows_header import Records, Rows, decode_rows, get_output_kinds, get_record_dtype
-from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.files import FileKind, FileRef, hash_manifests
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
 
@@ -29,6 +29,9 @@ class MergedRows:
 
 
 def merge_completions(request: SealRequest, completions: Sequence[Completion]) -> MergedRows:
+    inputs_digest = hash_manifests(request.inputs)
+    if any(completion.inputs_digest != inputs_digest for completion in completions):
+        raise ValueError(f"a completion's inputs_digest is not that of the inputs of block {request.block}")
     kinds = get_output_kinds(request.pipeline, request.is_patch_block)
     sources = [decode_rows(completion.rows) for completion in completions]
     job_arrays = [BitMap.deserialize(completion.jobs).to_array() for completion in completions]

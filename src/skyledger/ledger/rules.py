@@ -87,17 +87,18 @@ def is_movable(campaign: Campaign, previous_owner: str, move: Move) -> bool:
 
 
 def close_downstream(campaign: Campaign, previous_owner: str, moves: Sequence[Move]) -> dict[int, str]:
-    """R7: return the new owner of every block whose epoch rises.
+    """R7: return the new owner of every block whose epoch rises, including indirect readers.
 
     Only the previous owner can have read an unaccepted block (R4), so other sites' readers are unaffected.
     """
-    owners = {
-        reader: previous_owner
-        for move in moves
-        for reader in campaign.graph.readers[move.block]
-        if campaign.records[reader].owner == previous_owner
-    }
-    return owners | {move.block: move.owner for move in moves}
+    owners = {move.block: move.owner for move in moves}
+    unvisited = list(owners)
+    while unvisited:
+        for reader in campaign.graph.readers[unvisited.pop()]:
+            if reader not in owners and campaign.records[reader].owner == previous_owner:
+                owners[reader] = previous_owner
+                unvisited.append(reader)
+    return owners
 
 
 def describe_retention(campaign: Campaign, record: BlockRecord) -> Retention:
