@@ -6,10 +6,11 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from skyledger.formats.manifest import Manifest, build_manifest, list_packs, read_output_locations
 from skyledger.formats.rows import ImageProvenance
-from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.files import FileKind, FileRef, hash_manifests
 from tests.formats.builders import BLOCK, EPOCH, PIPELINE, complete_jobs, make_output, make_seal_request
 
 JOB_COUNT = 12
@@ -63,6 +64,7 @@ def test_first_outcome_of_each_job_wins_and_is_located(batches):
 def test_manifest_is_reproducible_and_names_its_origin():
     inputs = [FileRef("dr1", 9, 1, FileKind.MANIFEST, b"i" * 32, 100)]
     request, (completion, _) = make_seal_request(3, inputs=inputs), complete_jobs(range(3))
+    completion = replace(completion, inputs_digest=hash_manifests(inputs))
     seal, manifest = build_manifest(request, [completion])
     header = Manifest(manifest).header
     assert (header.campaign, header.block, header.epoch, header.site) == ("dr1", BLOCK, EPOCH, "lyra")

@@ -3,10 +3,11 @@
 import asyncio
 
 import pytest
+from pyroaring import BitMap
 
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
-from skyledger.protocol.control import Cancel, DrainSite, FenceSite, ResumeSite
+from skyledger.protocol.control import Cancel, DrainSite, ExcludeJobs, FenceSite, JobSet, ResumeSite
 from skyledger.protocol.operator import PREVIEW_FENCE
 from skyledger.protocol.records import MoveReason
 from skyledger.release.publish import publish_release
@@ -14,7 +15,7 @@ from skyledger.system.errors import InputError, ReleaseRefusedError
 from tests.simulation.cluster import CAMPAIGN, POLL_INTERVAL_S, SimulatedCluster
 from tests.simulation.invariants.outcome import check_accepted_manifests
 from tests.simulation.scripting import count_done_jobs, list_move_reasons, simulate_cluster, start_campaign
-from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN
 
 NO_AUTOMATIC_FENCE = Policy(fence_after_s=3600)
 
@@ -100,3 +101,25 @@ async def test_a_cancelled_campaigns_plan_gets_its_missing_copy(cluster: Simulat
     disk.set_full(False)
     cluster.destroy_site(WESTHAVEN)
     await cluster.finish_campaign()
+
+
+@simulate_cluster(site_sets=((NORTHMOOR,), SITES, SITES))
+async def test_excluded_jobs_need_no_site_that_can_read_their_images(cluster: SimulatedCluster) -> None:
+    operator, graph = cluster.operators[LYRA], cluster.plan.graph
+    blocks = [block for block in range(graph.block_count) if not graph.can_run(block, LYRA)]
+    await cluster.submit_campaign()
+    cluster.destroy_site(NORTHMOOR)
+
+    async def exclude_jobs_from(first_job: int) -> None:
+        jobs = {block: BitMap(range(first_job, graph.job_counts[block])) for block in blocks}
+        job_sets = [JobSet(block, jobs[block].serialize()) for block in blocks if jobs[block]]
+        await operator.commit_action(CAMPAIGN, ExcludeJobs(job_sets), "raw file lost")
+
+    await exclude_jobs_from(1)
+    await asyncio.sleep(8)
+    assert {cluster.campaign.records[block].owner for block in blocks} == {NORTHMOOR}
+    assert any(f"the {len(blocks)} image job(s)" in text for text in (await operator.get_status()).problems)
+    await exclude_jobs_from(0)
+    await cluster.wait_for_acceptance()
+    for block in blocks:
+        assert cluster.campaign.records[block].seal.excluded_job_count == graph.job_counts[block]

@@ -21,11 +21,16 @@ def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[Probl
     available = list_available_sites(sites)
     for site in sites:
         if site not in available and (blocks := split_unaccepted_blocks(campaign, site, available)[1]):
-            cause = "can read their raw images" if available else "remains"
-            yield Problem(
-                f"{campaign.count_jobs(blocks):,} job(s) wait for {site}: no site in service {cause}",
-                f"return {site} to service, or run `skyledger jobs exclude` for their exposures",
-            )
+            subject = f"{campaign.count_jobs(blocks):,} job(s) wait for {site}: no site in service"
+            if not available:
+                yield Problem(f"{subject} remains", "return two sites to service")
+                continue
+            unreadable = blocks.intersection(*map(campaign.find_unrunnable_blocks, available))
+            job_count = campaign.count_jobs(unreadable) - sum(map(campaign.count_exclusions, unreadable))
+            remedy = f"return {site} to service"
+            if job_count:
+                remedy += f", or run `skyledger jobs exclude` on the {job_count:,} image job(s) that need it"
+            yield Problem(f"{subject} can read their raw images", remedy)
 
 
 def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: Sites) -> Iterator[str]:

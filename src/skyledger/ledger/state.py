@@ -62,7 +62,8 @@ class Campaign:
         self._block_sequences: dict[int, int] = {}  # In ascending order of sequence.
         self._history_sequences: list[int] = []
         self._action_sequences: list[int] = []
-        self._unrunnable_blocks: dict[str, BitMap] = {}
+        self._unreadable_blocks: dict[str, BitMap] = {}
+        self._excluded_blocks = BitMap()  # Those whose jobs are all in `exclusions`.
         self._shards: defaultdict[str, BitMap] = defaultdict(BitMap)
 
     @property
@@ -95,12 +96,16 @@ class Campaign:
         return list(self.unaccepted_blocks[site])
 
     def find_unrunnable_blocks(self, site: str) -> BitMap:
-        if site not in self._unrunnable_blocks:
+        """Return the blocks with a job whose raw image `site` cannot read. An excluded job reads none."""
+        if site not in self._unreadable_blocks:
             blocks = range(self.graph.block_count) if self.graph.site_sets else ()
-            self._unrunnable_blocks[site] = BitMap(
+            self._unreadable_blocks[site] = BitMap(
                 [item for item in blocks if not self.graph.can_run(item, site)]
             )
-        return self._unrunnable_blocks[site]
+        return self._unreadable_blocks[site] - self._excluded_blocks
+
+    def count_exclusions(self, block: int) -> int:
+        return sum(len(jobs) for jobs, _ in self.exclusions.get(block, ()))
 
     def count_jobs(self, blocks: Iterable[int]) -> int:
         return sum(map(self.graph.job_counts.__getitem__, blocks))
@@ -203,6 +208,8 @@ class Campaign:
             jobs -= excluded_jobs
         if jobs:
             self.exclusions.setdefault(job_set.block, []).append((jobs, reason))
+            if self.count_exclusions(job_set.block) == self.graph.job_counts[job_set.block]:
+                self._excluded_blocks.add(job_set.block)
 
     def _add_to_totals(self, record: BlockRecord, sign: int) -> None:
         totals = self.totals[record.owner]

@@ -1,6 +1,8 @@
 """What operators' actions promise, checked on ledger transitions, leases and statuses."""
 
-from skyledger.protocol.control import CommitAction
+from pyroaring import BitMap
+
+from skyledger.protocol.control import CommitAction, ExcludeJobs
 from skyledger.protocol.ledger import Reassign, SiteModes
 from skyledger.protocol.operator import Status
 from tests.simulation.invariants.files import FileIndex, is_at_two_sites
@@ -17,9 +19,14 @@ class ControlChecker:
         self._registry = registry
 
     def check_recipients(self, command: Reassign) -> None:
-        graph = self._ledger.facts[command.campaign].spec.graph
+        facts = self._ledger.facts[command.campaign]
+        graph, actions = facts.spec.graph, [record.action for record in facts.actions]
+        exclusions = [item for action in actions if isinstance(action, ExcludeJobs) for item in action.jobs]
         for move in command.moves:
-            check_rule("readable_at", graph.can_run(move.block, move.owner), "%s cannot run", move)
+            excluded = [BitMap.deserialize(item.jobs) for item in exclusions if item.block == move.block]
+            is_excluded = len(BitMap().union(*excluded)) == graph.job_counts[move.block]
+            can_run = is_excluded or graph.can_run(move.block, move.owner)
+            check_rule("readable_at", can_run, "%s cannot run", move)
             is_barred = move.owner in (*self.modes.drained, *self.modes.fenced)
             is_allowed = move.owner == command.previous_owner or not is_barred
             check_rule("drain", is_allowed, "%s was applied under %s", move, self.modes)

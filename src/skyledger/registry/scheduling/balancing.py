@@ -119,10 +119,10 @@ class Balancer:
         if other.duration_s + min_gain_s > own.duration_s:
             return []  # Spares each review the ordering of shards.
         moved: dict[int, None] = {}
-        moved_work = 0.0
+        moved_work, unrunnable = 0.0, self._ledger.find_unrunnable_blocks(recipient)
 
         def is_donatable(block: int) -> bool:
-            return is_untouched(block) and self._graph.can_run(block, recipient)
+            return is_untouched(block) and block not in unrunnable
 
         for shard in self._list_donatable_shards(schedule, recipient, is_untouched):
             blocks = [shard, *filter(is_donatable, self._list_departing_inputs(shard, moved))]
