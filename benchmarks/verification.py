@@ -21,6 +21,7 @@ from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_positions
 from skyledger.plan.plan import Plan
+from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.release import AcceptedBlock, ExpectedBlock, ShardAudit
 from skyledger.protocol.storage import SealRequest
 from skyledger.release.audit.shard import audit_shard
@@ -80,9 +81,10 @@ class ShardFiles:
     def _seal_block(self, block, batches):
         graph, completions = self._plan.graph, []
         origin = {"campaign": CAMPAIGN, "block": block, "epoch": 1, "pipeline": self._plan.pipeline}
+        inputs = [self.blocks[source].seal.manifest for source in graph.inputs[block]]
         for outcomes in batches:
             completion, packs = build_completion(
-                outcomes, inputs_digest=b"", slot_seconds=0, worker="worker", **origin
+                outcomes, inputs_digest=hash_manifests(inputs), slot_seconds=0, worker="worker", **origin
             )
             completions.append(completion)
             self._files.update(packs)
@@ -91,7 +93,7 @@ class ShardFiles:
             is_patch_block=graph.is_patch_block(block),
             job_count=graph.job_counts[block],
             plan_digest=PLAN_DIGEST,
-            inputs=[self.blocks[source].seal.manifest for source in graph.inputs[block]],
+            inputs=inputs,
             log_indexes=[],
             registry_nodes=[],
             **origin,
