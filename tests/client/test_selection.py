@@ -43,6 +43,7 @@ def test_unknown_value_is_refused(job_filter):
     [
         "# trailed\n12\n\n13  4 \n",
         '\ufeffBad images\r\nNote;Detector;Exposure_ID\r\n"a, b";;12\r\n;;\r\nc;4;13\r\n',
+        "id,EXPNUM,CCDNUM\n1,12,\n2,13,4",
         "visit\tdetector\n12\t\n13\t4",
     ],
 )
@@ -50,11 +51,11 @@ def test_forms_of_an_id_file_are_equivalent(tmp_path, text):
     path, job_filter = tmp_path / "ids.csv", JobFilter()
     path.write_text(text, encoding="utf-8")
     job_filter.add_ids(path)
-    assert job_filter == JobFilter([("12", None), ("13", 4)])
+    assert job_filter == JobFilter([("12", None), ("13", "4")])
 
 
 @pytest.mark.parametrize(
-    ("text", "message"), [("12\n13,x\n", "line 2"), ("1,2,3", "line 1"), ("patch\n", "no jobs")]
+    ("text", "message"), [("patch\nx\n", "line 2"), ("1,2,3", "line 1"), ("patch\n", "no jobs")]
 )
 def test_invalid_id_file_names_the_cause(tmp_path, text, message):
     path = tmp_path / "ids.csv"

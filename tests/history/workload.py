@@ -10,7 +10,7 @@ import numpy as np
 import tomlkit
 from msgspec.structs import replace
 
-from skyledger.config.campaign import CampaignConfig, ExposuresConfig, ReadabilityRule
+from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig, ReadabilityRule
 from skyledger.config.scenario import Action, Fault, Scenario
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.synthetic import generate_exposures
@@ -85,7 +85,8 @@ def restrict_readability(
     config = ExposuresConfig(
         path=str(table_path.absolute()), angle_unit="deg", readable_at=ReadabilityRule(SITES_COLUMN)
     )
-    return replace(campaign, exposures=config)
+    camera = campaign.camera if campaign.camera.is_specified else CameraConfig("lsstcam")
+    return replace(campaign, exposures=config, camera=camera)
 
 
 def read_readable_sites(campaign: CampaignConfig) -> dict[str, list[str]]:

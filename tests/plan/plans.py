@@ -1,6 +1,9 @@
 """Builds small plans from explicit pointings."""
 
+from pathlib import Path
+
 import numpy as np
+import pytest
 
 from skyledger.config.campaign import SkyConfig, load_campaign
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
@@ -11,6 +14,10 @@ from skyledger.plan.plan import decode_plan, encode_plan
 from skyledger.plan.sphere import quantize_angles
 from tests.plan.oracle import deproject_offsets
 
+DATA_DIRECTORY = Path(__file__).parents[3] / "shared" / "data"
+requires_survey_data = pytest.mark.skipif(
+    not DATA_DIRECTORY.exists(), reason="the public survey data is absent"
+)
 PIPELINE_CONFIG = PipelineConfig(synthetic=SyntheticPipeline())
 CAP_BOUNDARY_DEC = np.degrees(np.arcsin(2 / 3))
 SPECIAL_POSITIONS = {
@@ -49,6 +56,8 @@ def write_campaign(directory, table_text, keys=""):
     """Writes a campaign with the top-level `keys`, and its table "visits" unless `table_text` is None."""
     if table_text is not None:
         (directory / "visits").write_text(table_text)
+    if "camera" not in keys:
+        keys = f'camera.name = "lsstcam"\n{keys}'
     path = directory / "campaign.toml"
     path.write_text(f'name = "test"\nexposures.path = "visits"\n{keys}\n[pipeline.synthetic]\n')
     return path
@@ -57,3 +66,28 @@ def write_campaign(directory, table_text, keys=""):
 def build_table_plan(directory, table_text, keys=""):
     """Returns the plan as a worker would decode it."""
     return decode_plan(encode_plan(build_plan(load_campaign(write_campaign(directory, table_text, keys)))))
+
+
+def format_corner_table(centers):
+    """Returns square detectors of 0.2 degrees, given the (x, y) of each name."""
+    return "detector,x,y\n" + "".join(
+        f"{name},{x + dx},{y + dy}\n"
+        for name, (x, y) in centers.items()
+        for dx in (-0.1, 0.1)
+        for dy in (-0.1, 0.1)
+    )
+
+
+def build_detector_plan(directory, names, has_corner_table):
+    """Plans the exposures 60 and 500 from one row per detector, whose path is "EXPOSURE-NAME"."""
+    centers = {name: (0, 0.3 * index) for index, name in enumerate(names)}
+    (directory / "camera.csv").write_text(format_corner_table(centers))
+    text = "expnum,ccdnum,ra,dec,path\n" + "".join(
+        f"{expnum},{name},10,{20 + y},{expnum}-{name}\n"
+        for expnum in (500, 60)
+        for name, (_, y) in centers.items()
+    )
+    camera = (
+        'path = "camera.csv", parity = "x_east"' if has_corner_table else "detector_size_deg = [0.2, 0.2]"
+    )
+    return build_table_plan(directory, text, f"camera = {{ {camera} }}")

@@ -34,7 +34,9 @@ def build_spiral_plan():
     )
     camera = build_lsstcam()
     # Plans of format 2 store the mirror image of this camera, and must still expand to the same jobs.
-    camera = dataclasses.replace(camera, corners=camera.corners[:, [1, 0, 3, 2]] * np.float32([-1, 1]))
+    camera = dataclasses.replace(
+        camera, corners=camera.corners[:, [1, 0, 3, 2]] * np.float32([-1, 1]), max_aspect_ratio=np.inf
+    )
     return assemble_plan(exposures, camera, SkyConfig(9, 1), resolve_pipeline(PIPELINE_CONFIG))
 
 

@@ -67,12 +67,13 @@ def test_detectors_of_one_pointing_have_their_own_rows(tmp_path):
     )
 
 
-def test_detectors_with_their_own_positions_get_combined_ids(tmp_path):
+def test_detectors_with_their_own_positions_keep_their_exposure_ids(tmp_path):
     plan = build_table_plan(
         tmp_path, DETECTOR_ROWS.replace("20,a", "21,a"), "camera.detector_size_deg = [0.2, 0.2]"
     )
-    assert plan.exposures.ids.tolist() == ["7/N1", "7/S1", "8/N1", "8/S1"]
-    assert [plan.rows.get_row(index, 0)["path"] for index in range(4)] == list("abcd")
+    assert plan.exposures.ids.tolist() == [7, 7, 8, 8]
+    assert [plan.camera.detector_names[code] for code in plan.exposures.detector_codes] == ["S1", "N1"] * 2
+    assert [plan.rows.get_row(index, 0)["path"] for index in range(4)] == list("badc")
 
 
 @pytest.mark.parametrize(
@@ -80,10 +81,10 @@ def test_detectors_with_their_own_positions_get_combined_ids(tmp_path):
     [
         ("id,ra,dec,path\n1,10,20,a\n1,10,20,b\n", "", "line 3 repeats the id 1 .* path.*keep_columns"),
         ("id,ra,dec\n1,10,20\n", 'exposures.keep_columns = ["url"]', "no column 'url'"),
-        (DETECTOR_ROWS, "", "line 2: ccd = 'S1' is not a detector of the camera lsstcam"),
+        (DETECTOR_ROWS, "", "line 2: ccd = 'S1' is not in the camera lsstcam"),
         (DETECTOR_ROWS + "9,N1,10,20,e\n", CAMERA_KEY, "exposure 9 has no row for detector S1"),
         (DETECTOR_ROWS + "8,N1,10,20,e\n", CAMERA_KEY, "repeats the id 8/N1 of line 5"),
-        (DETECTOR_ROWS.replace("20,a", "21,a"), CAMERA_KEY, "different dec.*camera.detector_size_deg"),
+        (DETECTOR_ROWS.replace("20,a", "21,a"), CAMERA_KEY, "positions disagree with the camera"),
     ],
 )
 def test_inconsistent_rows_are_rejected_with_their_cause(tmp_path, text, keys, message):

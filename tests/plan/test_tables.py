@@ -1,7 +1,6 @@
 import math
 import sqlite3
 from contextlib import closing
-from pathlib import Path
 
 import astropy.table
 import numpy as np
@@ -17,11 +16,7 @@ from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.survey import load_survey
 from skyledger.plan.tables.camera_table import read_camera_table
 from skyledger.system.errors import InputError
-
-DATA_DIRECTORY = Path(__file__).parents[3] / "shared" / "data"
-requires_survey_data = pytest.mark.skipif(
-    not DATA_DIRECTORY.exists(), reason="the public survey data is absent"
-)
+from tests.plan.plans import DATA_DIRECTORY, requires_survey_data
 
 CLEAN_CSV = "id,ra,dec,band,mjd\n20,150.5,-0.5,g,60000.25\n3,7.5,30.25,r,60001.5\n"
 COLUMNS = {
@@ -34,8 +29,8 @@ COLUMNS = {
 CAMERA_CSV = "detector,x,y\nA,0,0\nA,1,0.5\nA,1,0\nA,0,0.5\n"
 
 
-def load_file(path, **options):
-    return load_survey(ExposuresConfig(str(path), **options), CameraConfig(), {"lyra": 1})
+def load_file(path, camera_name="lsstcam", **options):
+    return load_survey(ExposuresConfig(str(path), **options), CameraConfig(camera_name), {"lyra": 1})
 
 
 def load_text(directory, text, **options):
@@ -131,7 +126,6 @@ def test_two_sqlite_tables_need_the_table_key(tmp_path):
         ("", "the file is empty"),
         ("id;ra;dec\n1.001;10;20\n", "line 2: id = .* plain integers"),
         ("id,ra,dec,mjd\n1,10,20,3/4/2024\n", "line 2: mjd = .* ISO 8601"),
-        ("obs_id,s_ra,s_dec,s_fov\na,10,20,\n", "s_fov; set camera.detector_size_deg"),
         ("id,ra,dec\n", "no rows"),
         ("id,alpha,dec\n1,10,20\n", r"exposures.columns.ra to one of \['id', 'alpha', 'dec'\]"),
         ("id,ra,s_ra,dec\n1,10,11,20\n", "'s_ra'. are ambiguous.* exposures.columns.ra"),
@@ -167,7 +161,7 @@ def test_keys_resolve_ambiguous_columns_and_units(tmp_path):
     ("region", "expected_side"), [("", 1), ("Polygon ICRS 10.7 0 10 0.7 9.3 0 10 -0.7", 1.4)]
 )
 def test_obscore_image_encloses_its_field_of_view_and_region(tmp_path, region, expected_side):
-    survey = load_text(tmp_path, f"obs_id,s_ra,s_dec,s_fov,s_region\na,10,0,1,{region}\n")
+    survey = load_text(tmp_path, f"obs_id,s_ra,s_dec,s_fov,s_region\na,10,0,1,{region}\n", camera_name=None)
     assert survey.table.inferred_detector_size_deg == pytest.approx((expected_side,) * 2, abs=0.001)
 
 
@@ -199,11 +193,11 @@ def test_bad_camera_is_rejected_with_its_cause(tmp_path, text, message):
         ("baseline_v2.0_1yr.db", 216_233, 189, 6),
         ("dp1_ccdvisit_subsampled.parquet", 6791, 1, 6),
         ("hits_visit_df.csv", 1567, 189, 5),
-        ("obscore-image.xml", 10, 1, 4),
+        ("obscore-image.xml", 10, 1, 5),
     ],
 )
 def test_public_exposure_tables_are_read(file_name, exposure_count, detector_count, column_count):
-    survey = load_file(DATA_DIRECTORY / "pointings" / file_name)
+    survey = load_file(DATA_DIRECTORY / "pointings" / file_name, "lsstcam" if "hits" in file_name else None)
     assert len(survey.exposures) == exposure_count
     assert survey.camera.detector_count == detector_count
     assert len(survey.table.columns) == column_count

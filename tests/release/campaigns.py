@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from skyledger.client.operator import OperatorClient
-from skyledger.config.campaign import CampaignConfig, ExposuresConfig, Policy, SkyConfig
+from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig, Policy, SkyConfig
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.catalog import encode_leaf
@@ -59,7 +59,9 @@ def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalo
         patch=StageConfig(("coadd", "catalog"), "pipeline:stack", inputs=("mask", "image"), publish=publish),
     )
     exposures = ExposuresConfig(str(path), {"id": "id", "ra": "ra", "dec": "dec"})
-    return build_plan(CampaignConfig(NAME, exposures, pipeline, sky=SkyConfig(PATCH_ORDER, 0, 1000)))
+    return build_plan(
+        CampaignConfig(NAME, exposures, pipeline, CameraConfig("lsstcam"), SkyConfig(PATCH_ORDER, 0, 1000))
+    )
 
 
 @dataclass

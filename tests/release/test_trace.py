@@ -48,7 +48,9 @@ def test_traced_edges_are_those_of_the_expansion(position, monkeypatch):
     assert edges == sorted(
         (patch, exposure, detector)
         for exposure in range(4)
-        for detector, patches in enumerate(geometry.list_overlapped_patches(plan, exposure, np.arange(189)))
+        for detector, patches in enumerate(
+            geometry.list_overlapped_patches(plan, np.full(189, exposure), np.arange(189))
+        )
         for patch in patches
     )
 

@@ -43,7 +43,9 @@ SiteOption = Annotated[
 ]
 ReasonOption = Annotated[str, typer.Option("--reason", help="Recorded in the audit log.")]
 ExposureOption = Annotated[str | None, typer.Option("--exposure", help="An exposure id.")]
-DetectorOption = Annotated[int | None, typer.Option("--detector", help="One detector of --exposure.")]
+DetectorOption = Annotated[
+    str | None, typer.Option("--detector", help="The name of a detector of --exposure.")
+]
 PatchOption = Annotated[int | None, typer.Option("--patch", help="A patch's HEALPix index.")]
 HostOption = Annotated[str, typer.Option(help="Address to listen on. There is no authentication.")]
 AllowedHostsOption = Annotated[

@@ -25,6 +25,7 @@ from skyledger.cli.common import (
 from skyledger.client import lookup, triage
 from skyledger.client.explanations import explain_exposure, explain_patch_job
 from skyledger.client.jobs import Jobs, JobsClient, count_jobs, merge_job_sets
+from skyledger.client.listing import list_jobs
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.client.selection import JobFilter, select_jobs
@@ -32,7 +33,7 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.system.errors import InputError
 
 Exposures = Annotated[list[str] | None, typer.Option("--exposure", help="An exposure id. Repeatable.")]
-Detectors = Annotated[list[int] | None, typer.Option("--detector", help="A detector index. Repeatable.")]
+Detectors = Annotated[list[str] | None, typer.Option("--detector", help="A detector name. Repeatable.")]
 Bands = Annotated[list[str] | None, typer.Option("--band", help="A band. Repeatable.")]
 Patches = Annotated[list[int] | None, typer.Option("--patch", help="A patch's HEALPix index. Repeatable.")]
 IdsPath = Annotated[
@@ -44,7 +45,7 @@ Causes = Annotated[
     typer.Option("--cause", help="An id from `jobs failed`, or part of a cause. Repeatable."),
 ]
 AllFailed = Annotated[bool, typer.Option("--all-failed", help="The jobs that have exhausted their attempts.")]
-DryRun = Annotated[bool, typer.Option("--dry-run", help="Count the jobs and change nothing.")]
+DryRun = Annotated[bool, typer.Option("--dry-run", help="List the jobs and change nothing.")]
 
 Answer = dict[str, Any]
 
@@ -140,7 +141,7 @@ def retry_jobs(
         jobs = await _apply_filter(client, job_filter, await _find_exhausted_jobs(client, causes))
         if not is_dry_run:
             await client.retry_jobs(jobs, reason)
-        return {"dry_run": is_dry_run, "retried_job_count": count_jobs(jobs)}
+        return {**await _describe_dry_run(client, jobs, is_dry_run), "retried_job_count": count_jobs(jobs)}
 
     _run_command(build_answer, jobs_output.format_retry, cluster_path, site, campaign, as_json)
 
@@ -170,7 +171,7 @@ def exclude_jobs(
         within = await _find_exhausted_jobs(client, causes) if causes or all_failed else None
         jobs = await _apply_filter(client, job_filter, within)
         counts = await client.exclude_jobs(jobs, reason, is_dry_run=is_dry_run)
-        return {"dry_run": is_dry_run, **msgspec.structs.asdict(counts)}
+        return {**await _describe_dry_run(client, jobs, is_dry_run), **msgspec.structs.asdict(counts)}
 
     _run_command(build_answer, jobs_output.format_exclusion, cluster_path, site, campaign, as_json)
 
@@ -198,7 +199,7 @@ def _run_command(
 def _build_filter(
     exposures: Exposures, detectors: Detectors, bands: Bands, patches: Patches, ids_path: IdsPath
 ) -> JobFilter:
-    whole_exposures: list[tuple[str, int | None]] = [(exposure, None) for exposure in exposures or ()]
+    whole_exposures: list[tuple[str, str | None]] = [(exposure, None) for exposure in exposures or ()]
     job_filter = JobFilter(whole_exposures, detectors or (), bands or (), patches or [])
     if ids_path:
         job_filter.add_ids(ids_path)
@@ -218,6 +219,13 @@ async def _find_exhausted_jobs(client: JobsClient, causes: Causes) -> Jobs:
     return merge_job_sets(
         item for _, group in await client.list_failures(causes or ()) for item in group.exhausted
     )
+
+
+async def _describe_dry_run(client: JobsClient, jobs: Jobs, is_dry_run: bool) -> Answer:
+    if not is_dry_run:
+        return {"dry_run": False}
+    plan = await load_plan(client.client, client.campaign)
+    return {"dry_run": True, "selection": await asyncio.to_thread(list_jobs, plan, jobs)}
 
 
 async def _apply_filter(client: JobsClient, job_filter: JobFilter, within: Jobs | None) -> Jobs:

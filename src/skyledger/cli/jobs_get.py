@@ -63,7 +63,7 @@ def download_output(
         print(f"Wrote {output_path}: {size:,} bytes, {output.state}, SHA-256 {digest}")
 
 
-def _parse_job_key(exposure_id: str | None, detector: int | None, patch: int | None) -> int | tuple[str, int]:
+def _parse_job_key(exposure_id: str | None, detector: str | None, patch: int | None) -> int | tuple[str, str]:
     if patch is not None and exposure_id is None and detector is None:
         return patch
     if patch is None and exposure_id is not None and detector is not None:

@@ -58,16 +58,28 @@ def format_explanations(answer: Mapping[str, Any]) -> Iterator[str]:
 
 
 def format_retry(answer: Mapping[str, Any]) -> Iterator[str]:
+    yield from _format_selection(answer)
     verb = "would retry" if answer["dry_run"] else "retrying"
     yield f"{verb} {answer['retried_job_count']:,} exhausted job(s)"
 
 
 def format_exclusion(answer: Mapping[str, Any]) -> Iterator[str]:
+    yield from _format_selection(answer)
     yield f"{'would exclude' if answer['dry_run'] else 'excluded'} {answer['excluded_job_count']:,} job(s)"
     if job_count := answer["already_excluded_job_count"]:
         yield f"{job_count:,} selected job(s) are covered by an earlier exclusion"
     if job_count := answer["done_job_count"]:
         yield f"{job_count:,} selected job(s) are already done and keep their results"
+
+
+def _format_selection(answer: Mapping[str, Any]) -> Iterator[str]:
+    if listing := answer.get("selection"):
+        for item in listing.exposures:
+            yield f"exposure {item.exposure_id} detector {_format_ranges(item.detectors)}"
+        if listing.patches:
+            yield f"patch {_format_ranges(listing.patches)}"
+        if listing.unlisted_job_count:
+            yield f"and {listing.unlisted_job_count:,} more job(s)"
 
 
 def _format_counts(exhausted_count: int, retrying_count: int) -> str:
@@ -87,8 +99,10 @@ def _join_names(names: Sequence[str], total_count: int) -> str:
     return ", ".join(names) + (f" and {total_count - len(names):,} more" if total_count > len(names) else "")
 
 
-def _format_ranges(values: Sequence[int]) -> str:
-    """Return ascending `values` as, for example, "0-3,7"."""
-    groups = itertools.groupby(enumerate(values), key=lambda item: item[1] - item[0])
+def _format_ranges(values: Sequence[int | str]) -> str:
+    """Return ascending `values` as, for example, "0-3,7,N4"."""
+    groups = itertools.groupby(
+        enumerate(values), key=lambda item: item[1] - item[0] if isinstance(item[1], int) else item[1]
+    )
     runs = ([value for _, value in group] for _, group in groups)
     return ",".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)

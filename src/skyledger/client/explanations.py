@@ -23,7 +23,7 @@ class Explanation(msgspec.Struct):
     state: JobState
     detail: str
     exclusion_reason: str | None
-    detectors: list[int] = []
+    detectors: list[int | str] = []
     waits_for: list["Explanation"] = []  # Jobs of input blocks.
 
 
@@ -46,36 +46,41 @@ async def explain_patch_job(client: JobsClient, graph: BlockGraph, block: int, j
 
 
 async def explain_exposure(
-    client: JobsClient, expander: PlanExpander, exposure_id: int | str, detector: int | None = None
+    client: JobsClient, expander: PlanExpander, exposure_id: int | str, detector: int | str | None = None
 ) -> list[Explanation]:
     """Finding job numbers scans all nearby exposures, so it is done only where the answer depends on it."""
     plan = expander.plan
-    index, detectors = lookup.find_exposure(plan, exposure_id), lookup.select_detectors(plan, detector)
-    blocks = expander.find_image_blocks(np.full(len(detectors), index), detectors)
+    indexes, detectors = lookup.find_images(plan, exposure_id, detector)
+    labels = np.array(lookup.get_detector_labels(plan, indexes, detectors), object)
+    blocks = expander.find_image_blocks(indexes, detectors)
     groups = await _query_groups(client, _select_all_jobs(plan.graph, BitMap(blocks.tolist())))
     ambiguous = [block for block in groups if len(groups[block]) > 1 or groups[block][0].quotes_failure]
     rows = np.flatnonzero(np.isin(blocks, ambiguous))
-    job_numbers = find_job_numbers(expander, blocks[rows], np.full(len(rows), index), detectors[rows])
-    job_detectors: defaultdict[int, dict[int, int]] = defaultdict(dict)
+    job_numbers = find_job_numbers(expander, blocks[rows], indexes[rows], detectors[rows])
+    job_rows: defaultdict[int, dict[int, int]] = defaultdict(dict)
     for row, job in zip(rows, job_numbers.tolist(), strict=True):
-        job_detectors[blocks.item(row)][job] = detectors.item(row)
+        job_rows[blocks.item(row)][job] = int(row)
     explanations = [
-        _summarize_group(groups[block][0], detectors[blocks == block].tolist())
+        _summarize_group(groups[block][0], labels[blocks == block].tolist())
         for block in groups
-        if block not in job_detectors
+        if block not in job_rows
     ]
     failed_jobs: defaultdict[int, BitMap] = defaultdict(BitMap)
-    for block, by_job in job_detectors.items():
+    for block, by_job in job_rows.items():
         for group in groups[block]:
             jobs = BitMap.deserialize(group.jobs) & BitMap(by_job)
             if jobs and group.quotes_failure:
                 failed_jobs[block] |= jobs
             elif jobs:
-                explanations.append(_summarize_group(group, sorted(by_job[job] for job in jobs)))
+                explanations.append(
+                    _summarize_group(group, labels[sorted(by_job[job] for job in jobs)].tolist())
+                )
     for group in await client.explain_jobs(failed_jobs):
         jobs = BitMap.deserialize(group.jobs)
-        explanations.append(_convert_group(group, sorted(job_detectors[group.block][job] for job in jobs)))
-    return sorted(explanations, key=lambda explanation: explanation.detectors)
+        explanations.append(
+            _convert_group(group, labels[sorted(job_rows[group.block][job] for job in jobs)].tolist())
+        )
+    return sorted(explanations, key=lambda explanation: plan.camera.find_detector(explanation.detectors[0]))
 
 
 def _select_all_jobs(graph: BlockGraph, blocks: Iterable[int]) -> dict[int, BitMap]:
@@ -89,7 +94,7 @@ async def _query_groups(client: JobsClient, jobs: dict[int, BitMap]) -> dict[int
     return groups
 
 
-def _summarize_group(group: JobGroup, detectors: list[int]) -> Explanation:
+def _summarize_group(group: JobGroup, detectors: list[int | str]) -> Explanation:
     """Explain the jobs of `detectors`, which are among those of `group`."""
     explanation = _convert_group(group, detectors)
     if explanation.state == "queued":
@@ -97,7 +102,7 @@ def _summarize_group(group: JobGroup, detectors: list[int]) -> Explanation:
     return explanation
 
 
-def _convert_group(group: JobGroup, detectors: Sequence[int] = ()) -> Explanation:
+def _convert_group(group: JobGroup, detectors: Sequence[int | str] = ()) -> Explanation:
     return Explanation(
         block=group.block,
         job_count=len(detectors or BitMap.deserialize(group.jobs)),

@@ -36,33 +36,49 @@ def locate_patches(plan: Plan, patches: list[int]) -> list[JobRef]:
 
 
 def find_image_jobs(
-    expander: PlanExpander, exposure_id: int | str, detector: int | None = None
+    expander: PlanExpander, exposure_id: int | str, detector: int | str | None = None
 ) -> list[JobRef]:
     """Return the job of `detector`, or of each detector in ascending order. Raises `InputError`."""
-    plan = expander.plan
-    exposure_index, detectors = find_exposure(plan, exposure_id), select_detectors(plan, detector)
-    indexes = np.full(len(detectors), exposure_index)
+    indexes, detectors = find_images(expander.plan, exposure_id, detector)
     blocks = expander.find_image_blocks(indexes, detectors)
     return list(map(JobRef, blocks.tolist(), find_job_numbers(expander, blocks, indexes, detectors).tolist()))
 
 
-def find_exposure(plan: Plan, exposure_id: int | str) -> int:
-    """Return the exposure's index, or raise `InputError`. An integer id may be given as text."""
+def find_images(plan: Plan, exposure_id: int | str, detector: int | str | None) -> tuple[IntArray, IntArray]:
+    """Convert the survey's names to exposure and detector indexes. None selects every detector."""
+    rows, detector_count = find_exposure(plan, exposure_id), plan.camera.detector_count
+    indexes, detectors = np.divmod(
+        np.arange(rows.start * detector_count, rows.stop * detector_count), detector_count
+    )
+    if detector is None:
+        return indexes, detectors
+    is_match = plan.exposures.get_detector_codes(indexes, detectors) == find_detector(plan, detector)
+    if not is_match.any():
+        raise InputError(f"detector {detector} of exposure {exposure_id} is not in the plan")
+    return indexes[is_match], detectors[is_match]
+
+
+def find_exposure(plan: Plan, exposure_id: int | str) -> slice:
+    """Return its rows of `plan.exposures`, or raise `InputError`. An integer id may be given as text."""
     ids, text = plan.exposures.ids, str(exposure_id)
     has_integer_ids = ids.dtype.kind == "i"
     if not has_integer_ids or re.fullmatch(r"-?[0-9]{1,19}", text):
         key = int(text) if has_integer_ids else text
         index = int(np.searchsorted(ids, key))
         if ids[index : index + 1].tolist() == [key]:
-            return index
+            return slice(index, int(np.searchsorted(ids, key, side="right")))
     raise InputError(f"exposure {text!r} is not in the plan, whose ids range from {ids[0]} to {ids[-1]}")
 
 
-def select_detectors(plan: Plan, detector: int | None) -> IntArray:
-    """Return `detector`, or all detectors if it is None. Raises `InputError`."""
-    detector_count = plan.camera.detector_count
-    if detector is None:
-        return np.arange(detector_count)
-    if not 0 <= detector < detector_count:
-        raise InputError(f"detector {detector} is not in the camera; expected 0 to {detector_count - 1}")
-    return np.array([detector])
+def find_detector(plan: Plan, detector: int | str) -> int:
+    """Return its index in the camera's names, or raise `InputError`."""
+    try:
+        return plan.camera.find_detector(detector)
+    except ValueError as error:
+        raise InputError(f"detector {detector} {error}") from None
+
+
+def get_detector_labels(plan: Plan, exposure_index: IntArray, detector: IntArray) -> list[int | str]:
+    """Return the name by which commands take and show each image's detector."""
+    codes = plan.exposures.get_detector_codes(exposure_index, detector)
+    return [plan.camera.detector_labels[code] for code in codes.tolist()]

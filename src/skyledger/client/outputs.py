@@ -29,7 +29,7 @@ class JobOutput(NamedTuple):
 
 
 async def find_output(
-    client: OperatorClient, campaign: str | None, key: int | tuple[int | str, int], name: str
+    client: OperatorClient, campaign: str | None, key: int | tuple[int | str, int | str], name: str
 ) -> JobOutput:
     """`key` is a patch, or an exposure id and a detector."""
     client.avoid_sites(await client.list_stale_peers())

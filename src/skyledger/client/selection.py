@@ -9,30 +9,26 @@ from pathlib import Path
 import numpy as np
 from pyroaring import BitMap
 
-from skyledger.client.lookup import find_exposure, find_patch_job, select_detectors
+from skyledger.client.lookup import find_detector, find_exposure, find_images, find_patch_job
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.plan.ranks import find_job_numbers
+from skyledger.plan.tables.selection import COLUMN_NAMES
 from skyledger.system.errors import InputError
+from skyledger.tables.columns import normalize_name
 
 MAX_SELECTED_JOBS = 5_000_000  # Without a restriction to failed jobs. Every registry node keeps exclusions.
 _MAX_LOCATED_IMAGES = 100_000  # A larger selection is tested against the failed jobs' blocks instead.
-_COLUMN_NAMES = {
-    "exposure": "exposure",
-    "exposure_id": "exposure",
-    "visit": "exposure",
-    "detector": "detector",
-    "patch": "patch",
-}
+_HEADER_NAMES = {"exposure": COLUMN_NAMES["id"], "detector": COLUMN_NAMES["detector"], "patch": (("patch",),)}
 
 
 @dataclass
 class JobFilter:
     """Matches `patches`, and the images that satisfy every one of the other criteria that is given."""
 
-    exposures: list[tuple[str, int | None]] = field(default_factory=list)  # With one detector, or all.
-    detectors: Sequence[int] = ()
+    exposures: list[tuple[str, str | None]] = field(default_factory=list)  # With one detector, or all.
+    detectors: Sequence[str] = ()
     bands: Sequence[str] = ()
     patches: list[int] = field(default_factory=list)
 
@@ -47,7 +43,7 @@ class JobFilter:
         """Read rows of an exposure id and optionally a detector, or the columns that a header names."""
         rows, columns = _read_rows(path), ["exposure", "detector"]
         for index, (_, cells) in enumerate(rows):
-            names = [_COLUMN_NAMES.get(cell.lower(), "") for cell in cells]
+            names = _parse_header(cells)
             if "exposure" in names or "patch" in names:
                 rows, columns = rows[index + 1 :], names
                 break
@@ -61,11 +57,9 @@ class JobFilter:
                 if "patch" in row:
                     self.patches.append(int(row["patch"]))
                 else:
-                    self.exposures.append(
-                        (row["exposure"], int(row["detector"]) if "detector" in row else None)
-                    )
+                    self.exposures.append((row["exposure"], row.get("detector")))
             except (KeyError, ValueError):
-                expected = "an exposure id with an optional integer detector, or an integer patch"
+                expected = "an exposure id with an optional detector, or an integer patch"
                 raise InputError(f"{path}, line {line_number}: got {cells}; expected {expected}") from None
 
 
@@ -114,31 +108,34 @@ def _locate_images(
 class _ImageMatcher:
     def __init__(self, plan: Plan, job_filter: JobFilter) -> None:
         self._detector_count = plan.camera.detector_count
-        self._is_detector_allowed = np.full(self._detector_count, not job_filter.detectors)
-        for detector in job_filter.detectors:
-            self._is_detector_allowed[select_detectors(plan, detector)] = True
-        self._is_band_allowed = _match_bands(plan, job_filter.bands)
+        is_name_allowed = np.full(len(plan.camera.detector_names), not job_filter.detectors)
+        is_name_allowed[[find_detector(plan, detector) for detector in job_filter.detectors]] = True
+        self._is_detector_allowed = is_name_allowed
+        self._is_exposure_allowed = _match_bands(plan, job_filter.bands)
+        if (codes := plan.exposures.detector_codes) is not None:
+            self._is_detector_allowed = np.full(1, True)
+            self._is_exposure_allowed &= is_name_allowed[codes]
         self._is_whole_exposure = np.full(plan.exposure_count, not job_filter.exposures)
         keys = []
         for exposure_id, named_detector in job_filter.exposures:
-            index = find_exposure(plan, exposure_id)
             if named_detector is None:
-                self._is_whole_exposure[index] = True
+                self._is_whole_exposure[find_exposure(plan, exposure_id)] = True
             else:
-                keys.append(index * self._detector_count + select_detectors(plan, named_detector).item())
+                index, detector = find_images(plan, exposure_id, named_detector)
+                keys.append(index.item() * self._detector_count + detector.item())
         self._image_keys = np.array(keys, np.int64)
 
     def match_images(self, exposure_index: IntArray, detector: IntArray) -> BoolArray:
         keys = exposure_index.astype(np.int64) * self._detector_count + detector
         is_named = self._is_whole_exposure[exposure_index] | np.isin(keys, self._image_keys)
         is_match: BoolArray = (
-            is_named & self._is_band_allowed[exposure_index] & self._is_detector_allowed[detector]
+            is_named & self._is_exposure_allowed[exposure_index] & self._is_detector_allowed[detector]
         )
         return is_match
 
     def count_images(self) -> int:
         """Return an upper bound on the number of matches."""
-        exposure_count = np.count_nonzero(self._is_whole_exposure & self._is_band_allowed)
+        exposure_count = np.count_nonzero(self._is_whole_exposure & self._is_exposure_allowed)
         return int(exposure_count * self._is_detector_allowed.sum()) + len(self._image_keys)
 
     def list_images(self) -> tuple[IntArray, IntArray]:
@@ -148,7 +145,7 @@ class _ImageMatcher:
                 f"the selection has {job_count:,} jobs; the limit is {MAX_SELECTED_JOBS:,}. "
                 "Narrow it, or submit a campaign without those exposures"
             )
-        exposures = np.flatnonzero(self._is_whole_exposure & self._is_band_allowed)
+        exposures = np.flatnonzero(self._is_whole_exposure & self._is_exposure_allowed)
         detectors = np.flatnonzero(self._is_detector_allowed)
         keys = np.append(np.add.outer(exposures * self._detector_count, detectors), self._image_keys)
         exposure_index, detector = np.divmod(keys, self._detector_count)
@@ -162,6 +159,16 @@ def _match_bands(plan: Plan, bands: Sequence[str]) -> BoolArray:
         if band not in names:
             raise InputError(f"band {band!r} is not in the plan, whose bands are {list(names)}")
     return np.array([name in bands or not bands for name in names]).take(plan.exposures.band_codes)
+
+
+def _parse_header(cells: list[str]) -> list[str]:
+    """Return each column's key, or "". Names have the same priority as in an exposure table."""
+    names, keys = [normalize_name(cell) for cell in cells], [""] * len(cells)
+    for key, groups in _HEADER_NAMES.items():
+        candidates = (normalize_name(name) for group in groups for name in group)
+        if match := next((name for name in candidates if name in names), None):
+            keys[names.index(match)] = key
+    return keys
 
 
 def _read_rows(path: Path) -> list[tuple[int, list[str]]]:

@@ -24,7 +24,7 @@ from skyledger.config.schema import (
 from skyledger.specs.policy import PolicySpec
 
 MAX_PATCH_ORDER = 13
-COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector")
+COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector", "instrument")
 
 _SLUG = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _SLUG_RULE = "must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
@@ -110,6 +110,10 @@ class CameraConfig(Section, frozen=True):
     angle_unit: AngleUnit | None = None
     parity: Literal["x_east", "x_west"] | None = None  # Where the corner table's +x points if +y is north.
     detector_size_deg: tuple[DetectorSide, DetectorSide] | None = None
+
+    @property
+    def is_specified(self) -> bool:
+        return (self.name, self.path, self.detector_size_deg) != (None, None, None)
 
     def __post_init__(self) -> None:
         if self.path is not None and self.detector_size_deg is not None:

@@ -11,6 +11,7 @@ IMAGE_PLACEHOLDERS = (
     *_COMMON_PLACEHOLDERS,
     "exposure_id",
     "detector",
+    "detector_name",
     "band",
     "rotation",
     "mjd",

@@ -93,6 +93,7 @@ class InputTable:
     detector: NDArray[np.int16]
     band: NDArray[np.str_]
     columns: Mapping[str, InputColumn]
+    detector_names: Mapping[int, str] = field(default_factory=dict)  # By `detector`.
 
     def get_column(self, name: str) -> InputColumn:
         if name not in self.columns:
@@ -109,6 +110,10 @@ class PatchInput:
     band: str
     _table: InputTable = field(repr=False)
     _image: int = field(repr=False)
+
+    @property
+    def detector_name(self) -> str:
+        return self._table.detector_names.get(self.detector, "")
 
     def read(self, name: str) -> bytes:
         """Return the image job's output `name`."""

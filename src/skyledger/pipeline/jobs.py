@@ -24,7 +24,7 @@ class ImageJob:
     """One detector of one exposure."""
 
     exposure_id: int | str
-    detector: int
+    detector: int  # The survey's number for it.
     band: str  # "" if unknown.
     ra: float  # The detector's centre.
     dec: float
@@ -34,6 +34,7 @@ class ImageJob:
     attempt: int  # From 1.
     parameters: Mapping[str, Any]
     row: Mapping[str, Any] = field(default_factory=dict)  # Of the exposure table, by column name.
+    detector_name: str = ""
 
 
 @dataclass(slots=True, eq=False)
@@ -52,13 +53,16 @@ class ImageBatch:
     attempt: int
     parameters: Mapping[str, Any]
     row: RowColumn | NDArray[np.object_] | None = None
+    detector_names: Mapping[int, str] = field(default_factory=dict)  # By `detector`.
 
     def __len__(self) -> int:
         return len(self.detector)
 
     def __getitem__(self, index: int) -> ImageJob:
         values = [column.item(index) for column in self._list_columns()]
-        return ImageJob(*values, *self._list_other_fields(index))
+        job = ImageJob(*values, *self._list_other_fields(index))
+        job.detector_name = self.detector_names.get(job.detector, "")
+        return job
 
     def __iter__(self) -> Iterator[ImageJob]:
         return map(self.__getitem__, range(len(self)))
@@ -66,7 +70,9 @@ class ImageBatch:
     def select_jobs(self, indexes: IntArray) -> "ImageBatch":
         """Return a copy that has only the jobs at `indexes`."""
         columns = [column[indexes] for column in self._list_columns()]
-        return ImageBatch(*columns, *self._list_other_fields(indexes))
+        batch = ImageBatch(*columns, *self._list_other_fields(indexes))
+        batch.detector_names = self.detector_names
+        return batch
 
     def _list_columns(self) -> list[Any]:
         return [self.exposure_id, self.detector, self.band, self.ra, self.dec, self.rotation, self.mjd]

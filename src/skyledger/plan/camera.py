@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import re
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -19,8 +20,9 @@ _UNIT_SQUARE = ((-0.5, -0.5), (0.5, -0.5), (0.5, 0.5), (-0.5, 0.5))
 
 @dataclass(frozen=True, eq=False)
 class Camera:
-    """A job's `detector` is an index into `detector_names`.
+    """The footprints of one pointing. Within the planner, a `detector` is an index into `corners`.
 
+    `detector_names` has one name per footprint, unless `Exposures.detector_codes` indexes it.
     `corners` has the shape (detector, 4, 2): convex, counterclockwise, as tangent-plane (x, y) in radians.
     At rotation 0, x points east and y points north.
     """
@@ -28,10 +30,55 @@ class Camera:
     name: str
     detector_names: tuple[str, ...]
     corners: NDArray[np.float32]
+    # For each name, the ascending `detector` that jobs and provenance show. If empty, it is the name's index.
+    detector_numbers: tuple[int, ...] = ()
+    # Projection splits only the long side of a more elongated footprint. This affects which near misses are
+    # inputs, so the plan stores it.
+    max_aspect_ratio: float = 3.0
 
     @property
     def detector_count(self) -> int:
-        return len(self.detector_names)
+        return len(self.corners)
+
+    @cached_property
+    def is_lsstcam(self) -> bool:
+        return self.detector_names == build_lsstcam().detector_names
+
+    @cached_property
+    def detector_labels(self) -> tuple[int | str, ...]:
+        """What commands show for each name. Rubin's detector numbers equal the indexes."""
+        if self.is_lsstcam:
+            return tuple(range(len(self.detector_names)))
+        return tuple(map(parse_detector_name, self.detector_names))
+
+    @cached_property
+    def number_column(self) -> NDArray[np.int16]:
+        return np.array(self.detector_numbers or range(len(self.detector_names)), np.int16)
+
+    @cached_property
+    def names_by_number(self) -> dict[int, str]:
+        return dict(zip(self.number_column.tolist(), self.detector_names, strict=True))
+
+    @cached_property
+    def labels_by_number(self) -> dict[int, int | str]:
+        return dict(zip(self.number_column.tolist(), self.detector_labels, strict=True))
+
+    def find_detector(self, name: object) -> int:
+        """Return the index in `detector_names` of a name or label. Raises ValueError for any other value."""
+        label = parse_detector_name(name)
+        index = self._indexes.get(label, self._indexes.get(str(label).casefold()))
+        if index is None:
+            labels = self.detector_labels
+            listed = labels if len(labels) <= 8 else (*labels[:4], "...", labels[-1])
+            raise ValueError(
+                f"is not in the camera {self.name}, whose detectors are {', '.join(map(str, listed))}"
+            )
+        return index
+
+    @cached_property
+    def _indexes(self) -> dict[int | str, int]:
+        folded_names = tuple(name.casefold() for name in self.detector_names)
+        return {key: index for keys in (folded_names, self.detector_labels) for index, key in enumerate(keys)}
 
     @cached_property
     def corner_vectors(self) -> FloatArray:
@@ -58,6 +105,12 @@ class Camera:
         """An upper bound on the angle between the boresight and any corner, in radians."""
         x, y = self.corners.T
         return math.sqrt((x * x + y * y).max())
+
+
+def parse_detector_name(name: object) -> int | str:
+    """Return an integer for any spelling of one, such as "07" or 7.0, and otherwise the text."""
+    match = re.fullmatch(r"([+-]?[0-9]{1,18})(?:[.,]00?)?", str(name))
+    return int(match[1]) if match else str(name)
 
 
 def build_lsstcam() -> Camera:

@@ -15,7 +15,7 @@ from skyledger.plan.sphere import compute_camera_axes
 class Exposures:
     """Columns in ascending order of `ids`. Angles are quantised as `sphere.quantize_angles` does."""
 
-    ids: NDArray[Any]  # Unique; int64 or str.
+    ids: NDArray[Any]  # int64 or str. Unique, unless `detector_codes` is set.
     ra: NDArray[np.int32]
     dec: NDArray[np.int32]
     rotation: NDArray[np.int32]
@@ -25,6 +25,8 @@ class Exposures:
     # The sites that can read each exposure's raw images, as indexes into `site_sets`. None means every site.
     site_codes: NDArray[np.uint16] | None = None
     site_sets: tuple[tuple[str, ...], ...] = ()
+    # Set if each row is one image with its own position: its detector, as an index into the camera's names.
+    detector_codes: NDArray[np.uint16] | None = None
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -37,6 +39,10 @@ class Exposures:
 
     def get_bands(self, indexes: IntArray) -> NDArray[np.str_]:
         return np.array(self.band_names).take(self.band_codes[indexes])
+
+    def get_detector_codes(self, indexes: IntArray, detector: IntArray) -> IntArray:
+        """Return each image's index into the camera's names."""
+        return detector if self.detector_codes is None else self.detector_codes[indexes]
 
     def get_site_codes(self, indexes: IntArray) -> IntArray:
         return np.zeros(len(indexes), np.uint16) if self.site_codes is None else self.site_codes[indexes]
@@ -59,4 +65,5 @@ class Exposures:
             band_names=self.band_names,
             site_codes=None if self.site_codes is None else self.site_codes[indexes],
             site_sets=self.site_sets,
+            detector_codes=None if self.detector_codes is None else self.detector_codes[indexes],
         )

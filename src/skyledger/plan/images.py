@@ -33,13 +33,20 @@ def describe_images(
     ra, dec = convert_to_ra_dec(compute_dot_products(axes, camera.center_vectors.take(detector, axis=1)))
     return ImageColumns(
         exposure_id=exposures.ids[exposure_index],
-        detector=np.asarray(detector, np.int16),
+        detector=get_detector_numbers(exposures, camera, exposure_index, detector),
         band=exposures.get_bands(exposure_index),
         ra=ra,
         dec=dec,
         rotation=convert_to_degrees(exposures.rotation[exposure_index].astype(np.uint32)),
         mjd=exposures.mjd[exposure_index],
     )
+
+
+def get_detector_numbers(
+    exposures: Exposures, camera: Camera, exposure_index: IntArray, detector: IntArray
+) -> NDArray[np.int16]:
+    """Convert the planner's indexes to the `detector` of jobs and provenance."""
+    return camera.number_column.take(exposures.get_detector_codes(exposure_index, detector))
 
 
 def convert_to_ra_dec(vectors: FloatArray) -> tuple[NDArray[np.float64], NDArray[np.float64]]:

@@ -1,9 +1,10 @@
 """The immutable plan of a campaign, and its stored format."""
 
+import math
 import struct
 import zlib
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -23,13 +24,16 @@ from skyledger.plan.compression import (
 )
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.graph import BlockGraph
+from skyledger.plan.images import get_detector_numbers
 from skyledger.plan.rows import ExposureRows
 from skyledger.plan.shards import Shards
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stored import AddedIn
 
 _MAGIC = b"SKYPLAN\0"
 # Also versions the geometry: any change to the arithmetic of expansion changes the meaning of a stored plan.
-_VERSION = 2
+_VERSION = 3
+_MIN_VERSION = 2
 _HEADER = struct.Struct("<8sH2xI")  # Magic, version and exposure count.
 # The header is followed by the little-endian int32 columns ra, dec and rotation. They do not compress, and
 # are aligned so that a decoded plan can use them without a copy.
@@ -50,6 +54,9 @@ class Plan:
     @property
     def exposure_count(self) -> int:
         return len(self.exposures)
+
+    def get_detector_numbers(self, exposure_index: IntArray, detector: IntArray) -> NDArray[np.int16]:
+        return get_detector_numbers(self.exposures, self.camera, exposure_index, detector)
 
 
 class _StoredPlan(msgspec.Struct, array_like=True):
@@ -74,6 +81,9 @@ class _StoredPlan(msgspec.Struct, array_like=True):
     rows_per_exposure: int
     row_chunk_offsets: CompressedIntegers
     row_data: memoryview
+    detector_numbers: Annotated[tuple[int, ...], AddedIn(3)] = ()
+    detector_codes: Annotated[bytes | None, AddedIn(3)] = None
+    max_aspect_ratio: Annotated[float, AddedIn(3)] = math.inf
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -99,6 +109,9 @@ def encode_plan(plan: Plan) -> bytes:
         rows_per_exposure=plan.rows.rows_per_exposure,
         row_chunk_offsets=compress_integers(plan.rows.chunk_offsets),
         row_data=plan.rows.data.data,
+        detector_numbers=plan.camera.detector_numbers,
+        detector_codes=None if exposures.detector_codes is None else compress_codes(exposures.detector_codes),
+        max_aspect_ratio=plan.camera.max_aspect_ratio,
     )
     header = _HEADER.pack(_MAGIC, _VERSION, len(exposures))
     pointings = np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4")
@@ -110,8 +123,10 @@ def decode_plan(data: bytes) -> Plan:
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
         raise ValueError(f"not a plan: the data does not start with {_MAGIC!r} and a version")
     _, version, exposure_count = _HEADER.unpack_from(data)
-    if version != _VERSION:
-        raise ValueError(f"plan format version {version} is not supported; expected {_VERSION}")
+    if not _MIN_VERSION <= version <= _VERSION:
+        raise ValueError(
+            f"plan format version {version} is not supported; expected {_MIN_VERSION} to {_VERSION}"
+        )
     pointings = memoryview(data)[_HEADER.size : _HEADER.size + exposure_count * _POINTING_BYTES]
     document = memoryview(data)[_HEADER.size + len(pointings) :]
     try:
@@ -132,13 +147,20 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
         band_names=stored.band_names,
         site_codes=None if stored.site_codes is None else decompress_codes(stored.site_codes),
         site_sets=tuple(stored.graph.site_sets),
+        detector_codes=None if stored.detector_codes is None else decompress_codes(stored.detector_codes),
     )
     corners = np.frombuffer(stored.detector_corners, "<f4").reshape(-1, 4, 2)
     return Plan(
         graph=stored.graph,
         pipeline=stored.pipeline,
         patch_order=stored.patch_order,
-        camera=Camera(stored.camera_name, stored.detector_names, corners),
+        camera=Camera(
+            stored.camera_name,
+            stored.detector_names,
+            corners,
+            stored.detector_numbers,
+            stored.max_aspect_ratio,
+        ),
         exposures=exposures,
         shards=Shards(decompress_integers(stored.shard_cells), decompress_integers(stored.shard_orders)),
         patches=decompress_integers(stored.patches),

@@ -150,7 +150,7 @@ def build_failures(
             attempt=lease.grant.attempt,
             slot_seconds=job_seconds * len(rows),
             message=message,
-            job_labels=[_format_label(lease.provenance, index) for index in indexes],
+            job_labels=[_format_label(lease, index) for index in indexes],
             worker=worker,
             pipeline_version=lease.pipeline.version,
             log=log_file if log else None,
@@ -159,10 +159,12 @@ def build_failures(
     return failures
 
 
-def _format_label(provenance: dict[str, NDArray[Any]], index: int) -> str:
+def _format_label(lease: LeaseState, index: int) -> str:
+    provenance = lease.provenance
     if "patch" in provenance:
         return f"patch {provenance['patch'][index]}"
-    return f"exposure {provenance['exposure_id'][index]} detector {provenance['detector'][index]}"
+    detector = lease.detector_labels[provenance["detector"].item(index)]
+    return f"exposure {provenance['exposure_id'][index]} detector {detector}"
 
 
 def _select_outcomes(results: Results) -> IntArray:

@@ -57,6 +57,7 @@ class LeaseState:
         self.has_changed = asyncio.Event()
         # Columns parallel to `jobs`, set when the lease is prepared. They outlive its inputs.
         self.provenance: dict[str, NDArray[Any]] = {}
+        self.detector_labels: dict[int, int | str] = {}  # By the `detector` of `provenance`.
 
     def take_waiting_jobs(self, stop: int) -> IntArray:
         """Return the indexes below `stop` that were waiting for their inputs."""

@@ -71,12 +71,14 @@ class LeasePreparer:
         exposure_index, detector = jobs.exposure_index[lease.jobs], jobs.detector[lease.jobs]
         images = self._expander.describe_images(exposure_index, detector)
         lease.provenance = {"exposure_id": images.exposure_id, "detector": images.detector}
+        lease.detector_labels = self._plan.camera.labels_by_number
         return ImageBatch(
             **vars(images),
             site=self._site,
             attempt=lease.grant.attempt,
             parameters=lease.pipeline.parameters,
             row=RowColumn(self._plan.rows, exposure_index, detector),
+            detector_names=self._plan.camera.names_by_number,
         )
 
     def _describe_patches(
@@ -92,7 +94,10 @@ class LeasePreparer:
         exposures, exposure_index = plan.exposures, shard.exposure_index[images]
         band = exposures.get_bands(exposure_index)
         columns: dict[str, InputColumn] = {}
-        table = InputTable(exposures.ids[exposure_index], shard.detector[images], band, columns)
+        detector = plan.get_detector_numbers(exposure_index, shard.detector[images])
+        table = InputTable(
+            exposures.ids[exposure_index], detector, band, columns, plan.camera.names_by_number
+        )
         groups = np.split(edges, offsets[1:-1])
         if locations.is_excluded.any():
             groups = [group[~locations.is_excluded[group]] for group in groups]

@@ -1,5 +1,6 @@
 """Interprets a camera's corner table: four rows of (detector, x, y) for each detector."""
 
+import logging
 import math
 from pathlib import Path
 
@@ -8,12 +9,16 @@ import numpy as np
 from skyledger.config.campaign import CameraConfig
 from skyledger.plan.arrays import FloatArray
 from skyledger.plan.camera import Camera, build_lsstcam, build_single_detector_camera
+from skyledger.plan.tables.alignment import MAX_POSITION_ERROR
+from skyledger.plan.tables.detectors import parse_detectors
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import DEGREES_PER_UNIT, Column, Table, parse_number
 from skyledger.tables.reader import read_table
 
+logger = logging.getLogger(__name__)
+
 _COLUMN_NAMES = ("detector", "x", "y")
-_MAX_DETECTOR_COUNT = np.iinfo(np.int16).max
+_FIRST_COMCAM_DETECTOR = 90  # Rubin's commissioning camera has the layout of the central raft.
 _MAX_OFFSET_DEG = 15
 
 
@@ -26,20 +31,39 @@ def load_camera(config: CameraConfig) -> Camera:
 
 
 def read_camera_table(path: Path, config: CameraConfig) -> Camera:
-    """Order detectors by their names if all are integers, and otherwise by first appearance."""
     table = read_table(path, _COLUMN_NAMES)
     detector, x, y = (_get_column(table, name) for name in _COLUMN_NAMES)
-    rows_by_name: dict[str, list[int]] = {}
-    for row, name in enumerate(table.parse_column(detector, str)):
-        rows_by_name.setdefault(name, []).append(row)
-    if not 1 <= len(rows_by_name) <= _MAX_DETECTOR_COUNT:
-        raise InputError(f"{path}: found {len(rows_by_name)} detectors; expected 1 to {_MAX_DETECTOR_COUNT}")
-    names = sorted(rows_by_name, key=int) if all(map(str.isdecimal, rows_by_name)) else list(rows_by_name)
+    if not table.row_count:
+        raise InputError(f"{path}: the table has no rows")
+    names, numbers, codes = parse_detectors(table, detector)
     offsets = _parse_offsets(table, x, y, config.angle_unit)
     if config.parity == "x_west":
         offsets[:, 0] *= -1
-    corners = [_sort_corners(path, name, offsets[rows_by_name[name]]) for name in names]
-    return Camera(config.name or path.stem, tuple(names), np.array(corners, np.float32))
+    corners = [_sort_corners(path, name, offsets[codes == code]) for code, name in enumerate(names)]
+    camera = Camera(config.name or path.stem, names, np.array(corners, np.float32), numbers)
+    if config.parity is None:
+        if _is_mirrored_lsstcam(camera):
+            raise InputError(
+                f'{path}: these are Rubin\'s detectors, whose +x points west; set camera.parity = "x_west"'
+            )
+        logger.warning(
+            'warning: +x in %s is assumed to point east; set camera.parity to "x_east" or "x_west"', path
+        )
+    return camera
+
+
+def _is_mirrored_lsstcam(camera: Camera) -> bool:
+    lsstcam = build_lsstcam()
+    try:
+        indexes = np.array([lsstcam.find_detector(name) for name in camera.detector_names])
+    except ValueError:
+        return False
+    mirrored = camera.center_vectors * np.array([[-1], [1], [1]])
+    return np.abs(mirrored[0]).max() > MAX_POSITION_ERROR and any(
+        np.abs(lsstcam.center_vectors.take(indexes + first, axis=1, mode="clip") - mirrored).max()
+        < MAX_POSITION_ERROR
+        for first in (0, _FIRST_COMCAM_DETECTOR)
+    )
 
 
 def _get_column(table: Table, name: str) -> Column:
@@ -54,12 +78,13 @@ def _parse_offsets(table: Table, x: Column, y: Column, angle_unit: str | None) -
     offsets: FloatArray = np.array(
         [table.parse_column(x, parse_number), table.parse_column(y, parse_number)]
     ).T
-    unit = x.unit if x.unit in DEGREES_PER_UNIT else angle_unit
-    if unit is None and np.abs(offsets).max() <= math.radians(_MAX_OFFSET_DEG):
+    scales = [table.get_unit_scale(column, "deg") for column in (x, y)]
+    scale = scales[0] or scales[1] or DEGREES_PER_UNIT.get(angle_unit or "")
+    if scale is None and np.abs(offsets).max() <= math.radians(_MAX_OFFSET_DEG):
         raise InputError(
             f'{table.path}: x and y could be in degrees or radians; set camera.angle_unit to "deg" or "rad"'
         )
-    offsets *= DEGREES_PER_UNIT[unit or "deg"]
+    offsets *= [column_scale or scale or 1 for column_scale in scales]
     if np.abs(offsets).max() > _MAX_OFFSET_DEG:
         location = table.describe_row(int(np.abs(offsets).max(axis=1).argmax()))
         raise InputError(

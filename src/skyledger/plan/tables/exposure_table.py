@@ -10,16 +10,24 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from skyledger.config.campaign import CameraConfig, ExposuresConfig
+from skyledger.config.campaign import COLUMN_KEYS, CameraConfig, ExposuresConfig
 from skyledger.plan.arrays import IntArray
-from skyledger.plan.camera import Camera
+from skyledger.plan.camera import Camera, parse_detector_name
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.rows import ExposureRows, compress_rows
-from skyledger.plan.sphere import quantize_angles
+from skyledger.plan.sphere import compute_unit_vectors, quantize_angles
 from skyledger.plan.tables import selection
+from skyledger.plan.tables.alignment import check_alignment, fit_pointings
 from skyledger.plan.tables.camera_table import load_camera
-from skyledger.plan.tables.detector_size import infer_detector_size
-from skyledger.plan.tables.grouping import combine_ids, find_detector_rows, find_distinct_rows
+from skyledger.plan.tables.detector_size import check_field_size, find_size_columns, infer_detector_size
+from skyledger.plan.tables.detectors import parse_detectors
+from skyledger.plan.tables.grouping import (
+    combine_ids,
+    find_detector_rows,
+    find_distinct_rows,
+    varies_within_exposure,
+)
+from skyledger.plan.tables.instrument import check_instrument, identify_camera
 from skyledger.plan.tables.readability import parse_site_sets
 from skyledger.plan.tables.values import (
     convert_to_scalars,
@@ -57,56 +65,130 @@ def read_exposure_table(
     path: Path, config: ExposuresConfig, camera_config: CameraConfig, shares: Mapping[str, float]
 ) -> Survey:
     table = selection.read_known_columns(path, config)
-    keys = ("id", "ra", "dec", "band", "mjd", "rotation")
-    columns = {key: column for key in keys if (column := selection.choose_column(table, key, config))}
-    if not table.row_count:
+    if table.columns and not table.row_count:
         raise InputError(f"{path}: the table has no rows")
-    units = {
-        key: find_angle_unit(columns[key]) or config.angle_unit or "deg"
-        for key in _ANGLE_KEYS
-        if key in columns
-    }
-    exposures = _parse_exposures(table, columns, units, config)
+    columns = selection.choose_columns(
+        table, ("id", "detector", "band", "mjd", "rotation", "instrument"), config
+    )
     if rule := config.readability_rule:
         columns["readable_at"] = selection.get_named_column(table, rule.column, "readable_at.column")
-        exposures = exposures.restrict_sites(parse_site_sets(table, columns["readable_at"], rule, shares))
-
-    size_deg = (
-        infer_detector_size(table, columns["id"], exposures) if camera_config == CameraConfig() else None
+    size_columns = find_size_columns(
+        table, "detector" in columns or bool(table.find_columns(selection.DETECTOR_ID_NAMES))
     )
-    camera = load_camera(CameraConfig(detector_size_deg=size_deg) if size_deg else camera_config)
-    row_ids = exposures.ids
-    may_have_detector_rows = "detector" in config.columns or len(set(row_ids.tolist())) < table.row_count
-    if may_have_detector_rows and (column := selection.choose_column(table, "detector", config)):
-        columns["detector"] = column
-        row_ids = combine_ids(exposures.ids, parse_ids(table, column))
-    if camera.detector_count == 1:
-        exposures = replace(exposures, ids=row_ids)
-    exposure_rows = _find_exposure_rows(table, exposures)
+    camera = load_camera(camera_config) if camera_config.is_specified else None
+    if not (camera or size_columns):
+        camera = identify_camera(table, columns)
+    mosaic = camera if camera and camera.detector_count > 1 else None
+    columns |= selection.choose_key_columns(table, config, mosaic)
+    columns |= selection.choose_position_columns(table, config, columns["id"], is_per_detector=not mosaic)
+
+    rows = _parse_exposures(table, columns, config)
+    if rule:
+        rows = rows.restrict_sites(parse_site_sets(table, columns["readable_at"], rule, shares))
+    size_deg = None if camera else infer_detector_size(table, size_columns, rows)
+    camera = camera or load_camera(CameraConfig(detector_size_deg=size_deg))
+    row_ids = rows.ids
+    if "detector" in columns:
+        row_ids = combine_ids(rows.ids, table.parse_column(columns["detector"], parse_detector_name))
+    if mosaic:
+        check_instrument(table, columns, mosaic)
+    if "detector" not in columns:
+        if mosaic:
+            check_field_size(table, rows, mosaic)
+        kept_rows = _find_exposure_rows(table, rows, row_ids)[:, None]
+        exposures = rows.select_rows(kept_rows[:, 0])
+    elif mosaic:
+        kept_rows = find_detector_rows(table, rows.ids, columns["detector"], mosaic)
+        exposures = _merge_detector_rows(table, columns, config, mosaic, rows, row_ids, kept_rows)
+    else:
+        camera, exposures, kept_rows = _sort_images(table, columns["detector"], camera, rows, row_ids)
 
     kept = {
         column.name: convert_to_scalars(table, column)
         for column in selection.read_kept_columns(table, config)
     }
-    remedy = "omit that column from exposures.keep_columns"
-    kept_rows = find_distinct_rows(table, row_ids, kept, remedy)[:, None]
-    if "detector" in columns and camera.detector_count > 1:
-        kept_rows = find_detector_rows(table, exposures.ids, columns["detector"], camera)
-    names = {key: column.name for key, column in columns.items()}
+    find_distinct_rows(table, row_ids, kept, "omit that column from exposures.keep_columns")
+    names = {key: columns[key].name for key in (*COLUMN_KEYS, "readable_at") if key in columns}
+    units = {key: _get_angle_unit(columns[key], config) for key in _ANGLE_KEYS if key in columns}
     summary = TableSummary(
         str(path), table.row_count, table.row_count - kept_rows.size, names, units, tuple(kept), size_deg
     )
-    return Survey(exposures.select_rows(exposure_rows), camera, compress_rows(kept, kept_rows), summary)
+    return Survey(exposures, camera, compress_rows(kept, kept_rows), summary)
 
 
-def _parse_exposures(
-    table: Table, columns: dict[str, Column], units: dict[str, str], config: ExposuresConfig
+def _merge_detector_rows(
+    table: Table,
+    columns: dict[str, Column],
+    config: ExposuresConfig,
+    camera: Camera,
+    rows: Exposures,
+    row_ids: NDArray[Any],
+    image_rows: IntArray,
 ) -> Exposures:
+    """Return one pointing per exposure, checked against the detectors' positions if the table has them."""
+    _find_exposure_rows(table, rows, row_ids)
+    zeros = np.zeros_like(rows.ra)
+    exposures = rows.select_rows(_find_exposure_rows(table, replace(rows, ra=zeros, dec=zeros), rows.ids))
+    if np.ptp([rows.ra[image_rows], rows.dec[image_rows]], axis=2).any():
+        positions = compute_unit_vectors(rows.ra[image_rows], rows.dec[image_rows])
+        exposures = fit_pointings(exposures, camera, positions)
+    else:
+        unnamed = msgspec.structs.replace(config, columns={})
+        candidates = table.find_columns([*selection.COLUMN_NAMES["ra"][0], *selection.COLUMN_NAMES["dec"][0]])
+        if not any(varies_within_exposure(column, columns["id"]) for column in candidates):
+            return exposures
+        measured = selection.choose_position_columns(table, unnamed, columns["id"], is_per_detector=True)
+        ra, dec = (quantize_angles(_parse_degrees(table, key, measured, config)) for key in ("ra", "dec"))
+        positions = compute_unit_vectors(ra[image_rows], dec[image_rows])
+    check_alignment(table.path, exposures, camera, positions)
+    return exposures
+
+
+def _sort_images(
+    table: Table, detector_column: Column, camera: Camera, rows: Exposures, row_ids: NDArray[Any]
+) -> tuple[Camera, Exposures, IntArray]:
+    """Name the detectors of rows that are each one image, and order the rows by id and detector."""
+    names, numbers, codes = parse_detectors(table, detector_column)
+    indexes = _find_exposure_rows(table, rows, row_ids)
+    indexes = indexes[np.lexsort((codes[indexes], rows.ids[indexes]))]
+    images = replace(rows, detector_codes=codes).select_rows(indexes)
+    is_same_exposure = images.ids[1:] == images.ids[:-1]
+    if (
+        is_same_exposure.any()
+        and not np.diff([images.ra, images.dec, images.band_codes])[:, is_same_exposure].any()
+    ):
+        raise InputError(
+            f"{table.path}: all detectors of an exposure have one position, which must be its pointing; "
+            "set camera.path to a corner table, or exposures.columns.ra and .dec to the detectors' positions"
+        )
+    return replace(camera, detector_names=names, detector_numbers=numbers), images, indexes[:, None]
+
+
+def _get_angle_unit(column: Column, config: ExposuresConfig) -> str:
+    return find_angle_unit(column) or config.angle_unit or "deg"
+
+
+def _parse_degrees(
+    table: Table, key: str, columns: dict[str, Column], config: ExposuresConfig
+) -> NDArray[np.float64]:
+    if key not in columns:
+        return np.zeros(table.row_count)
+    return parse_angles(table, key, columns[key], _get_angle_unit(columns[key], config))
+
+
+def _check_rotation_frame(value: Any) -> bool:
+    if str(value).lower() != "sky":
+        raise ValueError('is not "sky", so the rotation is not a position angle')
+    return True
+
+
+def _parse_exposures(table: Table, columns: dict[str, Column], config: ExposuresConfig) -> Exposures:
     """Return the rows in file order."""
     nulls = Column("", [None] * table.row_count)
-    ra, dec, rotation = (
-        parse_angles(table, key, columns.get(key, nulls), units.get(key, "deg")) for key in _ANGLE_KEYS
-    )
+    ra, dec, rotation = (_parse_degrees(table, key, columns, config) for key in _ANGLE_KEYS)
+    if columns.get("rotation") in table.find_columns(["boresight_rotation_angle"]):
+        for column in table.find_columns([selection.ROTATION_FRAME_NAME]):
+            table.parse_column(column, _check_rotation_frame)
     has_unit = config.angle_unit or find_angle_unit(columns["dec"])
     if not has_unit and np.abs(ra).max() <= math.tau and np.abs(dec).max() <= math.pi / 2:
         raise InputError(
@@ -128,7 +210,7 @@ def _parse_exposures(
     )
 
 
-def _find_exposure_rows(table: Table, exposures: Exposures) -> IntArray:
+def _find_exposure_rows(table: Table, exposures: Exposures, ids: NDArray[Any]) -> IntArray:
     columns: dict[str, NDArray[Any]] = {
         "ra": exposures.ra,
         "dec": exposures.dec,
@@ -137,5 +219,5 @@ def _find_exposure_rows(table: Table, exposures: Exposures) -> IntArray:
         "band": exposures.band_codes,
         "readable_at": exposures.get_site_codes(np.arange(len(exposures))),
     }
-    remedy = "exposures.columns.detector and camera.detector_size_deg if each row is one detector"
-    return find_distinct_rows(table, exposures.ids, columns, remedy)
+    remedy = "exposures.columns.detector if each row is one detector"
+    return find_distinct_rows(table, ids, columns, remedy)

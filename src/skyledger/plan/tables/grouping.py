@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.camera import Camera
-from skyledger.plan.tables.values import parse_id
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table
 
@@ -33,32 +32,30 @@ def find_distinct_rows(
     return first_rows
 
 
-def combine_ids(exposure_ids: NDArray[Any], detectors: NDArray[Any]) -> NDArray[np.str_]:
+def combine_ids(exposure_ids: NDArray[Any], detectors: Sequence[int | str]) -> NDArray[np.str_]:
     """Return "EXPOSURE/DETECTOR" for each row."""
-    pairs = zip(exposure_ids.tolist(), detectors.tolist(), strict=True)
+    pairs = zip(exposure_ids.tolist(), detectors, strict=True)
     return np.array([f"{exposure_id}/{detector}" for exposure_id, detector in pairs])
+
+
+def varies_within_exposure(column: Column, id_column: Column) -> bool:
+    first_values: dict[Any, Any] = {}
+    pairs = zip(id_column.values, column.values, strict=True)
+    return any(first_values.setdefault(exposure_id, value) != value for exposure_id, value in pairs)
 
 
 def find_detector_rows(table: Table, ids: NDArray[Any], column: Column, camera: Camera) -> IntArray:
     """Return the row of each image, with the shape (exposure, detector)."""
-    indexes = {parse_id(name): index for index, name in enumerate(camera.detector_names)}
-    if not any(isinstance(name, int) for name in indexes):
-        indexes |= {index: index for index in range(camera.detector_count)}
-
-    def parse_detector(value: Any) -> int:
-        if (index := indexes.get(parse_id(value))) is None:
-            raise ValueError(f"is not a detector of the camera {camera.name}; check [camera]")
-        return index
-
     distinct_ids, exposure_index = np.unique(ids, return_inverse=True)
     rows = np.full((len(distinct_ids), camera.detector_count), -1)
-    rows[exposure_index, table.parse_column(column, parse_detector)] = np.arange(len(ids))
+    rows[exposure_index, table.parse_column(column, camera.find_detector)] = np.arange(len(ids))
     if len(missing := np.argwhere(rows < 0)):
         exposure, detector = missing[0]
         raise InputError(
             f"{table.path}: exposure {distinct_ids[exposure]} has no row for detector "
-            f"{camera.detector_names[detector]} of the camera {camera.name} "
+            f"{camera.detector_labels[detector]} of the camera {camera.name} "
             f"({len(missing)} rows are missing); "
-            "add the rows, or set camera.path to a corner table without that detector"
+            "add the rows, set camera.path to a corner table without that detector, "
+            "or set camera.detector_size_deg instead if each row has its detector's position"
         )
     return rows

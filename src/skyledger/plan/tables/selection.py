@@ -1,20 +1,27 @@
 """Decides which column of an exposure table has which meaning, and which columns jobs can read."""
 
+import re
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from skyledger.config.campaign import ExposuresConfig
+from skyledger.plan.camera import Camera
+from skyledger.plan.tables.grouping import varies_within_exposure
 from skyledger.system.errors import InputError
-from skyledger.tables.columns import Column, Table
+from skyledger.tables.columns import Column, Table, clean_value, normalize_name
 from skyledger.tables.reader import read_table
 
 MAX_KEPT_VALUES = 20_000_000  # About 150 MB of plan, which every worker fetches.
 
 DETECTOR_ID_NAMES = ("ccdVisitId", "ccdExposureId")
 DETECTOR_SIZE_NAMES = ("xSize", "ySize", "pixelScale")  # Pixels, pixels and arcseconds.
-FIELD_OF_VIEW_NAME = "s_fov"
-REGION_NAME = "s_region"
+FOOTPRINT_NAMES = ("s_fov", "s_region")
+ROTATION_FRAME_NAME = "boresight_rotation_coord"
 # For each key, groups of names in descending priority. Two different columns in one group are ambiguous.
-_COLUMN_NAMES: dict[str, tuple[tuple[str, ...], ...]] = {
+# The keys that define the geometry have one group, since a wrong choice would misplace images.
+COLUMN_NAMES: dict[str, tuple[tuple[str, ...], ...]] = {
     "id": (
         DETECTOR_ID_NAMES,
         ("exposure_id", "expid", "expnum", "observationId", "obsHistID", "obs_id", "visit_id", "visit_num"),
@@ -22,21 +29,33 @@ _COLUMN_NAMES: dict[str, tuple[tuple[str, ...], ...]] = {
         ("exposure",),
     ),
     "ra": (
-        ("ra", "ra_deg", "fieldRA", "s_ra", "RAJ2000", "boresight_ra", "tracking_ra"),
-        ("telra", "ra_center", "coord_ra"),
+        (
+            *("ra", "ra_deg", "fieldRA", "ditheredRA", "s_ra", "RAJ2000", "boresight_ra", "tracking_ra"),
+            *("telra", "ra_bore", "ra_center", "ra_cent", "coord_ra"),
+        ),
     ),
     "dec": (
-        ("dec", "decl", "dec_deg", "fieldDec", "s_dec", "DEJ2000", "boresight_dec", "tracking_dec"),
-        ("teldec", "dec_center", "coord_dec"),
+        (
+            *("dec", "decl", "dec_deg", "fieldDec", "ditheredDec", "s_dec", "DEJ2000", "boresight_dec"),
+            *("tracking_dec", "teldec", "dec_bore", "dec_center", "dec_cent", "coord_dec"),
+        ),
     ),
     "band": (("band",), ("filter", "filter_name", "em_filter_name"), ("physical_filter",)),
     "mjd": (
         ("mjd", "mjd_obs", "observationStartMJD", "expMJD", "image_mjd", "t_min"),
         ("expMidptMJD",),
     ),
-    "rotation": (("rotation", "rotSkyPos", "skyRotation", "sky_angle", "position_angle"),),
+    "rotation": (
+        ("rotation", "rotSkyPos", "skyRotation", "sky_angle", "boresight_rotation_angle", "position_angle"),
+    ),
     "detector": (("detector", "detector_id", "ccdnum", "ccd"), ("detector_name", "ccdname")),
+    "instrument": (("instrument", "instrument_name", "instrume"),),
 }
+# Normalised names of columns that compete with a recognised one, but whose convention is unknown.
+_DITHER_NAMES = {"ra": r".*dith.*ra", "dec": r".*dith.*dec", "rotation": r".*dith.*rot.*"}
+_ROTATION_NAMES = (
+    r"(.*dith.*|cam|field|sky|boresight)?rot.*|.*rotation.*|posang.*|crota\d|orientat.*|(inst|sky)?pa"
+)
 _REQUIRED_KEYS = ("id", "ra", "dec")
 _INDEX_NAMES = ("", "__index_level_0__")  # How pandas saves an unnamed index.
 
@@ -46,17 +65,49 @@ def read_known_columns(path: Path, config: ExposuresConfig) -> Table:
 
 
 def choose_column(table: Table, key: str, config: ExposuresConfig) -> Column | None:
+    """Return None if an optional key has no column, or `exposures.columns` sets it to ""."""
     if key in config.columns:
-        return get_named_column(table, config.columns[key], f"columns.{key}")
-    for names in _COLUMN_NAMES[key]:
+        is_used = config.columns[key] or key in _REQUIRED_KEYS
+        return get_named_column(table, config.columns[key], f"columns.{key}") if is_used else None
+    for names in COLUMN_NAMES[key]:
         if matches := table.find_columns(names):
+            if key in _DITHER_NAMES:
+                _refuse_unrecognized_columns(table, key, _DITHER_NAMES[key])
             return _get_only_match(table, matches, f"columns.{key}")
+    if key == "rotation":
+        _refuse_unrecognized_columns(table, key, _ROTATION_NAMES)
     if key not in _REQUIRED_KEYS:
         return None
     raise InputError(
         f"{table.path}: no {key} column was recognised; "
         f"set exposures.columns.{key} to one of {list(table.names)}"
     )
+
+
+def choose_columns(table: Table, keys: tuple[str, ...], config: ExposuresConfig) -> dict[str, Column]:
+    return {key: column for key in keys if (column := choose_column(table, key, config))}
+
+
+def choose_key_columns(table: Table, config: ExposuresConfig, mosaic: Camera | None) -> dict[str, Column]:
+    """Choose "id" and "detector". `mosaic` is the camera, if it has several detectors."""
+    if mosaic:
+        image_ids = table.find_columns(DETECTOR_ID_NAMES)
+        table = _prefer_columns(table, "id", config, lambda column: column not in image_ids)
+        table = _prefer_columns(table, "detector", config, partial(_has_detector_names, mosaic))
+    return choose_columns(table, ("id", "detector"), config)
+
+
+def choose_position_columns(
+    table: Table, config: ExposuresConfig, id_column: Column, *, is_per_detector: bool
+) -> dict[str, Column]:
+    """Choose "ra" and "dec". A table of detectors may have both their positions and the pointing."""
+
+    def is_preferred(column: Column) -> bool:
+        return varies_within_exposure(column, id_column) == is_per_detector
+
+    for key in ("ra", "dec"):
+        table = _prefer_columns(table, key, config, is_preferred)
+    return choose_columns(table, ("ra", "dec"), config)
 
 
 def get_named_column(table: Table, name: str, key: str) -> Column:
@@ -84,12 +135,46 @@ def read_kept_columns(table: Table, config: ExposuresConfig) -> list[Column]:
     return [get_named_column(table, name, "keep_columns") for name in names]
 
 
+def _prefer_columns(
+    table: Table, key: str, config: ExposuresConfig, is_preferred: Callable[[Column], bool]
+) -> Table:
+    """Return `table` without the other candidates for `key`, if it has a preferred one."""
+    candidates = table.find_columns([name for names in COLUMN_NAMES[key] for name in names])
+    if key in config.columns or len(candidates) < 2 or not any(map(is_preferred, candidates)):
+        return table
+    rejected = [column.name for column in candidates if not is_preferred(column)]
+    return replace(table, columns=[column for column in table.columns if column.name not in rejected])
+
+
+def _has_detector_names(camera: Camera, column: Column) -> bool:
+    try:
+        camera.find_detector(clean_value(column.values[0]))
+    except ValueError:
+        return False
+    return True
+
+
+def _refuse_unrecognized_columns(table: Table, key: str, pattern: str) -> None:
+    known_names = [normalize_name(name) for names in COLUMN_NAMES[key] for name in names]
+    for name in table.names:
+        if re.fullmatch(pattern, normalize_name(name)) and normalize_name(name) not in known_names:
+            advice = (
+                ' if it is the position angle of +y east of north, or to "" for 0'
+                if key == "rotation"
+                else ""
+            )
+            raise InputError(
+                f"{table.path}: {key} is ambiguous, because the column {name!r} may hold it; "
+                f"set exposures.columns.{key} to a column{advice}"
+            )
+
+
 def _list_known_names(config: ExposuresConfig) -> list[str]:
-    names = [name for groups in _COLUMN_NAMES.values() for group in groups for name in group]
+    names = [name for groups in COLUMN_NAMES.values() for group in groups for name in group]
     names += [
         *DETECTOR_SIZE_NAMES,
-        FIELD_OF_VIEW_NAME,
-        REGION_NAME,
+        *FOOTPRINT_NAMES,
+        ROTATION_FRAME_NAME,
         *config.columns.values(),
         *(config.keep_columns or ()),
     ]

@@ -37,13 +37,13 @@ def find_angle_unit(column: Column) -> str | None:
 
 
 def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[np.float64]:
-    """Return degrees. `key` is "ra", "dec" or "rotation"; only the last may have missing values."""
+    """Return degrees. `key` is "ra", "dec" or "rotation"."""
     if unit == "sexagesimal":  # Its declared unit may be a format, such as "h:m:s".
         scale = DEGREES_PER_UNIT.get(column.unit, 1)
     else:
         scale = table.get_unit_scale(column, "deg") or DEGREES_PER_UNIT[unit]
     parse_value = partial(_parse_angle, key, scale)
-    return np.array(table.parse_column(column, parse_value, 0.0 if key == "rotation" else None))
+    return np.array(table.parse_column(column, parse_value))
 
 
 def _parse_angle(key: str, degrees_per_unit: float, value: Any) -> float:

@@ -91,7 +91,9 @@ class ManifestAuditor:
         graph, jobs = self._plan.graph, self._expander.expand_image_block(block)
         exposure_ids, detectors = manifest.read_image_keys()
         check_column("exposure_id", exposure_ids, self._plan.exposures.ids[jobs.exposure_index])
-        check_column("detector", detectors, jobs.detector)
+        check_column(
+            "detector", detectors, self._plan.get_detector_numbers(jobs.exposure_index, jobs.detector)
+        )
         keys = jobs.exposure_index.astype(np.int64) * self._plan.camera.detector_count + jobs.detector
         first_key = sum(graph.job_counts[graph.shard_count : block])
         residue = self._result.image_key_residue + compute_key_residue(keys, first_key)

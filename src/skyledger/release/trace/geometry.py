@@ -6,7 +6,7 @@ import numpy as np
 
 from skyledger.plan.arrays import IntArray, sort_unique
 from skyledger.plan.candidates import CandidateFinder
-from skyledger.plan.footprints import compute_image_footprints
+from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.plan.raster import rasterize_quads
 
@@ -20,23 +20,22 @@ def iterate_patch_inputs(plan: Plan, patch: int) -> Iterator[tuple[int, int]]:
         indexes = np.arange(start, min(start + _CHUNK_EXPOSURES, plan.exposure_count))
         exposures = plan.exposures.select_rows(indexes)
         rows, detectors = CandidateFinder(exposures, plan.camera).find_images([(patch, order)])
-        if not len(rows):
-            continue
-        quads = compute_image_footprints(exposures, plan.camera, rows, detectors).quads
-        if face in quads:
-            images = sort_unique(rasterize_quads(quads[face], order, patch, order)[0])
-            yield from zip(indexes[rows[images]].tolist(), detectors[images].tolist(), strict=True)
+        indexes = indexes[rows]
+        for chunk, footprints in PlanExpander(plan).project_chunks(indexes, detectors):
+            if face in footprints.quads:
+                images = chunk.start + sort_unique(
+                    rasterize_quads(footprints.quads[face], order, patch, order)[0]
+                )
+                yield from zip(indexes[images].tolist(), detectors[images].tolist(), strict=True)
 
 
-def list_overlapped_patches(plan: Plan, exposure_index: int, detectors: IntArray) -> list[list[int]]:
-    """Return the ascending patches that read each of one exposure's `detectors`."""
-    indexes = np.full(len(detectors), exposure_index)
+def list_overlapped_patches(plan: Plan, indexes: IntArray, detectors: IntArray) -> list[list[int]]:
+    """Return the ascending patches that read each image of one exposure."""
     overlaps: set[tuple[int, int]] = set()
-    for face, quads in compute_image_footprints(
-        plan.exposures, plan.camera, indexes, detectors
-    ).quads.items():
-        images, cells = rasterize_quads(quads, plan.patch_order, window_cell=face, window_order=0)
-        overlaps.update(zip(images.tolist(), cells.tolist(), strict=True))
+    for chunk, footprints in PlanExpander(plan).project_chunks(indexes, detectors):
+        for face, quads in footprints.quads.items():
+            images, cells = rasterize_quads(quads, plan.patch_order, window_cell=face, window_order=0)
+            overlaps.update(zip((images + chunk.start).tolist(), cells.tolist(), strict=True))
     patches: list[list[int]] = [[] for _ in detectors]
     for image, patch in sorted(overlaps):
         patches[image].append(patch)

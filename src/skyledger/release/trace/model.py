@@ -9,7 +9,7 @@ from skyledger.protocol.trace import JobRecord, RowsState
 
 class TracedImage(msgspec.Struct, kw_only=True):
     exposure_id: int | str
-    detector: int
+    detector: int | str  # The survey's name for it.
     band: str
     exposure: dict[str, Any]  # Its row of the exposure table, which may locate the raw file.
     patches: list[int]  # Those of this trace that it overlaps.

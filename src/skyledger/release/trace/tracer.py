@@ -73,11 +73,11 @@ class Tracer:
         page_images, next_offset = _select_page(images, page)
         return (await self._build_trace(page_images, [patch], [], next_offset))[0]
 
-    async def trace_exposure(self, exposure_id: int | str, detector: int | None, page: Page) -> Trace:
+    async def trace_exposure(self, exposure_id: int | str, detector: int | str | None, page: Page) -> Trace:
         plan = self.expander.plan
-        index, detectors = lookup.find_exposure(plan, exposure_id), lookup.select_detectors(plan, detector)
-        overlaps = list_overlapped_patches(plan, index, detectors)
-        images = [_Image(index, *item) for item in zip(detectors.tolist(), overlaps, strict=True)]
+        indexes, detectors = lookup.find_images(plan, exposure_id, detector)
+        overlaps = list_overlapped_patches(plan, indexes, detectors)
+        images = list(map(_Image, indexes.tolist(), detectors.tolist(), overlaps))
         (page_images, next_offset), patches = _select_page(images, page), _list_patches(images)
         trace, counts = await self._build_trace(page_images, _list_patches(page_images), patches, next_offset)
         trace.impact = Impact(
@@ -101,8 +101,9 @@ class Tracer:
             next_offset=next_offset,
         )
         queries: list[_Query] = []
+        numbers = {label: number for number, label in self.expander.plan.camera.labels_by_number.items()}
         for block, batch in _group_by_block((image.block, image) for image in trace.images):
-            keys = [(image.exposure_id, image.detector) for image in batch]
+            keys = [(image.exposure_id, numbers[image.detector]) for image in batch]
             queries.append((RowSelection(block, images=keys), batch))
         for block, jobs in self._group_patch_jobs(patches):
             block_patches = self.expander.list_patches(block)
@@ -132,17 +133,18 @@ class Tracer:
         if not images:
             return []
         plan = self.expander.plan
-        blocks = self.expander.find_image_blocks(*np.array([image[:2] for image in images]).T)
+        keys = np.array([image[:2] for image in images]).T
+        blocks, labels = self.expander.find_image_blocks(*keys), lookup.get_detector_labels(plan, *keys)
         return [
             TracedImage(
                 exposure_id=plan.exposures.ids[index].item(),
-                detector=detector,
+                detector=label,
                 band=plan.exposures.band_names[plan.exposures.band_codes[index]],
                 exposure=self.expander.get_exposure_row(index, detector),
                 patches=patches,
                 block=block,
             )
-            for (index, detector, patches), block in zip(images, blocks.tolist(), strict=True)
+            for (index, detector, patches), block, label in zip(images, blocks.tolist(), labels, strict=True)
         ]
 
 

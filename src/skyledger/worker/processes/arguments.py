@@ -76,6 +76,7 @@ class ArgumentBuilder:
             {
                 "exposure_id": image.exposure_id,
                 "detector": image.detector,
+                "detector_name": image.detector_name,
                 "band": image.band,
                 "paths": {name: paths[index] for name, paths in self._input_paths.items()},
             }
