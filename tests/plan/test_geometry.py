@@ -33,6 +33,15 @@ def test_inputs_match_brute_force_for_other_detector_and_patch_sizes(position, s
     )
 
 
+@pytest.mark.parametrize("position", SPECIAL_POSITIONS)
+@pytest.mark.parametrize("size_deg", [(5, 0.001), (0.2, 5)])
+def test_inputs_match_brute_force_for_long_detectors(position, size_deg):
+    camera = build_single_detector_camera("strip", *size_deg)
+    assert_inputs_match_brute_force(
+        build_plan_around(SPECIAL_POSITIONS[position], 4, camera=camera, patch_order=7)
+    )
+
+
 def test_polynomial_sine_and_cosine_match_libm():
     turns = np.linspace(-2, 2, 10_001)
     expected = np.sin(2 * np.pi * turns), np.cos(2 * np.pi * turns)

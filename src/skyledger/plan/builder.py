@@ -7,6 +7,7 @@ import numpy as np
 
 from skyledger.config.campaign import CampaignConfig, SkyConfig
 from skyledger.config.pipeline import resolve_pipeline
+from skyledger.plan import limits
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.camera import Camera
 from skyledger.plan.candidates import compute_cell_vectors
@@ -14,7 +15,7 @@ from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import list_extent_cells
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
-from skyledger.plan.scan import ScanResult, scan_images
+from skyledger.plan.scan import ScanResult, estimate_patches_per_image, scan_images
 from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
 from skyledger.plan.survey import load_survey
 from skyledger.plan.tables.exposure_table import Survey
@@ -31,10 +32,17 @@ def plan_survey(survey: Survey, config: CampaignConfig) -> Plan:
 
 
 def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec) -> Plan:
+    patches_per_image = estimate_patches_per_image(camera, sky.patch_order)
+    limits.IMAGE_JOBS.check_count(len(exposures) * camera.detector_count)
+    limits.EXPOSURE_OVERLAPS.check_count(patches_per_image * camera.detector_count)
     extent_order = choose_max_shard_order(sky, camera)
     scan = scan_images(exposures, camera, sky.patch_order, extent_order)
     cells = sort_unique(scan.patches >> (2 * (sky.patch_order - extent_order)))
-    shards = choose_shards(sky, camera, cells, _estimate_job_counts(scan, cells, extent_order))
+    job_counts = _estimate_job_counts(scan, cells, extent_order)
+    shards = choose_shards(sky, camera, cells, job_counts)
+    limits.SHARDS.check_count(len(shards))
+    first_cells = np.searchsorted(cells, shards.compute_cell_ranges(extent_order)[0])
+    limits.SHARD_INPUTS.check_count(np.add.reduceat(job_counts, first_cells).max() * patches_per_image)
     graph = _build_graph(scan, shards, exposures, sky.patch_order, extent_order)
     return Plan(graph, pipeline, sky.patch_order, camera, exposures, shards, scan.patches)
 

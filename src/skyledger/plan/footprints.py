@@ -5,17 +5,18 @@ boxes, one for each face that it may touch. Many images share an extent, so read
 """
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
 
 import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
+from skyledger.plan import limits
 from skyledger.plan.arrays import FloatArray, IntArray, expand_ranges, factorize_values
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.healpix import encode_cells
-from skyledger.plan.projection import Quads, find_candidate_faces, project_images
+from skyledger.plan.projection import QuadLimitError, Quads, find_candidate_faces, project_images
 from skyledger.plan.sphere import compute_dot_products
 
 Extent = tuple[int, ...]
@@ -41,7 +42,9 @@ class Footprints:
             vectors = (
                 corner_vectors if len(image) == self.image_count else corner_vectors.take(image, axis=-1)
             )
-            self.quads[face] = project_images(image, vectors, camera.max_edge_length, face)
+            self.quads[face] = project_images(
+                image, vectors, camera.max_edge_length, face, camera.max_aspect_ratio
+            )
 
     def group_by_extent(self, order: int) -> tuple[list[Extent], IntArray]:
         """Return the distinct extents in cells of `order`, and each image's index into them."""
@@ -91,6 +94,24 @@ def compute_image_footprints(
     return Footprints(camera, vectors, axes[2], exposure)
 
 
+def project_in_chunks(
+    item_count: int, max_chunk_size: int, project_chunk: Callable[[slice], Footprints]
+) -> Iterator[tuple[slice, Footprints]]:
+    """Yield consecutive chunks. They shrink where images need many quadrilaterals, such as on a pole."""
+    start, chunk_size = 0, max_chunk_size
+    while start < item_count:
+        chunk = slice(start, min(start + chunk_size, item_count))
+        try:
+            footprints = project_chunk(chunk)
+        except QuadLimitError:
+            if chunk.stop - start == 1:
+                raise
+            chunk_size = (chunk.stop - start + 3) // 4
+            continue
+        yield chunk, footprints
+        start, chunk_size = chunk.stop, min(chunk_size + chunk_size // 8 + 1, max_chunk_size)
+
+
 def compute_center_cells(face: int, sums: IntArray) -> IntArray:
     """Return each box's central cell, given the sums of its first and last (x, y) at MAX_PATCH_ORDER."""
     x_bits, y_bits = _COLUMN_BITS.take(sums >> 1, mode="clip")
@@ -104,6 +125,7 @@ def list_extent_cells(extents: Sequence[Extent], order: int) -> tuple[IntArray, 
     face, first_x, first_y, last_x, last_y = (
         (boxes >> (field * _COORDINATE_BITS)) & _MAX_COORDINATE for field in reversed(range(5))
     )
+    limits.EXTENT_CELLS.check_count(((last_x - first_x + 1) * (last_y - first_y + 1)).sum())
     box, y = expand_ranges(first_y, last_y - first_y + 1)
     row, x = expand_ranges(first_x[box], (last_x - first_x + 1)[box])
     return extent_index[box][row], encode_cells(face[box][row], x, y[row], order)

@@ -20,6 +20,7 @@ CUTS_PER_SITE = 6
 IMBALANCE_PENALTY = 2.0
 BALANCING_PASSES = 6
 LOAD_TOLERANCE = 0.02
+MAX_CLIQUE_SIZE = 16
 
 Indexes = NDArray[np.intp]
 
@@ -96,7 +97,9 @@ class _Bisector:
         for readers, job_count in zip(graph.readers, graph.job_counts, strict=True):
             for reader in readers:
                 self._costs[reader] += job_count / len(readers)
-            for pair in itertools.combinations(readers, 2):
+            # Any cut through the readers also crosses a chain of them, whose size is not quadratic.
+            is_small = len(readers) <= MAX_CLIQUE_SIZE
+            for pair in itertools.combinations(readers, 2) if is_small else itertools.pairwise(readers):
                 borders[pair] += job_count
         self._border_shards = np.array(list(borders), dtype=np.intp).reshape(-1, 2).T
         self._border_jobs = np.array(list(borders.values()), dtype=np.float64)

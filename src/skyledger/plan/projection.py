@@ -21,6 +21,7 @@ from skyledger.plan.sphere import (
     evaluate_polynomial,
     normalize_vectors,
 )
+from skyledger.system.errors import InputError
 
 # A cell that a padded quadrilateral touches is within twice the padding of the image in face coordinates,
 # and one unit there is at most 2.2 radians on the sky. A near miss is therefore within 53 arcseconds.
@@ -29,6 +30,9 @@ _ROUNDING_ERROR = 0.6 * ARCSECOND  # Covers float32 rounding and the arctangent 
 # Bounds on the gradient of a face coordinate, per radian.
 _MAX_EQUATORIAL_GRADIENT = 1.1
 MAX_POLAR_GRADIENT = 2.1
+MAX_QUAD_COUNT = (
+    1_000_000  # For several images in one face. A quadrilateral takes about 300 bytes at the peak.
+)
 
 # A least-squares fit of 4 / pi * atan(t) / t in powers of t * t, for t in [-1, 1].
 _ARCTANGENT_COEFFICIENTS = (
@@ -48,6 +52,10 @@ _FACE_MERIDIANS = np.concatenate(
 )
 # The face coordinates of the point where that meridian crosses the equator.
 _FACE_OFFSETS = np.repeat(np.array([0, 0.5, 1], np.float32), 4)
+
+
+class QuadLimitError(InputError):
+    """The images must be projected in smaller chunks."""
 
 
 class Quads(NamedTuple):
@@ -77,11 +85,18 @@ def find_candidate_faces(centers: FloatArray, radius: float) -> BoolArray:
     return np.asarray(is_near_square & (np.abs(y) - x <= 1.5 * radius + MAX_PADDING))
 
 
-def project_images(image: IntArray, corner_vectors: FloatArray, max_edge_length: float, face: int) -> Quads:
+def project_images(
+    image: IntArray,
+    corner_vectors: FloatArray,
+    max_edge_length: float,
+    face: int,
+    max_aspect_ratio: float = math.inf,
+) -> Quads:
     """Cover the parts of the images that lie in `face`. `corner_vectors` has the shape (3, 4, image)."""
     vectors = _rotate_to_face(corner_vectors, face)
     edge_length: FloatArray = np.array([max_edge_length], np.float32)
     levels = []
+    quad_count, max_quad_count = 0, MAX_QUAD_COUNT if len(image) > 1 else math.inf
     while True:
         quads = _project_quads(image, vectors, edge_length, face)
         is_near = _overlaps_lune(vectors) & ((quads.upper >= 0) & (quads.lower < 1)).all(axis=0)
@@ -90,8 +105,12 @@ def project_images(image: IntArray, corner_vectors: FloatArray, max_edge_length:
         inaccurate = np.flatnonzero(is_near & ~is_accurate)
         if not len(inaccurate):
             break
-        image = np.tile(image[inaccurate], 4)
-        vectors = _subdivide_quads(vectors.take(inaccurate, axis=-1))
+        quad_count += 4 * len(inaccurate)
+        if quad_count > max_quad_count:
+            raise QuadLimitError(
+                "the camera has too many long detectors; shorten or remove some in camera.path"
+            )
+        image, vectors = _split_quads(image[inaccurate], vectors.take(inaccurate, axis=-1), max_aspect_ratio)
         edge_length = compute_lengths(compute_edges(vectors)).max(axis=0)
     if len(levels) == 1:
         return levels[0]
@@ -169,6 +188,26 @@ def _overlaps_lune(vectors: FloatArray) -> BoolArray:
     """False for quadrilaterals that lie entirely beyond one of the face's two bounding meridians."""
     x, y, _ = vectors
     return np.asarray(np.minimum((x + y).max(axis=0), (x - y).max(axis=0)) >= -_ROUNDING_ERROR)
+
+
+def _split_quads(
+    image: IntArray, vectors: FloatArray, max_aspect_ratio: float
+) -> tuple[IntArray, FloatArray]:
+    """Halve the long side of elongated quadrilaterals, and quarter the others."""
+    lengths = compute_lengths(compute_edges(vectors))
+    width, height = np.maximum(lengths[:2], lengths[2:])
+    is_wide, is_tall = width / max_aspect_ratio > height, height / max_aspect_ratio > width
+    is_compact = ~(is_wide | is_tall)
+    strips = np.concatenate([vectors[..., is_wide], np.roll(vectors[..., is_tall], 1, axis=1)], axis=-1)
+    midpoints = normalize_vectors(strips[:, ::2] + strips[:, 1::2])  # Of the long edges.
+    points = np.concatenate([strips, midpoints], axis=1)
+    parts = [
+        _subdivide_quads(vectors.compress(is_compact, axis=-1)),
+        points[:, [0, 4, 5, 3]],
+        points[:, [4, 1, 2, 5]],
+    ]
+    images = [image[is_compact]] * 4 + [image[is_wide], image[is_tall]] * 2
+    return np.concatenate(images), np.concatenate(parts, axis=-1)
 
 
 def _subdivide_quads(vectors: FloatArray) -> FloatArray:

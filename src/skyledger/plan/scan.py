@@ -9,11 +9,18 @@ from typing import NamedTuple
 import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
+from skyledger.plan import limits
 from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique, split_chunks
 from skyledger.plan.camera import Camera
 from skyledger.plan.executor import create_executor
 from skyledger.plan.exposures import Exposures
-from skyledger.plan.footprints import Extent, compute_exposure_footprints, list_extent_cells
+from skyledger.plan.footprints import (
+    Extent,
+    Footprints,
+    compute_exposure_footprints,
+    list_extent_cells,
+    project_in_chunks,
+)
 from skyledger.plan.healpix import compute_cell_side, compute_cells
 from skyledger.plan.raster import rasterize_quads
 from skyledger.plan.sphere import convert_to_degrees
@@ -25,6 +32,7 @@ _MIN_PARALLEL_IMAGES = 3_000_000  # Below this, starting processes takes longer 
 _MIN_IMAGES_PER_PROCESS = 700_000
 _TASKS_PER_PROCESS = 4
 _SAMPLES_PER_CELL = 2
+_MIN_MERGED_PATCHES = 20_000_000  # Amortises the sorting in a plan that is close to the limit.
 
 
 class ScanResult(NamedTuple):
@@ -52,7 +60,12 @@ def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_o
             task_size = max(len(indexes) // (process_count * _TASKS_PER_PROCESS), scanner.chunk_size // 4) + 1
             tasks = map(exposures.select_rows, split_chunks(indexes, task_size))
             result = _merge_results([result, _merge_results(executor.map(scanner.scan_exposures, tasks))])
-    return result
+    return result._replace(patches=result.patches.astype(np.int64))
+
+
+def estimate_patches_per_image(camera: Camera, patch_order: int) -> float:
+    """Return the number of patches under a square that encloses the largest detector at any rotation."""
+    return (2 * camera.detector_radius / compute_cell_side(patch_order) + 1) ** 2
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,21 +78,25 @@ class _Scanner:
     @property
     def chunk_size(self) -> int:
         """The number of exposures that are projected at once."""
-        patches_per_image = (2 * self.camera.detector_radius / compute_cell_side(self.patch_order) + 1) ** 2
+        patches_per_image = estimate_patches_per_image(self.camera, self.patch_order)
         image_count = min(_CHUNK_IMAGES, int(_MAX_CHUNK_OVERLAPS / patches_per_image))
         return max(image_count // self.camera.detector_count, 1)
 
     def scan_exposures(self, exposures: Exposures) -> ScanResult:
         raise_malloc_thresholds()
-        chunks = split_chunks(np.arange(len(exposures)), self.chunk_size)
-        return _merge_results(self._scan_chunk(exposures, indexes) for indexes in chunks)
+        indexes = np.arange(len(exposures))
+        chunks = project_in_chunks(
+            len(indexes),
+            self.chunk_size,
+            lambda chunk: compute_exposure_footprints(exposures, self.camera, indexes[chunk]),
+        )
+        return _merge_results(self._scan_chunk(exposures, *chunk) for chunk in chunks)
 
-    def _scan_chunk(self, exposures: Exposures, indexes: IntArray) -> ScanResult:
-        footprints = compute_exposure_footprints(exposures, self.camera, indexes)
+    def _scan_chunk(self, exposures: Exposures, chunk: slice, footprints: Footprints) -> ScanResult:
         extents, labels = footprints.group_by_extent(self.extent_order)
         key_indexes = labels
         if exposures.site_codes is not None:
-            site_codes = exposures.site_codes[indexes].repeat(self.camera.detector_count)
+            site_codes = exposures.site_codes[chunk].repeat(self.camera.detector_count)
             key_indexes = labels * exposures.site_code_count + site_codes
         keys = itertools.product(extents, range(exposures.site_code_count))
         counts = np.bincount(key_indexes).tolist()
@@ -87,7 +104,7 @@ class _Scanner:
 
         extent_index, cells = list_extent_cells(extents, self.extent_order)
         is_incomplete = self.complete_cells.searchsorted(cells) == self.complete_cells.searchsorted(cells + 1)
-        patches: list[IntArray] = [np.empty(0, np.int64)]
+        patches: list[IntArray] = [np.empty(0, np.int32)]
         if is_incomplete.any():
             can_add_patch = (np.bincount(extent_index, is_incomplete) > 0).take(labels)
             for face, quads in footprints.quads.items():
@@ -95,7 +112,7 @@ class _Scanner:
                 _, face_patches = rasterize_quads(
                     selected, self.patch_order, window_cell=face, window_order=0
                 )
-                patches.append(face_patches)
+                patches.append(face_patches.astype(np.int32))  # Halves the memory and time of sorting.
         return ScanResult(image_counts, sort_unique(np.concatenate(patches)))
 
 
@@ -111,11 +128,22 @@ def _split_sample(exposures: Exposures, camera: Camera) -> tuple[IntArray, IntAr
 
 def _merge_results(results: Iterable[ScanResult]) -> ScanResult:
     image_counts: Counter[tuple[Extent, int]] = Counter()
-    patches: list[IntArray] = [np.empty(0, np.int64)]
+    patches: list[IntArray] = [np.empty(0, np.int32)]
+    pending_count = 0
     for result in results:
         image_counts.update(result.image_counts)
+        limits.EXTENTS.check_count(len(image_counts))
         patches.append(result.patches)
-    return ScanResult(image_counts, sort_unique(np.concatenate(patches)))
+        pending_count += len(result.patches)
+        if pending_count > max(limits.PATCH_JOBS.maximum - len(patches[0]), _MIN_MERGED_PATCHES):
+            patches, pending_count = [_merge_patches(patches)], 0
+    return ScanResult(image_counts, _merge_patches(patches))
+
+
+def _merge_patches(patches: list[IntArray]) -> IntArray:
+    merged = sort_unique(np.concatenate(patches))
+    limits.PATCH_JOBS.check_count(len(merged))
+    return merged
 
 
 def _choose_process_count(image_count: int) -> int:
