@@ -17,8 +17,8 @@ from skyledger.config.pipeline import PipelineConfig, StageConfig, resolve_pipel
 from skyledger.config.scenario import Scenario
 from skyledger.plan.plan import Plan
 from skyledger.protocol.operator import Status
+from skyledger.system.concurrency import open_background_tasks
 from skyledger.testbed.cluster import Testbed, open_testbed
-from skyledger.testbed.tasks import open_background_tasks
 
 POLL_INTERVAL_S = 0.05
 STATUS_TIMEOUT_S = 120.0

@@ -23,8 +23,8 @@ from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
+from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
-from skyledger.testbed.tasks import open_background_tasks
 from tests.history.checker.release import hash_tree
 from tests.history.command import CommandRunner
 from tests.history.operations import RacingOperator

@@ -9,7 +9,10 @@ from typing import Any
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Identity
+from skyledger.node.discovery import follow_running_cluster
+from skyledger.node.formation import Formation
 from skyledger.node.registry import LEDGER_GROUP, RegistryNode, initialize_registry, run_registry
+from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.node.store import run_store
 from skyledger.system.errors import find_first_error
 from skyledger.worker.service import run_worker
@@ -18,6 +21,8 @@ from tests.simulation.invariants.files import get_site
 from tests.simulation.invariants.monitor import Monitor
 from tests.simulation.loop import SimulatedProcess
 from tests.simulation.network import SimulatedFabric, SimulatedNetwork
+
+CLUSTER_ID = "simulated"
 
 
 class Host:
@@ -35,6 +40,8 @@ class Host:
         self.is_replaced_machine = False  # The machine that a replacement has shut out is at the address.
         self._fabric = fabric
         self._random = random
+        if name in fabric.cluster.nodes:
+            write_stamp(disk, build_stamp(fabric.cluster, name, CLUSTER_ID))
 
     def start(self) -> None:
         if self.process is None and not self.is_destroyed:
@@ -42,7 +49,7 @@ class Host:
             if self.disk_hang_count:
                 process.block_threads()
             network = self._fabric.connect(self.name, Identity(self.site, self.role), process)
-            task = process.create_task(self._run_node(network, Random(self._random.getrandbits(64))))
+            task = process.create_task(self._run_process(network, Random(self._random.getrandbits(64))))
             task.add_done_callback(lambda _: self._report_exit(process, task), context=contextvars.Context())
 
     def kill(self, *, reboot: bool = False) -> None:
@@ -77,6 +84,14 @@ class Host:
     def destroy(self) -> None:
         self.wipe_disk()
         self.is_destroyed = True
+
+    async def _run_process(self, network: SimulatedNetwork, random: Random) -> None:
+        cluster = self._fabric.cluster
+        if self.role == Role.WORKER:
+            await follow_running_cluster(cluster, network, random, lambda: self._run_node(network, random))
+        else:
+            async with Formation(self.name, cluster, network, self.disk, {}, random).join_cluster():
+                await self._run_node(network, random)
 
     def _run_node(self, network: SimulatedNetwork, random: Random) -> Coroutine[Any, Any, None]:
         raise NotImplementedError

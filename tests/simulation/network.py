@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig
+from skyledger.net.admission import Admission, Hello
 from skyledger.net.rpc import CONTROL_LANE, MAX_MESSAGE_BYTES, ErrorCode, Identity, Method, RpcError
 from skyledger.system.clock import get_time
 from tests.simulation.connection import REPLY, REQUEST, Connection
@@ -56,6 +57,7 @@ class SimulatedNetwork:
     def __init__(self, fabric: "SimulatedFabric", name: str, identity: Identity) -> None:
         self.name = name
         self.identity = identity
+        self.admission = Admission(identity.site, identity.role)
         self.process: SimulatedProcess | None = None
         self._fabric = fabric
         self._handlers: dict[str, tuple[Method, Callable]] = {}
@@ -110,12 +112,12 @@ class SimulatedNetwork:
     def _send_request(
         self, connection: Connection, method: Method, request: object, future: asyncio.Future | None
     ) -> None:
-        payload = _encode_message(method, request)
+        hello, payload = self.admission.hello, _encode_message(method, request)
 
         def deliver_request() -> None:
             if server := connection.server:
                 context = server.process.context.copy() if server.process else contextvars.Context()
-                call = (server._dispatch_request, connection, method.name, payload, future)
+                call = (server._dispatch_request, connection, hello, method.name, payload, future)
                 if server.is_paused:
                     asyncio.get_running_loop().call_soon(*call, context=context)
                 else:
@@ -127,16 +129,21 @@ class SimulatedNetwork:
             connection.send_frame(REQUEST, HEADER_BYTES, lambda: connection.close("request lost"))
 
     def _dispatch_request(
-        self, connection: Connection, method_name: str, payload: bytes, future: asyncio.Future | None
+        self,
+        connection: Connection,
+        hello: Hello,
+        method_name: str,
+        payload: bytes,
+        future: asyncio.Future | None,
     ) -> None:
         if self.is_dead:
             return
         caller = connection.client.identity
         try:
-            method, handler = self._find_handler(method_name, caller)
+            method, handler = self._find_handler(method_name, caller, hello)
         except RpcError as error:
             if future is not None:
-                self._send_reply(connection, future, error)
+                self._send_reply(connection, future, error, None)
             return
         request = _get_decoder(method.request_type).decode(payload)
         kind = "message" if future is None else "request"
@@ -147,12 +154,14 @@ class SimulatedNetwork:
         else:
             asyncio.create_task(self._run_handler(connection, handler, event, future))  # noqa: RUF006
 
-    def _find_handler(self, method_name: str, caller: Identity) -> tuple[Method, Callable]:
+    def _find_handler(self, method_name: str, caller: Identity, hello: Hello) -> tuple[Method, Callable]:
         if method_name not in self._handlers:
             raise RpcError(ErrorCode.UNAVAILABLE, f"{self.name} has no handler for {method_name}")
         method, handler = self._handlers[method_name]
         if not method.is_allowed(caller, self.identity.site):
             raise RpcError(ErrorCode.FORBIDDEN, f"{caller.role} of {caller.site} may not call {method_name}")
+        if mismatch := self.admission.check_request(method, caller.site, hello):
+            raise RpcError(ErrorCode.UNREACHABLE, f"{self.name} refuses {method_name}: {mismatch}")
         return method, handler
 
     async def _run_handler(
@@ -172,13 +181,21 @@ class SimulatedNetwork:
         if not self.is_dead:
             self._fabric.notify_observers(event)
         if not self.is_dead:  # An observer may have killed the process.
-            self._send_reply(connection, future, outcome)
+            self._send_reply(connection, future, outcome, event.method)
 
-    def _send_reply(self, connection: Connection, future: asyncio.Future, outcome: bytes | RpcError) -> None:
+    def _send_reply(
+        self, connection: Connection, future: asyncio.Future, outcome: bytes | RpcError, method: Method | None
+    ) -> None:
+        hello, admission = self.admission.hello, connection.client.admission
+
         def deliver_reply() -> None:
             if self._fabric.draw_loss():
                 connection.close("reply lost")
             elif not future.done():
+                if isinstance(outcome, RpcError):
+                    admission.record_error(self.identity.site, hello)
+                else:
+                    admission.record_reply(method, self.identity.site, self.identity.role, hello)
                 future.set_result(outcome)
 
         size = HEADER_BYTES + (len(outcome) if isinstance(outcome, bytes) else 0)

@@ -98,6 +98,8 @@ def _print_status(status: SupervisorStatus, was_running: bool) -> None:
     print(f"{'already up' if was_running else 'started'}; the supervisor has pid {status.pid}")
     width = max(len(process.name) for process in status.processes)
     for process in status.processes:
-        state = f"pid {process.pid}" if process.pid else "restarting"
+        state = f"pid {process.pid}" if process.pid else "refused" if process.is_refused else "restarting"
         exits = f"  (exited {process.exit_count} time(s))" if process.exit_count else ""
         print(f"  {process.name:{width}}  {state:11}  {process.log_path}{exits}")
+    if any(process.is_refused for process in status.processes):
+        print("A refused node's log ends with the remedy. After it, run `cluster down` and `cluster up`.")

@@ -9,6 +9,7 @@ import signal
 import sys
 import tempfile
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Annotated
@@ -28,9 +29,14 @@ from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
 from skyledger.node.diagnostics import Diagnostics
+from skyledger.node.directory import lock_data_directory
+from skyledger.node.discovery import follow_running_cluster
+from skyledger.node.formation import SEED_DIRECTORY, Formation, read_seed
 from skyledger.node.reloading import watch_cluster_file
+from skyledger.node.stamp import check_directory
+from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.disk import LocalDisk
-from skyledger.system.errors import InputError, SkyledgerError, find_first_error
+from skyledger.system.errors import InputError
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_process
 
@@ -54,25 +60,25 @@ def serve_registry(
 ) -> None:
     """Run a member of a site's registry and of the ledger."""
     tune_process()
-    from skyledger.node.formation import SEED_DIRECTORY, Formation, read_seed
     from skyledger.node.registry import run_registry
 
     cluster = load_cluster(cluster_path)
     node = _find_node(cluster, name, Role.REGISTRY)
-    disk = _open_disk(cluster_path, name, data_directory)
+    disk = _open_disk(cluster, cluster_path, name, data_directory)
     runtime_directory = runtime_directory or _create_runtime_directory(node)
     runtime_disk = LocalDisk(create_directory("--runtime-directory", runtime_directory))
     seed = read_seed(cluster_path.parent / SEED_DIRECTORY / name)
 
     async def run_node(network: Network) -> None:
-        formation = Formation(name, cluster, network, disk, seed)
+        formation = Formation(name, cluster, network, disk, seed, Random())
         Diagnostics(
             name, cluster, cluster_path.parent, network, disk, lambda: formation.wait_reason
         ).register_handlers()
-        await formation.prepare_disk()
-        await run_registry(name, cluster, network, disk, runtime_disk, Random())
+        async with formation.join_cluster():
+            await run_registry(name, cluster, network, disk, runtime_disk, Random())
 
-    _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
+    with lock_data_directory(disk.root):
+        _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
 
 
 def serve_store(
@@ -87,14 +93,19 @@ def serve_store(
 
     cluster = load_cluster(cluster_path)
     node = _find_node(cluster, name, Role.STORE)
-    disk = _open_disk(cluster_path, name, data_directory)
+    disk = _open_disk(cluster, cluster_path, name, data_directory)
 
     async def run_node(network: Network) -> None:
-        diagnostics = Diagnostics(name, cluster, cluster_path.parent, network, disk)
+        formation = Formation(name, cluster, network, disk, {}, Random())
+        diagnostics = Diagnostics(
+            name, cluster, cluster_path.parent, network, disk, lambda: formation.wait_reason
+        )
         diagnostics.register_handlers()
-        await run_store(name, cluster, network, disk, Random(), diagnostics.set_disk_failure)
+        async with formation.join_cluster():
+            await run_store(name, cluster, network, disk, Random(), diagnostics.set_disk_failure)
 
-    _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
+    with lock_data_directory(disk.root):
+        _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
 
 
 def serve_worker(
@@ -138,7 +149,8 @@ def serve_worker(
     async def run_node(network: Network) -> None:
         drain = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain.set)
-        await run_worker(
+        work = partial(
+            run_worker,
             worker_name,
             cluster,
             network,
@@ -148,6 +160,7 @@ def serve_worker(
             pipeline_path=pipeline_path,
             home_store=home_store,
         )
+        await follow_running_cluster(cluster, network, Random(), work)
 
     _serve_node(cluster, cluster_path, Identity(site, Role.WORKER), worker_name, as_json, run_node)
 
@@ -159,10 +172,13 @@ def _find_node(cluster: ClusterConfig, name: str, role: Role) -> Node:
     return cluster.nodes[name]
 
 
-def _open_disk(cluster_path: Path, name: str, data_directory: Path | None) -> LocalDisk:
-    return LocalDisk(
-        create_directory("--data-directory", data_directory or cluster_path.parent / "data" / name)
-    )
+def _open_disk(
+    cluster: ClusterConfig, cluster_path: Path, name: str, data_directory: Path | None
+) -> LocalDisk:
+    directory = create_directory("--data-directory", data_directory or cluster_path.parent / "data" / name)
+    disk = LocalDisk(directory)
+    check_directory(disk, cluster, name)  # Before the lock, which adds a file.
+    return disk
 
 
 def _create_runtime_directory(node: Node) -> Path:
@@ -191,14 +207,9 @@ def _serve_node(
             if as_json:
                 print_json({"name": name, "site": identity.site, "role": identity.role, "pid": os.getpid()})
             logging.getLogger(__name__).info("%s started", name)
-            watcher = asyncio.create_task(watch_cluster_file(cluster, cluster_path))
-            try:
+            async with open_background_tasks() as start_task:
+                start_task(watch_cluster_file(cluster, cluster_path))
                 await run_node(network)
-            except* SkyledgerError as errors:
-                error = find_first_error(errors)
-                raise error from error.__cause__
-            finally:
-                watcher.cancel()
 
     configure_logging(name, identity.site)
     with contextlib.suppress(KeyboardInterrupt):

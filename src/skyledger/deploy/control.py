@@ -36,6 +36,7 @@ class ProcessStatus(msgspec.Struct, frozen=True):
     exit_count: int
     log_path: str
     arguments: list[str]
+    is_refused: bool = False  # It exited with `NodeRefusedError`, and is not restarted.
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):

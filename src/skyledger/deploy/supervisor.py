@@ -24,6 +24,7 @@ from skyledger.deploy.control import (
 from skyledger.deploy.processes import SKYLEDGER_COMMAND, Process, open_process_group
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
+from skyledger.system.errors import NodeRefusedError
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +79,11 @@ class Supervisor:
             except OSError as error:
                 failure = f"cannot start: {error}"
             self._exit_counts[process.name] += 1
+            if process.poll_exit_code() == NodeRefusedError.exit_code:
+                logger.error(
+                    "%s can never start, and is not restarted; see %s", process.name, process.log_path
+                )
+                return
             if get_time() - started_at >= STABLE_UPTIME_S:
                 backoff.reset_delay()
             delay_s = backoff.record_failure()
@@ -117,6 +123,7 @@ class Supervisor:
                 self._exit_counts[each.name],
                 str(each.log_path),
                 command.format_arguments(),
+                is_refused=each.poll_exit_code() == NodeRefusedError.exit_code,
             )
             for command, each in self._processes.items()
         ]

@@ -73,6 +73,10 @@ def find_certificate_problem(data: bytes) -> str | None:
     return f"the certificate is valid only from {start:%F} to {end:%F}"
 
 
+def read_fingerprint(path: Path) -> bytes:
+    return _load_certificate(path).fingerprint(hashes.SHA256())
+
+
 def _create_site_certificates(directory: Path, site: str) -> list[Path]:
     paths = {stem: get_certificate_path(directory, site, stem) for stem in (AUTHORITY, *Role)}
     missing_paths = {stem: path for stem, path in paths.items() if not path.exists()}

@@ -5,6 +5,7 @@ import random
 from collections import defaultdict
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
+from skyledger.net.admission import Admission
 from skyledger.net.liveness import PathHealth
 from skyledger.net.outbound import OutboundConnection
 from skyledger.net.rpc import ErrorCode, RpcError
@@ -17,7 +18,10 @@ MAX_RELAY_ATTEMPTS = 5  # For one dial. The next dial continues with the remaini
 
 
 class Dialer:
-    def __init__(self, cluster: ClusterConfig, credentials: Credentials, connector: Connector) -> None:
+    def __init__(
+        self, cluster: ClusterConfig, credentials: Credentials, admission: Admission, connector: Connector
+    ) -> None:
+        self._admission = admission
         self._cluster = cluster
         self._credentials = credentials
         self._connector = connector
@@ -44,7 +48,9 @@ class Dialer:
     async def _start_session(
         self, transport: asyncio.Transport, target: Node, via_site: str | None
     ) -> OutboundConnection:
-        connection = OutboundConnection(self._credentials, target, self.get_health(target, via_site))
+        connection = OutboundConnection(
+            self._credentials, self._admission, target, self.get_health(target, via_site)
+        )
         await connection.perform_handshake(transport)
         return connection
 

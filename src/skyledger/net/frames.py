@@ -7,7 +7,7 @@ from typing import NamedTuple
 from skyledger.net.rpc import MAX_MESSAGE_BYTES
 
 MAGIC = b"SL"
-VERSION = 1
+VERSION = 2
 HEADER = struct.Struct("!2sBBQBI")  # Magic, version, kind, call id, name size, body size.
 
 
@@ -19,6 +19,7 @@ class FrameKind(enum.IntEnum):
     PING = 5
     PONG = 6
     TUNNEL = 7  # Asks the server to relay this connection to the named node.
+    HELLO = 8  # The sender's `Hello`, which holds for its later frames.
 
 
 _KINDS = {kind.value: kind for kind in FrameKind}

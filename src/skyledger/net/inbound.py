@@ -7,6 +7,7 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from skyledger.net import liveness
+from skyledger.net.admission import Admission, Hello
 from skyledger.net.codec import encode_error
 from skyledger.net.dispatch import Dispatcher
 from skyledger.net.frames import Frame, FrameError, FrameKind
@@ -31,6 +32,7 @@ class ServerState:
     """What all inbound connections of a node share."""
 
     credentials: Credentials
+    admission: Admission
     dispatcher: Dispatcher
     relay: Relay
     tasks: TaskSet
@@ -50,9 +52,9 @@ class InboundConnection(FrameStream):
     _handshake_timer: asyncio.TimerHandle
 
     def __init__(self, server: ServerState) -> None:
-        super().__init__(server.credentials)
+        super().__init__(server.credentials, server.admission)
         self._server = server
-        self._waiting_requests: deque[Frame] = deque()
+        self._waiting_requests: deque[tuple[Hello, Frame]] = deque()
         self._running_count = 0
         self._running_bytes = 0
         self._pause_timer: asyncio.TimerHandle | None = None  # Set while reading is paused.
@@ -73,9 +75,11 @@ class InboundConnection(FrameStream):
             return
         for frame in frames:
             if frame.kind is FrameKind.REQUEST:
-                self._waiting_requests.append(frame)
+                self._waiting_requests.append((self.peer_hello, frame))
             elif frame.kind is FrameKind.MESSAGE:
-                self._server.dispatcher.deliver_message(self.peer, frame)
+                self._server.dispatcher.deliver_message(self.peer, self.peer_hello, frame)
+            elif frame.kind is FrameKind.HELLO:
+                self._receive_hello(frame.body)
             elif frame.kind is FrameKind.PING:
                 self._send_pong()
             elif frame.kind is FrameKind.TUNNEL and not self.has_received_frame:
@@ -118,10 +122,10 @@ class InboundConnection(FrameStream):
             and self._running_bytes < MAX_RUNNING_REQUEST_BYTES
             and self.queued_bytes < MAX_QUEUED_REPLY_BYTES
         ):
-            frame = self._waiting_requests.popleft()
+            hello, frame = self._waiting_requests.popleft()
             self._running_count += 1
             self._running_bytes += len(frame.body)
-            self._server.tasks.start_task(self._serve_request(self.peer, frame))
+            self._server.tasks.start_task(self._serve_request(self.peer, hello, frame))
         if self._waiting_requests and self._pause_timer is None:
             self.transport.pause_reading()
             self._repeat_keepalive()
@@ -130,11 +134,12 @@ class InboundConnection(FrameStream):
             self._pause_timer = None
             self.transport.resume_reading()
 
-    async def _serve_request(self, caller: Identity, frame: Frame) -> None:
-        kind, body = await self._server.dispatcher.answer_request(caller, frame)
+    async def _serve_request(self, caller: Identity, hello: Hello, frame: Frame) -> None:
+        kind, body = await self._server.dispatcher.answer_request(caller, hello, frame)
         self._running_count -= 1
         self._running_bytes -= len(frame.body)
         self._responded_at = self._loop.time()
+        self._write_changed_hello()
         self.write_frame(kind, frame.call_id, b"", body)
 
     async def _open_tunnel(self, frame: Frame) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from skyledger.config.cluster import Node
 from skyledger.net import liveness
+from skyledger.net.admission import Admission
 from skyledger.net.codec import decode_error
 from skyledger.net.frames import Frame, FrameError, FrameKind
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -23,8 +24,10 @@ _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
 class OutboundConnection(FrameStream):
-    def __init__(self, credentials: Credentials, target: Node, health: liveness.PathHealth) -> None:
-        super().__init__(credentials, Identity(target.site, target.role))
+    def __init__(
+        self, credentials: Credentials, admission: Admission, target: Node, health: liveness.PathHealth
+    ) -> None:
+        super().__init__(credentials, admission, Identity(target.site, target.role))
         self._target = target
         self._health = health
         self._call_ids = itertools.count(1)
@@ -77,6 +80,8 @@ class OutboundConnection(FrameStream):
         call_id = next(self._call_ids)
         reply: asyncio.Future[memoryview] = self._loop.create_future()
         self._calls[call_id] = reply
+        if kind is FrameKind.REQUEST:  # A relay forwards bytes for any cluster.
+            self._write_changed_hello()
         self.write_frame(kind, call_id, name, body)
         self._start_ticks()
         timer = self._loop.call_later(timeout_s, self._expire_call, reply, name, timeout_s)
@@ -88,6 +93,7 @@ class OutboundConnection(FrameStream):
 
     def send_message(self, name: bytes, body: bytes) -> None:
         if not self.is_queue_full:
+            self._write_changed_hello()
             self.write_frame(FrameKind.MESSAGE, 0, name, body)
             self._has_unconfirmed_message = True
             self._start_ticks()
@@ -117,8 +123,11 @@ class OutboundConnection(FrameStream):
             elif kind is FrameKind.ERROR:
                 if call_id == 0:
                     raise FrameError(f"the server rejected the connection: {decode_error(body)}")
+                self._admission.record_error(self._target.site, self.peer_hello)
                 if reply is not None and not reply.done():
                     reply.set_exception(decode_error(body))
+            elif kind is FrameKind.HELLO:
+                self._receive_hello(body)
             elif kind is not FrameKind.PONG:
                 raise FrameError(f"unexpected {kind.name} frame from a server")
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
 from skyledger.config.cluster import Role
+from skyledger.net.admission import Admission
 from skyledger.system.errors import SkyledgerError
 
 RequestT = TypeVar("RequestT")
@@ -35,6 +36,7 @@ class Method(Generic[RequestT, ReplyT]):
     reply_type: type[ReplyT]
     local_roles: tuple[Role, ...] = ()
     remote_roles: tuple[Role, ...] = ()
+    is_diagnostic: bool = False  # It describes one node, which also answers a caller of another cluster.
 
     def is_allowed(self, caller: Identity, server_site: str) -> bool:
         return caller.role in (self.local_roles if caller.site == server_site else self.remote_roles)
@@ -70,6 +72,9 @@ class Network(Protocol):
 
     @property
     def identity(self) -> Identity: ...
+
+    @property
+    def admission(self) -> Admission: ...
 
     async def call(
         self,

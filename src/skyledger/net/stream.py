@@ -10,6 +10,9 @@ import ssl
 from collections import deque
 from typing import cast
 
+import msgspec
+
+from skyledger.net.admission import INITIAL_HELLO, Admission, Hello
 from skyledger.net.frames import Frame, FrameDecoder, FrameError, FrameKind, encode_prefix
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials, format_dns_name
@@ -17,14 +20,20 @@ from skyledger.net.tls import Credentials, format_dns_name
 TLS_RECORD_BYTES = 16 << 10
 WRITE_BYTES = 2 << 20  # The unit of encryption. Each one must reacquire the GIL from other threads.
 
+_decode_hello = msgspec.msgpack.Decoder(Hello).decode
+
 
 class FrameStream(asyncio.Protocol, abc.ABC):
     transport: asyncio.Transport
 
-    def __init__(self, credentials: Credentials, server_identity: Identity | None = None) -> None:
+    def __init__(
+        self, credentials: Credentials, admission: Admission, server_identity: Identity | None = None
+    ) -> None:
         """A client passes the `server_identity` that it requires; a server passes none."""
         self._loop = asyncio.get_running_loop()
         self._credentials = credentials
+        self._admission = admission
+        self._sent_hello = self.peer_hello = INITIAL_HELLO
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         if server_identity is None:
             self._session = credentials.server_context.wrap_bio(
@@ -69,6 +78,18 @@ class FrameStream(asyncio.Protocol, abc.ABC):
         self._write_queue += (prefix, view[:first_size])
         for offset in range(first_size, len(body), WRITE_BYTES):
             self._write_queue.append(view[offset : offset + WRITE_BYTES])
+
+    def _write_changed_hello(self) -> None:
+        """Call before a request, a message or a response. The hello shares that frame's TLS record."""
+        if (hello := self._admission.hello) is not self._sent_hello:
+            self._sent_hello = hello
+            self.write_frame(FrameKind.HELLO, body=msgspec.msgpack.encode(hello))
+
+    def _receive_hello(self, body: memoryview) -> None:
+        try:
+            self.peer_hello = _decode_hello(body)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise FrameError(f"malformed HELLO frame: {error}") from error
 
     def close(self, reason: str) -> None:
         """Close the socket and discard queued frames."""

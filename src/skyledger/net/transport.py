@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from skyledger.config.cluster import ClusterConfig, Node
+from skyledger.net.admission import Admission
 from skyledger.net.channel import Channel
 from skyledger.net.codec import decode_body, encode_body
 from skyledger.net.dialer import Dialer
@@ -37,7 +38,8 @@ async def open_network(
     cluster.check_site(identity.site)
     if not _PROCESS_NAME.fullmatch(name):
         raise InputError(f"name {name!r} must be 1 to 255 printable ASCII characters without spaces")
-    network = TlsNetwork(cluster, Credentials(cluster, directory, identity), name)
+    admission = Admission(identity.site, identity.role)
+    network = TlsNetwork(cluster, Credentials(cluster, directory, identity), admission, name)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(network.close)
         if name in cluster.nodes:
@@ -47,18 +49,21 @@ async def open_network(
 
 
 class TlsNetwork:
-    def __init__(self, cluster: ClusterConfig, credentials: Credentials, name: str) -> None:
+    def __init__(
+        self, cluster: ClusterConfig, credentials: Credentials, admission: Admission, name: str
+    ) -> None:
+        self.admission = admission
         self.identity = credentials.identity
         self._loop = asyncio.get_running_loop()
         self._cluster = cluster
         self._tasks = TaskSet()
         connector = Connector(cluster, self.identity.site, name)
-        self._dialer = Dialer(cluster, credentials, connector)
-        self._dispatcher = Dispatcher(self.identity.site)
+        self._dialer = Dialer(cluster, credentials, admission, connector)
+        self._dispatcher = Dispatcher(name, self.identity.site, admission)
         relay = Relay(cluster, self, connector)
-        self._server = ServerState(credentials, self._dispatcher, relay, self._tasks)
+        self._server = ServerState(credentials, admission, self._dispatcher, relay, self._tasks)
         self._channels: dict[tuple[str, int, str | None], Channel] = {}
-        self._create_sender = partial(TlsNetwork, cluster, credentials, name)
+        self._create_sender = partial(TlsNetwork, cluster, credentials, admission, name)
         self._sender_threads: dict[str, LoopThread[TlsNetwork]] = {}  # By target.
         self._is_closed = False
         self._tasks.start_task(self._close_idle_connections())
@@ -83,6 +88,8 @@ class TlsNetwork:
             timeout_s = deadline - self._loop.time()
         name = method.name.encode()
         reply = await connection.send_request(FrameKind.REQUEST, name, encode_body(request), timeout_s)
+        server = self._cluster.nodes[target]
+        self.admission.record_reply(method, server.site, server.role, connection.peer_hello)
         return decode_body(reply, method.reply_type)
 
     def send(

@@ -1,114 +1,216 @@
-"""Decides whether a registry node with an empty data directory is new or wiped (R12.6).
+"""Decides which cluster a data directory belongs to (R13), and whether an empty one is new or wiped (R12.6).
 
-`cluster init` creates a *seed*, a non-blank directory, for each node. Seeds are distributed with the cluster
-file, so a replacement machine has one too. A node therefore installs its seed only if every registry node of
-every site says that it has never started: no earlier incarnation can then have promised anything to a peer.
-No node starts before all have made that observation, or the later ones would have to start blank.
+`cluster init` creates a *seed*, a non-blank directory, for each registry node. Seeds are distributed with the
+cluster file, so a replacement machine has one too. A node therefore installs its seed only if every registry
+node of every site says that it has never started: no earlier incarnation can then have promised anything to a
+peer. No node starts before all have made that observation and stored the same random cluster id.
 """
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
+from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.net.rpc import Identity, Network, RpcError
-from skyledger.node.registry import LEDGER_GROUP, REGISTRY_GROUP
-from skyledger.protocol.deployment import GET_FORMATION_STATE, FormationState
-from skyledger.system.disk import Disk
+from skyledger.net.rpc import Identity, Network
+from skyledger.node import stamp as stamps
+from skyledger.node.discovery import Discovery, ForeignClusterError, check_cluster_id, watch_cluster_id
+from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
+from skyledger.system.concurrency import open_background_tasks
+from skyledger.system.disk import Disk, is_disk_full
+from skyledger.system.errors import NodeRefusedError
 
 logger = logging.getLogger(__name__)
 
 SEED_DIRECTORY = "seeds"  # Beside the cluster file.
-GROUPS = (REGISTRY_GROUP, LEDGER_GROUP)
-PREPARED_MARKER = "prepared"
 POLL_INTERVAL_S = 0.2
-CALL_TIMEOUT_S = 3.0
+MAX_POLLS_PER_S = 200  # Of all empty stores of a site.
+STAMP_CHECK_INTERVAL_S = 5.0
 
 
 def read_seed(directory: Path) -> dict[str, bytes]:
     """Return the contents of the seed's files by relative path, or nothing if `directory` is absent."""
-    paths = sorted(path for group in GROUPS for path in directory.glob(f"{group}/*"))
-    return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
+    return {str(path.relative_to(directory)): path.read_bytes() for path in sorted(directory.glob("*/*"))}
+
+
+def draw_cluster_id(random: Random) -> str:
+    return random.randbytes(8).hex()
 
 
 class Formation:
+    """The start of one registry node or store. A store has no `seed`."""
+
     def __init__(
-        self, name: str, cluster: ClusterConfig, network: Network, disk: Disk, seed: dict[str, bytes]
+        self,
+        name: str,
+        cluster: ClusterConfig,
+        network: Network,
+        disk: Disk,
+        seed: dict[str, bytes],
+        random: Random,
     ) -> None:
+        self._node = cluster.nodes[name]
+        self._cluster = cluster
         self._network = network
         self._disk = disk
         self._seed = seed
-        self._peers = [
-            peer for site in cluster.sites for peer in cluster.list_nodes(site, Role.REGISTRY) if peer != name
-        ]
-        self._state = _read_state(disk)
+        self._random = random
+        self._registries = sorted(name for name, node in cluster.nodes.items() if node.role == Role.REGISTRY)
+        self._state = FormationState.EMPTY
+        self._stamp = stamps.build_stamp(cluster, name, draw_cluster_id(random))  # Only a proposal so far.
         self.wait_reason: str | None = None
-        network.register_handler(GET_FORMATION_STATE, self._get_state)
 
-    async def prepare_disk(self) -> None:
-        """Return when Raft may start: the disk then has its earlier state, the seed, or nothing."""
-        if self._state == FormationState.EMPTY:
-            if await self._wait_for_peers(lambda state: state is not None and bool(self._seed)):
-                logger.warning("the data directory is empty in an existing cluster; starting blank")
-            else:
-                await asyncio.to_thread(_write_file, self._disk, PREPARED_MARKER, b"")
-                self._state = FormationState.PREPARED
-        if self._state == FormationState.PREPARED:
-            await self._wait_for_peers(lambda state: state == FormationState.PREPARED)
-            await asyncio.to_thread(self._install_seed)
-            logger.info("forming a new cluster")
-        self._state, self.wait_reason = FormationState.STARTED, None
-
-    async def _wait_for_peers(self, is_ready: Callable[[FormationState | None], bool]) -> bool:
-        """Return True as soon as one peer has started, or False when all are ready."""
-        while True:
-            states = await asyncio.gather(*map(self._fetch_state, self._peers))
-            if FormationState.STARTED in states:
-                return True
-            awaited = [peer for peer, state in zip(self._peers, states, strict=True) if not is_ready(state)]
-            if not awaited:
-                return False
-            reason = f"waiting for {', '.join(awaited)} to form a new cluster"
-            if not self._seed:
-                reason = "waiting for a running registry node, because seeds/ has no directory for this one"
-            if reason != self.wait_reason:
-                logger.info("%s", reason)
-            self.wait_reason = reason
-            await asyncio.sleep(POLL_INTERVAL_S)
-
-    async def _fetch_state(self, peer: str) -> FormationState | None:
+    @contextlib.asynccontextmanager
+    async def join_cluster(self) -> AsyncIterator[None]:
+        """Run the body on a stamped disk. Raise `NodeRefusedError` if that turns out to be foreign."""
         try:
-            return await self._network.call(peer, GET_FORMATION_STATE, None, timeout_s=CALL_TIMEOUT_S)
-        except RpcError:
-            return None
+            await self._prepare_disk()
+            async with (
+                watch_cluster_id(self._cluster, self._network, self._random),
+                open_background_tasks() as start_task,
+            ):
+                start_task(self._maintain_stamp())
+                yield
+        except ForeignClusterError as error:
+            raise NodeRefusedError(
+                f"{self._node.name} has a foreign data directory: {error}; {stamps.EMPTY_DIRECTORY_REMEDY}"
+            ) from error
 
-    async def _get_state(self, _caller: Identity, _request: None) -> FormationState:
-        return self._state
+    async def _prepare_disk(self) -> None:
+        """Return when the disk has a stamp, and its earlier state, the seed or nothing else."""
+        name, site = self._node.name, self._node.site
+        await asyncio.to_thread(stamps.check_directory, self._disk, self._cluster, name)
+        if stamp := await asyncio.to_thread(stamps.read_stamp, self._disk, name):
+            self._enter_state(FormationState.STARTED, stamp)
+        elif stamp := await asyncio.to_thread(stamps.read_stamp, self._disk, name, stamps.PREPARED_FILE):
+            self._enter_state(FormationState.PREPARED, stamp)
+        self._network.register_handler(GET_FORMATION_REPORT, self._get_report)
+        if self._state == FormationState.STARTED:
+            # Peers refuse a foreign node anyway. This stops it before it writes to its own directory.
+            discovery = Discovery(self._cluster, self._network)
+            majority_stamps = await discovery.poll_sites([site], 1)
+            if any(stamp.cluster_id != self._stamp.cluster_id for stamp in majority_stamps):
+                await check_cluster_id(self._cluster, self._network)
+        while self._state != FormationState.STARTED:
+            await self._advance_formation()
+        self.wait_reason = None
+        logger.info("%s belongs to cluster %s", name, self._stamp.cluster_id)
+
+    async def _advance_formation(self) -> None:
+        discovery, site = Discovery(self._cluster, self._network), self._node.site
+        local_stamps = await discovery.poll_sites([site], 1)
+        other_sites = (other for other in self._cluster.sites if other != site)
+        majority_stamps = local_stamps or await discovery.poll_sites(other_sites, 1)
+        if majority_stamps and self._state == FormationState.EMPTY:
+            await self._start_blank(
+                majority_stamps[0], local_stamps[0].site_incarnation if local_stamps else 0
+            )
+        elif self._state == FormationState.PREPARED:
+            await self._start_from_seed(discovery.reports)
+        elif started := _select_nodes(discovery.reports, lambda each: each.state == FormationState.STARTED):
+            await self._wait_for(
+                "a majority of one site's registry nodes with one cluster id, because the data directory is "
+                f"empty; only {', '.join(started)} answered with data"
+            )
+        elif self._seed:
+            await self._prepare_formation(discovery.reports)
+        elif self._node.role == Role.REGISTRY:
+            await self._wait_for("a running cluster, because seeds/ has no directory for this node")
+        else:
+            await self._wait_for("the registry nodes, from which an empty store learns the cluster id")
+
+    async def _start_blank(self, peer_stamp: Stamp, site_incarnation: int) -> None:
+        if self._node.role == Role.REGISTRY:
+            stamps.check_membership(peer_stamp, self._cluster)
+            logger.warning("the data directory is empty in an existing cluster; starting blank")
+        stamp = stamps.build_stamp(self._cluster, self._node.name, peer_stamp.cluster_id, site_incarnation)
+        await self._store_stamp(FormationState.STARTED, stamp, stamps.STAMP_FILE)
+
+    async def _prepare_formation(self, reports: dict[str, FormationReport]) -> None:
+        """Adopt the id of a prepared node. While there is none, only the first node may store its own."""
+        ready = _select_nodes(reports, lambda report: report.stamp.membership == self._stamp.membership)
+        prepared = _select_nodes(reports, lambda report: report.state == FormationState.PREPARED)
+        if ready != self._registries:
+            await self._wait_for_registries(ready)
+        elif prepared or self._node.name == self._registries[0]:
+            cluster_id = (reports[prepared[0]].stamp if prepared else self._stamp).cluster_id
+            await self._store_proposal(cluster_id)
+        else:
+            await self._wait_for_registries(self._registries[1:])
+
+    async def _start_from_seed(self, reports: dict[str, FormationReport]) -> None:
+        """Start once all nodes are prepared with this id, which a node that has started with it proves."""
+        own_id, first = self._stamp.cluster_id, reports.get(self._registries[0])
+        ready = _select_nodes(
+            reports, lambda report: report.state != FormationState.EMPTY and report.stamp.cluster_id == own_id
+        )
+        started = _select_nodes(reports, lambda report: report.state == FormationState.STARTED)
+        is_unformed = not started and len(reports) == len(self._registries)
+        if ready == self._registries or not set(ready).isdisjoint(started):
+            await asyncio.to_thread(self._install_seed)
+            self._enter_state(FormationState.STARTED, self._stamp)
+            logger.info("forming a new cluster")
+        elif is_unformed and first and first.state == self._state and first.stamp.cluster_id != own_id:
+            await self._store_proposal(first.stamp.cluster_id)  # The first node was wiped meanwhile.
+        else:
+            await self._wait_for_registries(ready)
+
+    async def _store_proposal(self, cluster_id: str) -> None:
+        stamp = stamps.build_stamp(self._cluster, self._node.name, cluster_id)
+        await self._store_stamp(FormationState.PREPARED, stamp, stamps.PREPARED_FILE)
+
+    async def _store_stamp(self, state: FormationState, stamp: Stamp, path: str) -> None:
+        try:
+            await asyncio.to_thread(stamps.write_stamp, self._disk, stamp, path)
+        except OSError as error:
+            if not is_disk_full(error):
+                raise
+            await self._wait_for("free disk space")
+        else:
+            self._enter_state(state, stamp)
+
+    def _enter_state(self, state: FormationState, stamp: Stamp) -> None:
+        self._state, self._stamp = state, stamp
+        if state == FormationState.STARTED:
+            admission = self._network.admission
+            admission.update_hello(cluster_id=stamp.cluster_id, site_incarnation=stamp.site_incarnation)
+
+    async def _wait_for_registries(self, ready_nodes: list[str]) -> None:
+        awaited_nodes = (node for node in self._registries if node not in ready_nodes)
+        await self._wait_for(f"{', '.join(awaited_nodes)} to form a new cluster")
+
+    async def _wait_for(self, condition: str) -> None:
+        if (reason := f"waiting for {condition}") != self.wait_reason:
+            logger.info("%s", reason)
+        self.wait_reason = reason
+        peer_count = len(self._cluster.list_nodes(self._node.site, self._node.role))
+        await asyncio.sleep(max(POLL_INTERVAL_S, peer_count / MAX_POLLS_PER_S))
+
+    async def _get_report(self, _caller: Identity, _request: None) -> FormationReport:
+        return FormationReport(self._state, self._stamp)
+
+    async def _maintain_stamp(self) -> None:
+        while True:
+            with contextlib.suppress(OSError):  # The node's other users of the disk report its faults.
+                await asyncio.to_thread(stamps.repair_stamp, self._disk, self._stamp)
+            await asyncio.sleep(STAMP_CHECK_INTERVAL_S)
 
     def _install_seed(self) -> None:
-        """The marker is removed last, so a crash repeats the copy."""
-        for group in GROUPS:
+        """The stamp is renamed last, so a crash repeats the copy."""
+        for group in dict.fromkeys(path.partition("/")[0] for path in self._seed):
             if group in self._disk.list_directory(""):
                 self._disk.remove_directory(group)
             self._disk.make_directory(group)
         for path, data in self._seed.items():
-            _write_file(self._disk, path, data)
+            stamps.write_file(self._disk, path, data)
         self._disk.sync_directory("")
-        self._disk.remove_file(PREPARED_MARKER)
+        self._disk.rename_file(stamps.PREPARED_FILE, stamps.STAMP_FILE)
         self._disk.sync_directory("")
 
 
-def _read_state(disk: Disk) -> FormationState:
-    entries = disk.list_directory("")
-    if PREPARED_MARKER in entries:
-        return FormationState.PREPARED
-    return FormationState.STARTED if any(group in entries for group in GROUPS) else FormationState.EMPTY
-
-
-def _write_file(disk: Disk, path: str, data: bytes) -> None:
-    with closing(disk.open_file(path, create=True)) as file:
-        file.write(0, data)
-        file.sync()
-    disk.sync_directory(path.rpartition("/")[0])
+def _select_nodes(
+    reports: dict[str, FormationReport], predicate: Callable[[FormationReport], bool]
+) -> list[str]:
+    return sorted(node for node, report in reports.items() if predicate(report))

@@ -37,6 +37,7 @@ from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor
+from skyledger.system.errors import NodeRefusedError
 
 logger = logging.getLogger(__name__)
 
@@ -122,7 +123,7 @@ async def _send_heartbeats(
             update = await leader.call(SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S)
         except RpcError as error:
             if error.code == ErrorCode.REVOKED:
-                raise
+                raise NodeRefusedError(str(error)) from error
             logger.debug("the heartbeat failed: %s", error)
         else:
             cleaner.apply_update(update)

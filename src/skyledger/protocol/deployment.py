@@ -15,6 +15,20 @@ class FormationState(enum.StrEnum):
     STARTED = "started"  # The node may have taken part in Raft.
 
 
+class Stamp(msgspec.Struct, frozen=True):
+    """The identity of a data directory (R13). A change raises `node.stamp.FORMAT_VERSION`."""
+
+    cluster_id: str
+    site_incarnation: int
+    node: str
+    membership: dict[str, list[str]] | None  # The registry nodes by site. None for a store.
+
+
+class FormationReport(msgspec.Struct, frozen=True):
+    state: FormationState
+    stamp: Stamp  # Its cluster id is a proposal until the node has started.
+
+
 class NodeDescription(msgspec.Struct, frozen=True):
     name: str
     build_id: str
@@ -34,13 +48,13 @@ class LinkMeasurement(msgspec.Struct, frozen=True):
 _OPERATORS, _STORES = (Role.OPERATOR,), (Role.STORE,)
 
 DESCRIBE_NODE: Method[None, NodeDescription] = Method(
-    "describe_node", NoneType, NodeDescription, _OPERATORS, _OPERATORS
+    "describe_node", NoneType, NodeDescription, _OPERATORS, _OPERATORS, is_diagnostic=True
 )
 # The request names the store from which the called store reads padding.
 MEASURE_LINK = Method("measure_link", str, LinkMeasurement, _OPERATORS, _OPERATORS)
 READ_PADDING = Method("read_padding", int, bytes, _STORES, _STORES)
 # The highest incarnation of the named registry node that the called one has seen.
-GET_INCARNATION = Method("get_incarnation", str, int, _OPERATORS, _OPERATORS)
-GET_FORMATION_STATE: Method[None, FormationState] = Method(
-    "get_formation_state", NoneType, FormationState, (Role.REGISTRY,), (Role.REGISTRY,)
+GET_INCARNATION = Method("get_incarnation", str, int, _OPERATORS, _OPERATORS, is_diagnostic=True)
+GET_FORMATION_REPORT: Method[None, FormationReport] = Method(
+    "get_formation_report", NoneType, FormationReport, tuple(Role), tuple(Role), is_diagnostic=True
 )

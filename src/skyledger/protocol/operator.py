@@ -165,4 +165,4 @@ GET_RECORDS = Method("campaign.records", CampaignQuery, CampaignRecords, _OPERAT
 PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERATOR)
 PREVIEW_FENCE = Method("site.preview_fence", FenceSite, FenceCost, _OPERATOR)
 # Every registry node answers this one, leader or not.
-GET_NODE_STATUS = Method("node.status", type(None), NodeStatus, _OPERATOR, _OPERATOR)
+GET_NODE_STATUS = Method("node.status", type(None), NodeStatus, _OPERATOR, _OPERATOR, is_diagnostic=True)

@@ -21,7 +21,7 @@ from skyledger.raft.settings import Limits, Timing
 from skyledger.raft.state import NodeState, RecoveredState
 from skyledger.raft.storage import LogStorage
 from skyledger.system.disk import Disk, is_disk_full
-from skyledger.system.errors import NodeReplacedError
+from skyledger.system.errors import NodeReplacedError, unwrap_exception_groups
 
 logger = logging.getLogger(__name__)
 
@@ -69,11 +69,9 @@ class Driver:
     async def run(self, *services: Service) -> None:
         """Run the core, and `services` beside it. The first failure is raised without an exception group."""
         try:
-            await self._run_tasks(services)
-        except ExceptionGroup as group:
-            error = group.exceptions[0]
-            if not isinstance(error, CorruptionError):
-                raise error from error.__cause__
+            with unwrap_exception_groups():
+                await self._run_tasks(services)
+        except CorruptionError as error:
             # Without yielding, so that no caller's reaction to the stop can cancel this.
             self._storage.set_blank()
             raise RestartRequiredError(f"Raft group {self._name} must restart blank: {error}") from error

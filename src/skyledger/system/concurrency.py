@@ -1,16 +1,36 @@
 """Runs coroutines concurrently, without the exception groups of `asyncio.TaskGroup`."""
 
 import asyncio
+import contextlib
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
 from itertools import chain, islice
 from typing import Any, TypeVar
+
+from skyledger.system.errors import unwrap_exception_groups
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 OtherT = TypeVar("OtherT")
+TaskStarter = Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
 
 PIPELINE_DEPTH = 12
+
+
+@contextlib.asynccontextmanager
+async def open_background_tasks() -> AsyncIterator[TaskStarter]:
+    """Like `asyncio.TaskGroup`, but cancel the tasks on exit, and raise the first failure unwrapped."""
+    tasks: list[asyncio.Task[None]] = []
+
+    def start_task(coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        tasks.append(group.create_task(coroutine))
+        return tasks[-1]
+
+    with unwrap_exception_groups():
+        async with asyncio.TaskGroup() as group:
+            yield start_task
+            for task in tasks:
+                task.cancel()
 
 
 async def gather_results(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:

@@ -1,6 +1,7 @@
 """Errors that the command line maps to exit codes."""
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 
 
 class SkyledgerError(Exception):
@@ -26,7 +27,13 @@ class ReleaseRefusedError(SkyledgerError):
         self.is_permanent = is_permanent
 
 
-class NodeReplacedError(SkyledgerError):
+class NodeRefusedError(SkyledgerError):
+    """The node cannot run until an operator changes its directory or its files, so restarts are useless."""
+
+    exit_code = 4
+
+
+class NodeReplacedError(NodeRefusedError):
     """Another machine has taken over this process's node name (R12.6)."""
 
     def __init__(self, node: str, incarnation: int) -> None:
@@ -41,3 +48,13 @@ def find_first_error(error: BaseException) -> BaseException:
     while isinstance(error, BaseExceptionGroup):
         error = error.exceptions[0]
     return error
+
+
+@contextlib.contextmanager
+def unwrap_exception_groups() -> Iterator[None]:
+    """Raise the failure that ended a task group, instead of the group."""
+    try:
+        yield
+    except ExceptionGroup as group:
+        error = find_first_error(group)
+        raise error from error.__cause__

@@ -23,9 +23,11 @@ from skyledger.deploy.processes import (
 )
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
-from skyledger.node.formation import SEED_DIRECTORY
+from skyledger.node.formation import SEED_DIRECTORY, draw_cluster_id
 from skyledger.node.setup import initialize_cluster
+from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.system.clock import get_time
+from skyledger.system.disk import LocalDisk
 from skyledger.testbed import disk_hang
 from skyledger.testbed.disks import measure_disk_usage, remove_path, remove_subdirectories
 from skyledger.testbed.links import Link, open_link
@@ -111,7 +113,7 @@ async def open_testbed(
         paths.cluster.mkdir()
         write_cluster(cluster, paths.cluster_file)
         initialize_cluster(paths.cluster_file)
-        (paths.cluster / SEED_DIRECTORY).rename(paths.data)  # A fault may hit before all nodes have started.
+        _form_cluster(cluster, paths)
 
         testbed = Testbed(scenario, paths, cluster, options.restart_workers)
         group = await stack.enter_async_context(open_process_group(paths.logs))
@@ -133,6 +135,14 @@ async def open_testbed(
                 network = options.wrap_network(network)
             testbed.operators[site] = OperatorClient(network, cluster)
         yield testbed
+
+
+def _form_cluster(cluster: ClusterConfig, paths: OutputPaths) -> None:
+    """Install the seeds and the stamps, because a fault may hit before all nodes have started."""
+    (paths.cluster / SEED_DIRECTORY).rename(paths.data)
+    cluster_id = draw_cluster_id(random.Random())
+    for name in cluster.nodes:
+        write_stamp(LocalDisk(paths.data / name), build_stamp(cluster, name, cluster_id))
 
 
 def _build_cluster(scenario: Scenario, allocate_address: Callable[[], str]) -> ClusterConfig:

@@ -17,6 +17,7 @@ from skyledger.plan.builder import build_plan
 from skyledger.protocol.operator import Status
 from skyledger.release.verify import verify_release
 from skyledger.system.clock import get_time
+from skyledger.system.concurrency import TaskStarter, open_background_tasks
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
 from skyledger.testbed.cluster import DEFAULT_OPTIONS, Testbed, TestbedOptions, open_testbed
 from skyledger.testbed.faults import FaultInjector
@@ -25,7 +26,6 @@ from skyledger.testbed.output import OutputPaths
 from skyledger.testbed.ports import LOOPBACK_HOST
 from skyledger.testbed.publication import Publisher
 from skyledger.testbed.report import Report
-from skyledger.testbed.tasks import TaskStarter, open_background_tasks
 
 logger = logging.getLogger(__name__)
 

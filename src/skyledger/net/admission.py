@@ -1,0 +1,71 @@
+"""R13: a process serves only callers of its own cluster. This module does no I/O."""
+
+import asyncio
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from skyledger.config.cluster import Role
+
+if TYPE_CHECKING:
+    from skyledger.net.rpc import Method
+
+
+class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a process states about itself. It precedes a connection's first frame, and each after a change."""
+
+    cluster_id: str | None = None  # None until the process has read or learned it.
+    site_incarnation: int = 0
+
+
+INITIAL_HELLO = Hello()
+
+
+class Admission:
+    """The `hello` of one process, and the rules that compare it with a peer's."""
+
+    def __init__(self, site: str, role: Role) -> None:
+        self.hello = INITIAL_HELLO
+        self.mismatch_seen = asyncio.Event()  # Either this process or a peer is in the wrong cluster.
+        self._site = site
+        self._has_directory = role in (Role.REGISTRY, Role.STORE)
+
+    def update_hello(self, **changes: Any) -> None:
+        self.hello = msgspec.structs.replace(self.hello, **changes)
+
+    def find_mismatch(self, peer_site: str, peer: Hello) -> str | None:
+        """Return why this process and the peer must not work together, in words for the peer."""
+        own = self.hello
+        if own.cluster_id is None or peer.cluster_id is None:
+            return None
+        if own.cluster_id != peer.cluster_id:
+            return f"it belongs to cluster {own.cluster_id}, and the caller to cluster {peer.cluster_id}"
+        if peer_site == self._site and own.site_incarnation != peer.site_incarnation:
+            return (
+                f"it belongs to incarnation {own.site_incarnation} of {peer_site}, "
+                f"and the caller to incarnation {peer.site_incarnation}"
+            )
+        return None
+
+    def check_request(self, method: "Method[Any, Any]", caller_site: str, caller: Hello) -> str | None:
+        """Return the reason to refuse a request or a one-way message, if there is one."""
+        if method.is_diagnostic or (mismatch := self.find_mismatch(caller_site, caller)) is None:
+            return None
+        self.mismatch_seen.set()
+        return mismatch
+
+    def record_error(self, server_site: str, server: Hello) -> None:
+        if self.find_mismatch(server_site, server):
+            self.mismatch_seen.set()
+
+    def record_reply(
+        self, method: "Method[Any, Any]", server_site: str, server_role: Role, server: Hello
+    ) -> None:
+        """A process without a directory joins the cluster of the first leader of its site that serves it.
+
+        Of the methods that it may call on a registry node, all but the diagnostic ones need the leader.
+        """
+        if self.hello.cluster_id is not None or self._has_directory or method.is_diagnostic:
+            return
+        if (server_site, server_role) == (self._site, Role.REGISTRY) and server.cluster_id is not None:
+            self.update_hello(cluster_id=server.cluster_id, site_incarnation=server.site_incarnation)

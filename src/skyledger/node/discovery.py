@@ -1,0 +1,104 @@
+"""R13: asks the registry nodes which cluster is running, and stops a process that belongs to another."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from random import Random
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.rpc import Network, RpcError
+from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
+from skyledger.system.backoff import Backoff
+from skyledger.system.concurrency import open_background_tasks
+from skyledger.system.errors import SkyledgerError
+
+logger = logging.getLogger(__name__)
+
+CALL_TIMEOUT_S = 5.0
+MIN_CHECK_INTERVAL_S = 1.0
+MAX_CHECK_INTERVAL_S = 16.0
+
+
+class ForeignClusterError(SkyledgerError):
+    """The cluster that runs at the cluster file's addresses is not the one that this process belongs to."""
+
+
+class Discovery:
+    def __init__(self, cluster: ClusterConfig, network: Network) -> None:
+        self.reports: dict[str, FormationReport] = {}  # By node.
+        self._cluster = cluster
+        self._network = network
+
+    def find_majority_stamp(self, site: str) -> Stamp | None:
+        """Return the stamp of one of f+1 started nodes of `site` that agree, whatever their Raft status."""
+        counts: Counter[tuple[str, int]] = Counter()
+        for report in map(self.reports.get, self._cluster.list_nodes(site, Role.REGISTRY)):
+            if report and report.state == FormationState.STARTED and (stamp := report.stamp).membership:
+                counts[key := (stamp.cluster_id, stamp.site_incarnation)] += 1
+                if 2 * counts[key] > len(stamp.membership[site]):
+                    return stamp
+        return None
+
+    async def poll_sites(self, sites: Iterable[str], required_count: int) -> list[Stamp]:
+        """Return the majority stamps of `sites`, without waiting for more than `required_count`."""
+        sites = list(sites)
+        nodes = [node for site in sites for node in self._cluster.list_nodes(site, Role.REGISTRY)]
+        stamps: list[Stamp] = []
+        async with open_background_tasks() as start_task:
+            pending = {start_task(self._poll_node(node)) for node in nodes}
+            while pending and len(stamps) < required_count:
+                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                stamps = list(filter(None, map(self.find_majority_stamp, sites)))
+        return stamps
+
+    async def _poll_node(self, node: str) -> None:
+        with contextlib.suppress(RpcError):
+            report = await self._network.call(node, GET_FORMATION_REPORT, None, timeout_s=CALL_TIMEOUT_S)
+            if report.stamp.node == node:  # Cluster files may disagree on the addresses.
+                self.reports[node] = report
+
+
+async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
+    """Raise `ForeignClusterError` if f+1 registry nodes at each of two sites have one other id.
+
+    Less evidence would let foreign directories at one site stop healthy processes.
+    """
+    own_id, site_count = network.admission.hello.cluster_id, len(cluster.sites)
+    stamps = await Discovery(cluster, network).poll_sites(cluster.sites, site_count)
+    for cluster_id, count in Counter(stamp.cluster_id for stamp in stamps).items():
+        if own_id not in (None, cluster_id) and 2 * count > site_count:
+            raise ForeignClusterError(
+                f"this process belongs to cluster {own_id}, but the running cluster has the id {cluster_id}"
+            )
+
+
+@contextlib.asynccontextmanager
+async def watch_cluster_id(cluster: ClusterConfig, network: Network, random: Random) -> AsyncIterator[None]:
+    """End the body with `ForeignClusterError`. It makes no call until a peer has shown another id."""
+
+    async def check_after_mismatches() -> None:
+        backoff = Backoff(MIN_CHECK_INTERVAL_S, MAX_CHECK_INTERVAL_S)
+        while True:
+            await network.admission.mismatch_seen.wait()
+            network.admission.mismatch_seen.clear()
+            await check_cluster_id(cluster, network)
+            await asyncio.sleep(backoff.record_failure() * random.uniform(0.5, 1.0))
+
+    async with open_background_tasks() as start_task:
+        start_task(check_after_mismatches())
+        yield
+
+
+async def follow_running_cluster(
+    cluster: ClusterConfig, network: Network, random: Random, run: Callable[[], Awaitable[None]]
+) -> None:
+    """For a process without a directory: cancel `run` and call it again whenever a new cluster has formed."""
+    while True:
+        try:
+            async with watch_cluster_id(cluster, network, random):
+                return await run()
+        except ForeignClusterError as error:
+            logger.warning("discarding all work and joining the running cluster: %s", error)
+            network.admission.update_hello(cluster_id=None)

@@ -1,0 +1,120 @@
+"""R13: the record that binds a data directory to one cluster and one node name. Every call blocks."""
+
+import re
+import zlib
+from contextlib import closing
+
+import msgspec
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.protocol.deployment import Stamp
+from skyledger.system.disk import Disk
+from skyledger.system.errors import NodeRefusedError
+
+STAMP_FILE = "stamp"
+PREPARED_FILE = "stamp.prepared"  # The stamp of a cluster that has not formed yet.
+TEMPORARY_FILE = "stamp.new"
+LOCK_FILE = "lock"
+FORMAT_VERSION = 1
+COPY_COUNT = 4  # Peers cannot repair a stamp, since only it shows that they are the right peers.
+MAX_FILE_BYTES = 64 << 10
+EMPTY_DIRECTORY_REMEDY = "to join the running cluster, move the directory away and start with an empty one"
+
+_LINE = re.compile(rb"skyledger-stamp ([0-9a-f]{8}) ((\d+) ([ -~]+))")
+_ENTRIES_WITHOUT_DATA = (LOCK_FILE, TEMPORARY_FILE, "lost+found")
+
+
+def build_stamp(cluster: ClusterConfig, name: str, cluster_id: str, site_incarnation: int = 0) -> Stamp:
+    membership = {site: cluster.list_nodes(site, Role.REGISTRY) for site in sorted(cluster.sites)}
+    is_registry = cluster.nodes[name].role == Role.REGISTRY
+    return Stamp(cluster_id, site_incarnation, name, membership if is_registry else None)
+
+
+def encode_stamp(stamp: Stamp) -> bytes:
+    record = b"%d %s" % (FORMAT_VERSION, msgspec.json.encode(stamp))
+    return b"skyledger-stamp %08x %s\n" % (zlib.crc32(record), record) * COPY_COUNT
+
+
+def decode_stamp(data: bytes) -> Stamp | None:
+    """Return the first intact copy, if there is one."""
+    for checksum, record, version, document in _LINE.findall(data):
+        if int(checksum, 16) == zlib.crc32(record):
+            if int(version) != FORMAT_VERSION:
+                raise NodeRefusedError(
+                    f"the stamp has format version {int(version)}, expected {FORMAT_VERSION}; "
+                    "install the build that wrote it"
+                )
+            return msgspec.json.decode(document, type=Stamp)
+    return None
+
+
+def read_stamp(disk: Disk, name: str, path: str = STAMP_FILE) -> Stamp | None:
+    """Return None if `path` is absent. `name` is the node that starts on `disk`."""
+    if (data := _read_file(disk, path)) is None:
+        return None
+    if (stamp := decode_stamp(data)) is None:
+        raise NodeRefusedError(f"the data directory of {name} has a corrupt {path}; {EMPTY_DIRECTORY_REMEDY}")
+    if stamp.node != name:
+        raise NodeRefusedError(
+            f"the data directory of {name} belongs to {stamp.node} of cluster {stamp.cluster_id}; "
+            "check --data-directory, and the order of the addresses in the cluster file"
+        )
+    return stamp
+
+
+def check_directory(disk: Disk, cluster: ClusterConfig, name: str) -> None:
+    """Refuse, without changing it, a directory on which the node `name` must not start."""
+    if stamp := read_stamp(disk, name) or read_stamp(disk, name, PREPARED_FILE):
+        check_membership(stamp, cluster)
+    elif has_data(disk):
+        raise NodeRefusedError(
+            f"the data directory of {name} has data but no stamp, so it could be another cluster's backup. "
+            "If this node ran on it until the upgrade from a5ad806, run `skyledger cluster upgrade`. "
+            f"Otherwise, {EMPTY_DIRECTORY_REMEDY}"
+        )
+
+
+def check_membership(stamp: Stamp, cluster: ClusterConfig) -> None:
+    """Nodes that disagree on the membership could complete two disjoint quorums."""
+    if stamp.membership and stamp.membership != build_stamp(cluster, stamp.node, "").membership:
+        counts = ", ".join(f"{len(nodes)} at {site}" for site, nodes in stamp.membership.items())
+        raise NodeRefusedError(
+            f"the Raft membership cannot change: cluster {stamp.cluster_id} was formed with other registry "
+            f"nodes ({counts}) than the cluster file has; restore its sites and registry lists"
+        )
+
+
+def has_data(disk: Disk) -> bool:
+    """Hidden entries, such as .snapshot, belong to the file system."""
+    return any(name not in _ENTRIES_WITHOUT_DATA and name[0] != "." for name in disk.list_directory(""))
+
+
+def write_stamp(disk: Disk, stamp: Stamp, path: str = STAMP_FILE) -> None:
+    disk.remove_file(TEMPORARY_FILE)
+    write_file(disk, TEMPORARY_FILE, encode_stamp(stamp))
+    disk.rename_file(TEMPORARY_FILE, path)
+    disk.sync_directory("")
+
+
+def repair_stamp(disk: Disk, stamp: Stamp) -> None:
+    """Restore the `stamp` of a running node, whose file may have been corrupted or deleted."""
+    data = _read_file(disk, STAMP_FILE) or b""
+    if data != encode_stamp(stamp):
+        if decode_stamp(data) not in (None, stamp):
+            raise NodeRefusedError(f"the data directory of {stamp.node} was replaced by a foreign one")
+        write_stamp(disk, stamp)
+
+
+def write_file(disk: Disk, path: str, data: bytes) -> None:
+    with closing(disk.open_file(path, create=True)) as file:
+        file.write(0, data)
+        file.sync()
+    disk.sync_directory(path.rpartition("/")[0])
+
+
+def _read_file(disk: Disk, path: str) -> bytes | None:
+    try:
+        with closing(disk.open_file(path)) as file:
+            return file.read(0, MAX_FILE_BYTES)
+    except FileNotFoundError:
+        return None
