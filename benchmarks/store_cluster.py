@@ -17,9 +17,11 @@ from skyledger.net.certificates import create_certificates
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Identity
 from skyledger.net.transport import open_network
+from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.store import CHECK_FILES
 from skyledger.store.client import StoreClient
+from skyledger.system.disk import LocalDisk
 from skyledger.testbed.links import Link, open_link
 from skyledger.testbed.ports import reserve_address
 
@@ -67,6 +69,8 @@ async def start_stores(
             write_cluster(ClusterConfig(configs | {site: site_config}, (proxy,)), site_path)
             command = [*PYTHON_MODULE_COMMAND, "skyledger", "node", "store", "--cluster", str(site_path)]
             names = cluster.list_nodes(site, Role.STORE)
+            for name in names:  # There is no registry from which to learn a cluster id.
+                write_stamp(LocalDisk(directory / "data" / name), build_stamp(cluster, name, "benchmark"))
             processes += [group.add_process(name, [*command, "--name", name]) for name in names]
         for process in processes:
             process.start()

@@ -129,7 +129,7 @@ async def test_invalid_request_fails_only_its_call(harness, monkeypatch):
         await client.start_call(SERVER, ECHO, ["not", "bytes"])
     with expect_error(ErrorCode.INVALID, "exceeds the limit"):
         await client.start_call(SERVER, ECHO, bytes(1000))
-    with expect_error(ErrorCode.UNAVAILABLE, "not registered"):
+    with expect_error(ErrorCode.UNREACHABLE, "not registered"):
         await client.start_call(SERVER, Method("test.unknown", bytes, bytes))
     client.network.send(SERVER, NOTIFY, "not an integer")
     await client.check_echo(SERVER)

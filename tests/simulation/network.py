@@ -156,7 +156,7 @@ class SimulatedNetwork:
 
     def _find_handler(self, method_name: str, caller: Identity, hello: Hello) -> tuple[Method, Callable]:
         if method_name not in self._handlers:
-            raise RpcError(ErrorCode.UNAVAILABLE, f"{self.name} has no handler for {method_name}")
+            raise RpcError(ErrorCode.UNREACHABLE, f"{self.name} has no handler for {method_name}")
         method, handler = self._handlers[method_name]
         if not method.is_allowed(caller, self.identity.site):
             raise RpcError(ErrorCode.FORBIDDEN, f"{caller.role} of {caller.site} may not call {method_name}")

@@ -58,9 +58,9 @@ class Dispatcher:
         self, table: MethodTable[ResultT], caller: Identity, hello: Hello, frame: Frame
     ) -> ResultT:
         if (entry := table.get(frame.name)) is None:
-            # Retryable, because a starting node listens before it has registered all its methods.
+            # A node that waits for its disk or its cluster id listens too. Its callers must try another.
             name = frame.name.decode(errors="replace")
-            raise RpcError(ErrorCode.UNAVAILABLE, f"method {name!r} is not registered")
+            raise RpcError(ErrorCode.UNREACHABLE, f"method {name!r} is not registered at {self._name}")
         method, function = entry
         if not method.is_allowed(caller, self._site):
             raise RpcError(
