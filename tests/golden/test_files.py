@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from skyledger.net.frames import FrameDecoder
+from skyledger.net.frames import FrameDecoder, FrameError
 from skyledger.plan.plan import decode_plan
 from skyledger.raft.directory import GroupDirectory
 from skyledger.raft.recovery import recover_log
@@ -74,7 +74,12 @@ def remove_new_keys(value, expected):
 
 
 @pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=format_test_id)
-def test_wire_frames_decode(release_directory):
+def test_wire_frames_decode(monkeypatch, release_directory):
     """Builds share the frame header, so that each can tell the other why it refuses a connection."""
-    frames = FrameDecoder().decode_frames([(release_directory / "wire-frames.bin").read_bytes()])
+    data = (release_directory / "wire-frames.bin").read_bytes()
+    if data[2] == 1:  # The layout is unchanged, but a peer that sends no cluster id must not connect.
+        with pytest.raises(FrameError, match="wire format version 1"):
+            FrameDecoder().decode_frames([data])
+        monkeypatch.setattr("skyledger.net.frames.VERSION", 1)
+    frames = FrameDecoder().decode_frames([data])
     assert frames[:7] == [(kind, kind << 32, b"name", b"body") for kind in range(1, 8)]
