@@ -138,7 +138,8 @@ def _format_image(image: TracedImage) -> Iterator[str]:
     band = f" ({image.band})" if image.band else ""
     yield f"exposure {image.exposure_id} detector {image.detector}{band}: {_format_result(image)}"
     if image.exposure:
-        yield "  " + " ".join(f"{name}={value}" for name, value in image.exposure.items())
+        values = " ".join(f"{name}={value}" for name, value in image.exposure.items())
+        yield f"  declared by the exposure table, not verified: {values}"
 
 
 def _format_result(job: TracedImage | TracedPatch) -> str:

@@ -9,6 +9,9 @@ from urllib.parse import quote
 
 from skyledger.release.trace.model import Trace, TracedImage
 
+# Only the pipeline reads a raw file, so its location and checksum are the exposure table's claims.
+_UNVERIFIED = {"skyledger:declared_by": "exposure table", "skyledger:verified": False}
+
 
 def build_prov_document(trace: Trace, input_names: Sequence[str]) -> dict[str, Any]:
     """`input_names` are the image outputs that patch jobs read. Jobs without a result are omitted."""
@@ -48,7 +51,7 @@ class _Document:
         key = {"exposure_id": image.exposure_id, "detector": image.detector}
         activity = self.add_job(("image", *key.values()), key, image.result)
         raw_image = self.add_element("entity", _format_id("raw", *key.values()), key | {"band": image.band})
-        self.sections["entity"][raw_image] |= _format_attributes("column", image.exposure)
+        self.sections["entity"][raw_image] |= _format_attributes("column", image.exposure) | _UNVERIFIED
         self.add_relation("used", activity=activity, entity=raw_image)
         for name in input_names if image.result["outputs"] else ():
             for reader in readers:
