@@ -66,6 +66,7 @@ def test_csv_text_column_with_a_declared_type_is_not_parsed_as_numbers(tmp_path)
     [
         (["9223372036854775809", "1"], [2**63 + 1, 1]),
         (["+1", "NULL"], [1, None]),
+        (["\N{MINUS SIGN}1"], [-1]),
         (["1", "1e3"], [1.0, 1000.0]),
         (["007", "12"], ["007", "12"]),
         (["True", "false"], [True, False]),
@@ -78,7 +79,12 @@ def test_csv_types_keep_every_value(tmp_path, texts, expected):
 
 
 @pytest.mark.parametrize(
-    ("row", "message"), [(f"1,2,{2**64}", "'x' exceeds 64-bit"), ("1,2", "line 2 has 2 fields")]
+    ("row", "message"),
+    [
+        (f"1,2,{2**64}", "'x' exceeds 64-bit"),
+        ('1,2,"1,234.5"', "digit grouping"),
+        ("1,2", "line 2 has 2 fields"),
+    ],
 )
 def test_csv_row_that_would_lose_a_value_is_refused(tmp_path, row, message):
     (tmp_path / "catalog").write_text(f"ra,dec,x\n{row}")

@@ -21,6 +21,7 @@ _REQUEST = Request(
     read_all=True,
     allow_short_rows=False,  # In a program's output, a short row means truncation.
 )
+_GROUPED_NUMBER = r"^-?\d{1,3}([,.'\pZ]\d{3})*(\.\d+)?$"
 _INTEGER_TYPES = (pa.int64(), pa.uint64())
 _OTHER_TYPES = (
     pa.float64(),
@@ -59,6 +60,8 @@ def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: s
     texts = pc.if_else(pc.is_in(pc.ascii_lower(original), pa.array(NULL_TEXTS)), None, original)
     if texts.null_count == len(texts):
         return pa.chunked_array([pa.nulls(len(texts), declared_type)])
+    if not pc.all(pc.string_is_ascii(texts)).as_py():
+        texts = pc.replace_substring(texts, "\N{MINUS SIGN}", "-")
     texts = pc.ascii_ltrim(texts if delimiter == "," else pc.replace_substring(texts, ",", "."), "+")
     if declared_type is not None:
         return cast_column(column.name, texts, declared_type)
@@ -76,4 +79,6 @@ def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: s
         raise ValueError(
             f"catalog column {column.name!r} exceeds 64-bit integers; declare its type in catalog_columns"
         )
+    if pc.all(pc.match_substring_regex(texts, _GROUPED_NUMBER)).as_py():
+        raise ValueError(f"catalog column {column.name!r} has digit grouping; write plain numbers")
     return original

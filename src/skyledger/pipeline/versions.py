@@ -2,15 +2,18 @@
 
 import hashlib
 import importlib.util
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from skyledger.config.command import PIPELINE_PREFIX, list_placeholders, qualify_program
+from skyledger.pipeline import imports
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
+
+CODE_DIGEST_VERSION = 2
 
 
 class CodeMismatchError(InputError):
@@ -19,7 +22,22 @@ class CodeMismatchError(InputError):
 
 def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
     """Return `spec` with the digest of its code, which is installed or in the campaign's `directory`."""
-    return replace(spec, code_digest=_hash_files(find_code_files(spec, Path(directory).absolute())))
+    directory = Path(directory).resolve()
+    # The spec lists the imports, because a worker could not tell them from libraries once all are installed.
+    modules: set[str] = set()
+    files = list(spec.files)
+    for stage in spec.stages.values():
+        if stage.command is None:
+            modules.update(imports.find_function_imports(stage.module_name, directory))
+        else:
+            files += _list_script_imports(stage, directory)
+    spec = replace(
+        spec,
+        files=tuple(dict.fromkeys(files)),
+        imported_modules=tuple(sorted(modules - {stage.module_name for stage in spec.stages.values()})),
+        code_digest_version=CODE_DIGEST_VERSION,
+    )
+    return replace(spec, code_digest=_hash_files(find_code_files(spec, directory)))
 
 
 class InstalledCode:
@@ -47,17 +65,19 @@ def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Pat
     """Return the files that `code_digest` covers, by names that are the same on every machine."""
     importlib.invalidate_caches()
     files: dict[str, Path] = {}
-    names = list(spec.files)
+    names, follow_links = list(spec.files), spec.code_digest_version >= 2
     for key, stage in spec.stages.items():
         if stage.command is None:
-            files |= _find_module_files(key, stage.module_name, directory)
+            files |= _find_module_files(key, stage.module_name, directory, follow_links)
         else:
             names += _list_command_files(stage)
+    for name in spec.imported_modules:
+        files |= _find_imported_file(name, directory)
     for name in names:
         if directory is None:
             raise InputError(f"the pipeline's file {name!r} requires the worker option --pipeline-path")
         path = directory / name
-        paths = _list_files(path, "*") if path.is_dir() else [path]
+        paths = list(_list_files(path, "", follow_links)) if path.is_dir() else [path]
         files |= {str(path.relative_to(directory)): path for path in paths}
     return files
 
@@ -67,23 +87,55 @@ def _list_command_files(stage: StageSpec) -> list[str]:
     return [name.lstrip("/") for name in names if name and not list_placeholders(name)]
 
 
-def _find_module_files(key: str, module_name: str, directory: Path | None) -> dict[str, Path]:
+def _list_script_imports(stage: StageSpec, directory: Path) -> Iterator[str]:
+    for name in _list_command_files(stage):
+        for path in sorted(imports.find_script_imports(directory / name)):
+            if ".." in path.parts or not path.is_relative_to(directory):
+                raise InputError(
+                    f"{name} imports {path}, which code_digest cannot cover outside {directory}; "
+                    "add a symbolic link to the script's directory there, and run the script through it"
+                )
+            yield str(path.relative_to(directory))
+
+
+def _find_imported_file(module_name: str, directory: Path | None) -> dict[str, Path]:
+    installed, local = (
+        {
+            f"import {module_name}": path
+            for root in reversed(roots)
+            if (path := imports.find_module_file(module_name, root))
+        }
+        for roots in (imports.find_installed_roots(module_name), [directory] if directory else [])
+    )
+    return _choose_copy(f"pipeline: imported module {module_name!r}", installed, local, directory)
+
+
+def _find_module_files(
+    key: str, module_name: str, directory: Path | None, follow_links: bool
+) -> dict[str, Path]:
     """`directory` is last in a worker's `sys.path`, so that its files cannot shadow a library."""
     top_name = module_name.partition(".")[0]
-    installed = _list_sources(importlib.util.find_spec(top_name), module_name)
-    local = _list_sources(PathFinder.find_spec(top_name, [str(directory)]), module_name) if directory else {}
+    installed = _list_sources(importlib.util.find_spec(top_name), module_name, follow_links)
+    local_spec = PathFinder.find_spec(top_name, [str(directory)]) if directory else None
+    local = _list_sources(local_spec, module_name, follow_links)
+    return _choose_copy(f"pipeline.{key}: module {module_name!r}", installed, local, directory)
+
+
+def _choose_copy(
+    subject: str, installed: dict[str, Path], local: dict[str, Path], directory: Path | None
+) -> dict[str, Path]:
     if not installed and not local:
         location = directory or "--pipeline-path"
-        raise InputError(f"pipeline.{key}: module {module_name!r} is neither installed nor in {location}")
+        raise InputError(f"{subject} is neither installed nor in {location}")
     if installed and local and installed != local and _hash_files(installed) != _hash_files(local):
         raise InputError(
-            f"pipeline.{key}: module {module_name!r} in {directory} differs from the installed one at "
+            f"{subject} in {directory} differs from the installed one at "
             f"{min(installed.values())}, which would be imported instead; update, rename or remove one"
         )
     return installed or local
 
 
-def _list_sources(top_module: ModuleSpec | None, module_name: str) -> dict[str, Path]:
+def _list_sources(top_module: ModuleSpec | None, module_name: str, follow_links: bool) -> dict[str, Path]:
     """Return the sources of the innermost package that is or contains the module, or else its one file."""
     if top_module is None:
         return {}
@@ -93,19 +145,23 @@ def _list_sources(top_module: ModuleSpec | None, module_name: str) -> dict[str, 
     for root in map(Path, top_module.submodule_search_locations or ()):
         path = root.joinpath(*child_names)
         if path.is_dir() or any(path.parent.glob(f"{path.name}.*")):
-            sources = _list_files(path if path.is_dir() else path.parent, "*.py")
+            sources = _list_files(path if path.is_dir() else path.parent, ".py", follow_links)
             return {f"{top_name}/{source.relative_to(root)}": source for source in sources}
     return {}
 
 
-def _list_files(directory: Path, pattern: str) -> list[Path]:
+def _list_files(
+    directory: Path, suffix: str, follow_links: bool, ancestors: tuple[Path, ...] = ()
+) -> Iterator[Path]:
     """Skip hidden files and bytecode, which editors and interpreters leave on some machines only."""
-    return [
-        path
-        for path in directory.rglob(pattern)
-        if path.is_file()
-        and not any(part.startswith((".", "__pycache__")) for part in path.relative_to(directory).parts)
-    ]
+    if (resolved := directory.resolve()) in ancestors:  # A cycle of links, whose files are listed already.
+        return
+    for path in directory.glob("[!.]*"):
+        if path.is_file():
+            if path.name.endswith(suffix):
+                yield path
+        elif path.is_dir() and path.name != "__pycache__" and (follow_links or not path.is_symlink()):
+            yield from _list_files(path, suffix, follow_links, (*ancestors, resolved))
 
 
 def _stat_file(path: Path) -> tuple[int, int, int] | None:

@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta
 
-from skyledger.specs.stored import StoredMap
+from skyledger.specs.stored import AddedIn, StoredMap
 
 AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
 
@@ -103,6 +103,9 @@ class PipelineSpec(StoredMap, frozen=True):
     parameters: dict[str, Any] = {}  # Passed to jobs as `job.parameters`.
     files: tuple[str, ...] = ()  # More files or directories that `code_digest` covers.
     code_digest: str = ""  # SHA-256 in hexadecimal, from `pipeline.versions.pin_pipeline`.
+    # Version 1 covers neither `imported_modules` nor the files under a symbolic link to a directory.
+    code_digest_version: Annotated[int, AddedIn(2)] = 1
+    imported_modules: Annotated[tuple[str, ...], AddedIn(2)] = ()  # More modules that `code_digest` covers.
 
     def __post_init__(self) -> None:
         for path in map(PurePosixPath, self.files):
