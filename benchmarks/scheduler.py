@@ -26,6 +26,7 @@ from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import FileKind, FileRef, Seal, describe_document, hash_manifests
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
 from skyledger.protocol.work import Completion, DurationSample, HeldLease, Lease, PollRequest
+from skyledger.registry.block_states import BlockState
 from skyledger.registry.entries import BlockSealed, PlanHeld
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
@@ -72,7 +73,7 @@ class Site:
         return self.machine.apply(next(self._indexes), data)
 
     def start_dispatcher(self) -> None:
-        self.dispatcher = Dispatcher(self.context, SimpleNamespace(is_fresh=False), set())
+        self.dispatcher = Dispatcher(self.context, SimpleNamespace(is_fresh=False))
 
     async def commit_records(self, records: list[BlockRecord], *, is_move: bool = False) -> None:
         self.ledger.sequence += 1
@@ -107,7 +108,7 @@ class Site:
     async def complete_lease(self, lease: Lease) -> None:
         name, block, digest = self.campaign.name, lease.block, hash_manifests(lease.inputs)
         await self.context.commit_entry(Completion(name, block, lease.epoch, lease.jobs, digest, 0, [], b""))
-        if self.machine.campaigns[name].is_ready_to_seal(block):
+        if self.machine.campaigns[name].get_block_state(block) is BlockState.DONE:
             manifest = FileRef(name, block, lease.epoch, FileKind.MANIFEST, bytes(32), 1)
             self.context.start_task(self._seal_block, Seal(manifest, digest, 0, 0, 0, 0, 0))
 

@@ -9,6 +9,7 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.work import Completion, DurationSample, Failure, HeldLease, PollRequest
 from skyledger.registry.entries import ENTRY_CODEC, BlockSealed
+from skyledger.registry.invariants import InvariantChecker
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.scheduler import Scheduler
@@ -42,8 +43,8 @@ class SiteHarness:
 
     def elect_leader(self):
         self.leases = LeaseTable()
-        self.scheduler = Scheduler(self.campaign, self.leases, self._counter, set())
-        self.machine.observers[:] = [self.scheduler.observe_entry]
+        self.scheduler = Scheduler(self.campaign, self.leases, self._counter)
+        self.machine.observers[:] = [self.scheduler.observe_entry, InvariantChecker(self.machine).check_entry]
         self.finish_rebuild()
 
     def finish_rebuild(self):
@@ -82,6 +83,16 @@ class SiteHarness:
 
     def observe_duration(self, block, slot_seconds):
         self.scheduler.durations.add_sample(DurationSample(block, slot_seconds, 100))
+
+    def lose_worker(self, name):
+        """Return the attempts that the loss uses."""
+        worker = self.leases.workers[name]
+        failures = self.scheduler.losses.record_loss(worker, 0.0)
+        self.scheduler.remove_worker(worker, 0.0)
+        self.leases.remove_worker(worker)
+        for failure in failures:
+            self.apply_entry(failure)
+        return [failure.attempt for failure in failures]
 
     def poll_work(self, name, slot_count, held=(), now=0.0, samples=(), **fields):
         self.finish_rebuild()

@@ -66,7 +66,7 @@ def test_balanced_sites_move_nothing():
 def test_slow_site_donates_its_untouched_shards_next_to_the_recipient():
     balancer, schedule = build_balancer(lyra=30, westhaven=35, northmoor=35)
     started_interior = 100 + 39
-    moves = balancer.plan_donation(
+    moves = balancer.plan_rebalance(
         balancer.find_recipient(), schedule, lambda block: block != started_interior and OWNERS[block] == LYRA
     )
     assert list_shards(moves, NORTHMOOR) == list(range(29, 39))
@@ -75,12 +75,12 @@ def test_slow_site_donates_its_untouched_shards_next_to_the_recipient():
 def test_nothing_is_donated_over_a_link_whose_backlog_exceeds_the_gain():
     transfer = Transfer(100, age_s=3600.0, block=0, source=LYRA, target=NORTHMOOR, size=1)
     balancer, schedule = build_balancer(slow_transfers=(transfer,), lyra=30, westhaven=35, northmoor=35)
-    assert balancer.plan_donation(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA) == []
+    assert balancer.plan_rebalance(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA) == []
 
 
 def test_border_blocks_make_up_a_fraction_of_a_shard():
     balancer, schedule = build_balancer(lyra=61, westhaven=70, northmoor=69)
-    moves = balancer.plan_donation(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA)
+    moves = balancer.plan_rebalance(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA)
     assert list_shards(moves, NORTHMOOR) == list(range(31, 40))
     assert GRAPH.readers.index((30, 31)) in [move.block for move in moves]
 
@@ -96,7 +96,7 @@ def test_no_move_goes_to_a_site_that_cannot_read_the_raw_images():
     for moves in (
         survivor.plan_takeover(NORTHMOOR),
         survivor.plan_demand(NORTHMOOR),
-        donor.plan_donation(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA),
+        donor.plan_rebalance(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA),
     ):
         assert moves and all(graph.can_run(move.block, move.owner) for move in moves)
         assert all(graph.can_run(100 + move.block, move.owner) for move in moves if move.block < 100)

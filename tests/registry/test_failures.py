@@ -157,23 +157,12 @@ def test_transient_failures_do_not_displace_the_report_of_an_exhausted_job():
     assert (group.cause, group.examples, group.retrying) == ("OSError: bad", ["job 0"], [])
 
 
-def lose_worker(site, name):
-    """Return the attempts that the loss uses."""
-    worker = site.leases.workers[name]
-    failures = site.scheduler.losses.record_loss(worker)
-    site.scheduler.remove_worker(worker, 0.0)
-    site.leases.remove_worker(worker)
-    for failure in failures:
-        site.apply_entry(failure)
-    return [failure.attempt for failure in failures]
-
-
 def test_every_third_loss_of_an_isolated_worker_uses_one_attempt():
     site, attempts = SiteHarness(LedgerHarness(max_attempts=2)), []
     for index in range(7):
         (lease,) = site.poll_work(f"worker-{index}", 1)
         assert lease.loss_count == index
-        attempts.append(lose_worker(site, f"worker-{index}"))
+        attempts.append(site.lose_worker(f"worker-{index}"))
     assert attempts == [[], [], [], [1], [], [], [2]]
     assert site.campaign.progress[lease.block].exhausted == decode_jobs(lease)
 
@@ -182,10 +171,18 @@ def test_jobs_with_different_loss_counts_get_separate_leases():
     site = SiteHarness()
     for name, slot_count in (("a", 1), ("b", 2)):
         site.poll_work(name, slot_count)
-        lose_worker(site, name)
+        site.lose_worker(name)
     leases = site.poll_work("c", 3)
     assert [(list(decode_jobs(lease)), lease.loss_count) for lease in leases] == [
         ([0], 2),
         ([1], 1),
         ([2], 0),
     ]
+
+
+def test_worker_that_returns_after_each_timeout_uses_no_attempt():
+    site = SiteHarness(LedgerHarness(max_attempts=1))
+    held = site.poll_work("a", 1)
+    for _ in range(10):
+        assert site.lose_worker("a") == []
+        assert site.poll_work("a", 1, held) == []

@@ -146,7 +146,8 @@ MUTATIONS = {
     },
     "digest_receipts": {f"{_RULES}.is_held_elsewhere": _has_receipt_of_any_epoch},
     "drain_moves_started_blocks": {
-        "skyledger.registry.scheduling.draining.find_started_blocks": lambda *_: set(),
+        "skyledger.registry.scheduling.scheduler.Scheduler.is_started": lambda *_: False,
+        "skyledger.registry.invariants.InvariantChecker.check_entry": lambda *_: None,
         "skyledger.registry.campaign.SiteCampaign.record_pending_moves": _donate_unconditionally,
     },
     "drain_waits_for_nothing": {"skyledger.ledger.outages.describe_drain_blockers": lambda *_: ()},

@@ -33,7 +33,7 @@ SMALL_CONSTANTS = {
     "skyledger.registry.leader.relocation.MIN_GARBAGE_BYTES": 4096,
     "skyledger.registry.leader.relocation.MAX_LOG_TO_ROWS_RATIO": 2,
     "skyledger.registry.leader.publishing.CONFIRM_BATCH_BYTES": 12 << 17,
-    "skyledger.registry.leader.reassignment.MIN_STALL_S": 5.0,
+    "skyledger.registry.scheduling.reassignment.MIN_STALL_S": 5.0,
     "skyledger.registry.leader.stores.REPLACE_COPIES_AFTER_S": 4.0,
     "skyledger.registry.scheduling.queue.BLOCKS_PER_REBUILD_STEP": 4,
     "skyledger.store.cleanup.SWEEP_INTERVAL_S": 3.0,

@@ -23,6 +23,7 @@ class Capacity(Message, frozen=True):
     image_seconds: float | None = None  # Mean slot-seconds per job, once observed.
     patch_seconds: float | None = None
     is_paused: bool = False  # By its own operator. It cannot work, but keeps what it has started.
+    has_silent_workers: bool = False  # `slot_count` omits many slots that timed out recently and may return.
 
 
 class SiteReport(Message, frozen=True):

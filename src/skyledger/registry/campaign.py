@@ -13,6 +13,7 @@ from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.operator import SlotUsage
 from skyledger.protocol.records import BlockRecord, CatalogSchema
 from skyledger.protocol.work import Completion, Failure, Verdict
+from skyledger.registry.block_states import ASSIGNED_STATES, BlockState
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
@@ -48,15 +49,22 @@ class SiteCampaign:
         self.progress = state.progress
         self._undeclared_blocks = BitMap(state.receipts)  # A superset, which each listing prunes.
 
+    def get_block_state(self, block: int) -> BlockState:
+        """The state is derived from the ledger's record and the site's progress, so no format stores it."""
+        record = self.ledger.records[block]
+        if record.seal is not None:
+            return BlockState.ACCEPTED
+        if self.ledger.is_cancelled:
+            return BlockState.CANCELLED
+        if record.owner != self.site:
+            return BlockState.REMOTE
+        progress = self.progress.get(block)
+        return progress.get_state(self.graph.job_counts[block]) if progress else BlockState.PENDING
+
     def is_assigned(self, block: int, epoch: int | None = None) -> bool:
         """Return whether this site is to produce `block`, under `epoch` if that is given."""
-        record, progress = self.ledger.records[block], self.progress.get(block)
-        return (
-            record.owner == self.site
-            and record.seal is None
-            and epoch in (None, record.epoch)
-            and (progress is None or progress.pending_owner is None)
-        )
+        has_epoch = epoch is None or epoch == self.ledger.records[block].epoch
+        return has_epoch and self.get_block_state(block) in ASSIGNED_STATES
 
     def has_assigned_reader(self, block: int) -> bool:
         return any(map(self.is_assigned, self.graph.readers[block]))
@@ -129,16 +137,10 @@ class SiteCampaign:
         owners = {self.ledger.records[reader].owner for reader in self.ledger.list_unaccepted_readers(block)}
         return sorted(owners - {self.site})
 
-    def is_ready_to_seal(self, block: int) -> bool:
-        progress = self.progress.get(block)
-        return (
-            progress is not None and not progress.seal and len(progress.done) == self.graph.job_counts[block]
-        )
-
     def awaits_checkpoint(self, block: int) -> bool:
         """Return whether `block` will be sealed or accepted without any further job."""
-        if self.get_local_seal(block) is None:
-            return self.is_ready_to_seal(block)
+        if (state := self.get_block_state(block)) is not BlockState.SEALED:
+            return state is BlockState.DONE
         return self.graph.is_patch_block(block) or bool(self.list_reader_sites(block))
 
     def find_sealed_schema(self) -> CatalogSchema | None:
@@ -242,8 +244,11 @@ class SiteCampaign:
             self._undeclared_blocks.add(manifest.block)
 
     def record_pending_moves(self, moves: Sequence[Move]) -> None:
-        has_done_job = any(move.block in self.progress and self.progress[move.block].done for move in moves)
-        if not has_done_job and all(self.is_assigned(move.block, move.expected_epoch) for move in moves):
+        if all(
+            self.get_block_state(move.block) is BlockState.PENDING
+            and self.ledger.records[move.block].epoch == move.expected_epoch
+            for move in moves
+        ):
             for move in moves:
                 self._open_block(move.block).pending_owner = move.owner
 

@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from skyledger.protocol.files import Seal
 from skyledger.protocol.work import Completion
+from skyledger.registry.block_states import BlockState
 
 
 class RowsLocation(msgspec.Struct, array_like=True):
@@ -24,6 +25,15 @@ class BlockProgress(msgspec.Struct, array_like=True):
     # Item `n` has the jobs with more than `n` failed attempts since an operator last retried them.
     failure_levels: list[BitMap] = []
     exhausted: BitMap = msgspec.field(default_factory=BitMap)  # Out of attempts, and not done.
+
+    def get_state(self, job_count: int) -> BlockState:
+        if self.pending_owner is not None:
+            return BlockState.MOVING
+        if self.seal is not None:
+            return BlockState.SEALED
+        if not self.done:
+            return BlockState.PENDING
+        return BlockState.DONE if len(self.done) == job_count else BlockState.PARTIAL
 
     def record_completion(self, completion: Completion, location: RowsLocation) -> BitMap:
         """R3: the first outcome of each job wins. Return the jobs that already had one."""

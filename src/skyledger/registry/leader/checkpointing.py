@@ -4,10 +4,10 @@ import asyncio
 import logging
 
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import AddHolder, Checkpoint, LedgerDelta, Receipt
 from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S
 from skyledger.protocol.storage import Availability
+from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.checkpoints import CheckpointPlanner
 from skyledger.registry.entries import BlockSealed
 from skyledger.registry.leader.context import LeaderContext, log_failed_step, repeat_step
@@ -16,6 +16,7 @@ from skyledger.registry.leader.peers import POLL_INTERVAL_S, Peers
 from skyledger.registry.leader.replication import FAILURE_CAUSES
 from skyledger.registry.outbound import Handoff
 from skyledger.system.clock import get_time
+from skyledger.system.events import EventSource
 
 logger = logging.getLogger(__name__)
 
@@ -29,13 +30,11 @@ HOLDINGS_INTERVAL_S = 5.0
 class Checkpointer:
     """Idle while the site's copy of the ledger is stale, since its blocks may have been revoked."""
 
-    def __init__(
-        self, context: LeaderContext, link: LedgerLink, peers: Peers, suspect_blocks: set[int]
-    ) -> None:
+    def __init__(self, context: LeaderContext, link: LedgerLink, peers: Peers) -> None:
         self._context = context
         self._link = link
         self._peers = peers
-        self._suspect_blocks = suspect_blocks
+        self.block_unreadable: EventSource[str, int] = EventSource()  # With the campaign's name.
         self._planner: CheckpointPlanner | None = None
         self._can_offer = context.watch_entries(BlockSealed, LedgerDelta)
         self._can_propose = context.watch_entries(LedgerDelta)
@@ -43,8 +42,17 @@ class Checkpointer:
         context.start_task(repeat_step, self._propose_checkpoint, self._can_propose)
         context.start_task(repeat_step, self._declare_holdings, None, HOLDINGS_INTERVAL_S)
 
-    def describe_handoff(self, seal: Seal) -> str | None:
-        return self._planner.describe_handoff(seal, get_time()) if self._planner else None
+    def describe_sealed_block(self, campaign: SiteCampaign, block: int) -> str:
+        """Return what the acceptance of `block` waits for."""
+        if not self._link.is_fresh:
+            return f"cannot be accepted while {campaign.site} has no ledger quorum"
+        seal, planner = campaign.get_local_seal(block), self._planner
+        if seal and planner and (handoff := planner.describe_handoff(seal, get_time())):
+            return handoff
+        if campaign.awaits_checkpoint(block):
+            return "waits for a second site's receipt and a checkpoint"
+        readers = ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block)))
+        return f"will be accepted with a patch block that reads it ({readers})"
 
     def _get_planner(self) -> CheckpointPlanner | None:
         campaign = self._context.machine.latest_campaign
@@ -83,7 +91,8 @@ class Checkpointer:
             if reply.receipt:
                 return reply.receipt
             if reply.failure == Availability.LOST:
-                self._suspect_blocks.add(handoff.offer.seal.manifest.block)
+                manifest = handoff.offer.seal.manifest
+                self.block_unreadable.emit(manifest.campaign, manifest.block)
             if reply.failure:
                 raise RpcError(ErrorCode.UNAVAILABLE, FAILURE_CAUSES[reply.failure])
         raise RpcError(ErrorCode.UNREACHABLE, f"{handoff.site} is silent")

@@ -14,6 +14,7 @@ from skyledger.protocol.work import Verdict
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ENTRY_CODEC, Entry
+from skyledger.registry.leader.errors import ErrorReporter
 from skyledger.registry.machine import RegistryMachine
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import wait_for_event
@@ -40,6 +41,10 @@ class LeaderContext:
     # Each is called for every site report, about five times per second.
     problem_sources: list[Callable[[], Iterable[Problem]]] = field(default_factory=list)
 
+    def __post_init__(self) -> None:
+        self.errors = ErrorReporter(self.node)
+        self.problem_sources.append(self.errors.find_problems)
+
     @property
     def is_current(self) -> bool:
         return self.group.is_leader and self.group.term == self.term
@@ -52,10 +57,21 @@ class LeaderContext:
         self._check_term()
         return await self.group.propose(ENTRY_CODEC.encode(entry))
 
+    def observe_entries(self, observer: Callable[[Entry], None]) -> None:
+        """Call `observer` after each entry is applied. Its exceptions do not reach Raft."""
+
+        def call_observer(entry: Entry) -> None:
+            try:
+                observer(entry)
+            except Exception as error:
+                self.errors.report_error(observer.__qualname__, error)
+
+        self.machine.observers.append(call_observer)
+
     def watch_entries(self, *entry_types: type[Entry]) -> asyncio.Event:
         """Return an event that is set whenever an entry of one of these types has been applied."""
         event = asyncio.Event()
-        self.machine.observers.append(lambda entry: event.set() if isinstance(entry, entry_types) else None)
+        self.observe_entries(lambda entry: event.set() if isinstance(entry, entry_types) else None)
         return event
 
     def start_task(

@@ -8,13 +8,12 @@ from pyroaring import BitMap
 
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.protocol.codec import serialize_jobs
-from skyledger.protocol.files import Seal
 from skyledger.protocol.jobs import JobGroup, JobState, MissingInput
+from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import find_failure_message
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.dispatch import Dispatcher
-from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.scheduling.scheduler import Scheduler
@@ -30,7 +29,6 @@ class _Part(NamedTuple):
 
 @dataclass
 class JobExplainer:
-    link: LedgerLink
     dispatcher: Dispatcher
     reporter: Reporter
     receiver: Receiver
@@ -61,23 +59,24 @@ class JobExplainer:
     def _classify_jobs(
         self, campaign: SiteCampaign, block: int, jobs: BitMap, is_excluded: bool
     ) -> Iterator[_Part]:
-        record, progress = campaign.ledger.records[block], campaign.progress.get(block)
-        if campaign.ledger.is_cancelled:
-            yield _Part(jobs, "cancelled", f"campaign {campaign.name} was cancelled")
-        elif record.seal:
-            yield _Part(jobs, "accepted", f"held by {', '.join(record.holders)}")
-        elif record.owner != campaign.site:
-            yield _Part(
-                jobs, "unknown", self._describe_silence(record.owner) or f"{record.owner} did not answer"
-            )
-        elif progress and progress.pending_owner:
-            yield _Part(jobs, "moving", f"waits for the ledger to move it to {progress.pending_owner}")
-        elif progress and progress.seal:
-            yield _Part(jobs, "sealed", self._describe_acceptance(campaign, progress.seal))
-        elif (scheduler := self.dispatcher.scheduler) is None:
-            yield _Part(jobs, "waiting", f"{campaign.site} is fetching the plan")
-        else:
-            yield from self._classify_owned_jobs(scheduler, block, jobs, is_excluded)
+        record, scheduler = campaign.ledger.records[block], self.dispatcher.scheduler
+        match campaign.get_block_state(block):
+            case BlockState.CANCELLED:
+                yield _Part(jobs, "cancelled", f"campaign {campaign.name} was cancelled")
+            case BlockState.ACCEPTED:
+                yield _Part(jobs, "accepted", f"held by {', '.join(record.holders)}")
+            case BlockState.REMOTE:
+                detail = self._describe_silence(record.owner) or f"{record.owner} did not answer"
+                yield _Part(jobs, "unknown", detail)
+            case BlockState.MOVING:
+                owner = campaign.progress[block].pending_owner
+                yield _Part(jobs, "moving", f"waits for the ledger to move it to {owner}")
+            case BlockState.SEALED:
+                yield _Part(jobs, "sealed", self.checkpointer.describe_sealed_block(campaign, block))
+            case _ if scheduler:
+                yield from self._classify_owned_jobs(scheduler, block, jobs, is_excluded)
+            case _:
+                yield _Part(jobs, "waiting", f"{campaign.site} is fetching the plan")
 
     def _classify_owned_jobs(
         self, scheduler: Scheduler, block: int, jobs: BitMap, is_excluded: bool
@@ -127,17 +126,6 @@ class JobExplainer:
             return "queued", f"{detail}, and {site} has reached policy.max_unaccepted_jobs"
         return "queued", f"{detail}, on {self.dispatcher.leases.slot_count:,} slot(s)"
 
-    def _describe_acceptance(self, campaign: SiteCampaign, seal: Seal) -> str:
-        block = seal.manifest.block
-        if not self.link.is_fresh:
-            return f"cannot be accepted while {campaign.site} has no ledger quorum"
-        if handoff := self.checkpointer.describe_handoff(seal):
-            return handoff
-        if campaign.awaits_checkpoint(block):
-            return "waits for a second site's receipt and a checkpoint"
-        readers = ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block)))
-        return f"will be accepted with a patch block that reads it ({readers})"
-
     def _describe_silence(self, site: str) -> str | None:
         age_s = self.reporter.collect_reports()[site].age_s
         return f"{site} has been silent for {age_s:.0f} s" if age_s > STALE_AFTER_S else None
@@ -146,7 +134,7 @@ class JobExplainer:
         scheduler, missing = self.dispatcher.scheduler, []
         for source in campaign.graph.inputs[block]:
             job_count = campaign.graph.job_counts[source]
-            if scheduler and source in scheduler.queue.suspect_blocks:
+            if scheduler and scheduler.queue.is_unreadable(source):
                 missing.append(
                     MissingInput(source, job_count, f"unreadable at {campaign.site}, which is repairing it")
                 )

@@ -22,7 +22,7 @@ class BorderPusher:
         self._peers = peers
         self._packs: dict[str, list[FileRef]] = {site: [] for site in context.other_sites}
         self._events = {site: asyncio.Event() for site in context.other_sites}
-        context.machine.observers.append(self._observe_entry)
+        context.observe_entries(self._observe_entry)
         for site, event in self._events.items():
             context.start_task(repeat_step, partial(self._announce_packs, site), event, IDLE_INTERVAL_S)
 

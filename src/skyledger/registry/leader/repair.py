@@ -14,6 +14,7 @@ from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, BlockFiles, FetchOptions, Purpose
 from skyledger.protocol.store import PACK_KINDS
+from skyledger.registry.block_states import STATES_WITH_RESULTS
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry, StoresAudited, decode_completion
 from skyledger.registry.leader.context import LeaderContext, repeat_step
@@ -22,6 +23,7 @@ from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.replication import BlockReplicator, describe_loss
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
 from skyledger.system.clock import get_time
+from skyledger.system.events import EventSource
 
 logger = logging.getLogger(__name__)
 
@@ -59,14 +61,20 @@ class Repairer:
         self._is_settled = True  # The last audit found every file held or lost.
         # An earlier leader may have seen a store change.
         self._has_store_changed = bool(context.machine.audited_tokens)
-        self.suspect_blocks: set[int] = set()  # Of the latest campaign: a read or a handoff of them failed.
+        self._unreadable_blocks: set[tuple[str, int]] = set()  # With the campaign's name.
+        self.readability_changed: EventSource[str, int, bool] = EventSource()  # Campaign, block, is_readable.
         context.start_task(repeat_step, self._check_replicas, None, AUDIT_INTERVAL_S)
-        context.start_task(repeat_step, self._repair_suspect_blocks)
+        context.start_task(repeat_step, self.repair_unreadable_blocks)
         context.problem_sources += [self._describe_lost_documents, self._describe_pending_audit]
-        context.machine.observers.append(self._observe_entry)
+        context.observe_entries(self._observe_entry)
         # The previous leader's list of unaudited blocks is lost.
         if campaign := context.machine.latest_campaign:
             self._schedule_audit(campaign, campaign.ledger.records)
+
+    def request_repair(self, campaign: str, block: int) -> None:
+        """Call after a read or a handoff of `block` has failed."""
+        self._unreadable_blocks.add((campaign, block))
+        self.readability_changed.emit(campaign, block, False)
 
     def find_blocks_to_copy(self, campaign: SiteCampaign) -> BitMap:
         """Return the accepted blocks that every site which does not hold them should fetch."""
@@ -113,13 +121,15 @@ class Repairer:
     def _schedule_audit(self, campaign: SiteCampaign, blocks: Iterable[int]) -> None:
         self._unaudited |= {(campaign, block): self._context.group.applied_index for block in blocks}
 
-    async def _repair_suspect_blocks(self) -> None:
-        for block in sorted(self.suspect_blocks):
-            campaign = self._context.get_campaign(None)
-            # A cancelled campaign's handoff or repair may end after the next submission.
-            is_obsolete = block not in campaign.ledger.records
-            if is_obsolete or await self._repair_block(campaign, block) <= Availability.DEGRADED:
-                self.suspect_blocks.discard(block)
+    async def repair_unreadable_blocks(self) -> None:
+        for name, block in sorted(self._unreadable_blocks):
+            campaign = self._context.get_campaign(name)
+            if (
+                campaign.ledger.is_closed
+                or await self._repair_block(campaign, block) <= Availability.DEGRADED
+            ):
+                self._unreadable_blocks.remove((name, block))
+                self.readability_changed.emit(name, block, True)
 
     async def _check_replicas(self) -> None:
         machine, tokens = self._context.machine, self._monitor.get_contents_tokens()
@@ -161,7 +171,7 @@ class Repairer:
         return bool(self._lost_documents) or any(self._missing_blocks.values())
 
     async def _repair_block(self, campaign: SiteCampaign, block: int) -> Availability:
-        if block in campaign.progress:
+        if campaign.get_block_state(block) in STATES_WITH_RESULTS:
             self._missing_blocks[campaign].discard(block)
             return await self._repair_unaccepted_block(campaign, block)
         record = campaign.ledger.records[block]

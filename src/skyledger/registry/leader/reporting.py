@@ -114,6 +114,7 @@ class Reporter:
             image_seconds=scheduler.durations.image_seconds if scheduler else None,
             patch_seconds=scheduler.durations.patch_seconds if scheduler else None,
             is_paused=self._context.machine.is_paused,
+            has_silent_workers=self._dispatcher.has_silent_workers,
         )
 
     def _is_quiescent(self, campaign: SiteCampaign) -> bool:

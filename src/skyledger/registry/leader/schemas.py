@@ -17,7 +17,7 @@ class SchemaProposer:
         self._context = context
         self._link = link
         self._has_candidate = asyncio.Event()
-        context.machine.observers.append(self._observe_entry)
+        context.observe_entries(self._observe_entry)
         context.start_task(repeat_step, self._review_schemas, self._has_candidate)
 
     def _observe_entry(self, entry: Entry) -> None:

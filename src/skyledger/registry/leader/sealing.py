@@ -5,6 +5,7 @@ import asyncio
 from skyledger.config.cluster import Role
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
+from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, attempt_step
@@ -19,7 +20,7 @@ class Sealer:
         self._limit = asyncio.Semaphore(SEALS_PER_STORE * len(context.cluster.sites[context.site].stores))
         nodes = context.cluster.list_nodes(context.site, Role.REGISTRY)
         self._followers = [node for node in nodes if node != context.node]
-        context.machine.observers.append(self._observe_entry)
+        context.observe_entries(self._observe_entry)
         if campaign := context.machine.latest_campaign:
             for block in campaign.progress:
                 self._start_if_ready(campaign, block, None)
@@ -31,7 +32,8 @@ class Sealer:
 
     def _start_if_ready(self, campaign: SiteCampaign, block: int, home: int | None) -> None:
         epoch = campaign.ledger.records[block].epoch
-        if campaign.is_ready_to_seal(block) and (campaign.name, block, epoch) not in self._homes:
+        is_done = campaign.get_block_state(block) is BlockState.DONE
+        if is_done and (campaign.name, block, epoch) not in self._homes:
             self._homes[campaign.name, block, epoch] = home
             self._context.start_task(self._seal_until_done, campaign, block, epoch)
 

@@ -3,6 +3,7 @@
 from functools import partial
 
 from skyledger.ledger.machine import LedgerMachine
+from skyledger.registry.invariants import InvariantChecker
 from skyledger.registry.leader import relocation
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext, repeat_step
@@ -36,7 +37,7 @@ class LeaderServices:
         replicator = BlockReplicator(context, peers)
         self.monitor = StoreMonitor(context)
         repairer = Repairer(context, link, peers, replicator, self.monitor)
-        self.dispatcher = Dispatcher(context, link, repairer.suspect_blocks)
+        self.dispatcher = Dispatcher(context, link)
         self.recorder = OutcomeRecorder(context)
         DocumentFetcher(context, replicator)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
@@ -50,10 +51,14 @@ class LeaderServices:
         SchemaProposer(context, link)
         self.row_router = RowRouter(context, peers)
         BorderPusher(context, peers)
-        checkpointer = Checkpointer(context, link, peers, repairer.suspect_blocks)
-        explainer = JobExplainer(link, self.dispatcher, self.reporter, self.receiver, checkpointer)
+        checkpointer = Checkpointer(context, link, peers)
+        explainer = JobExplainer(self.dispatcher, self.reporter, self.receiver, checkpointer)
         self.triage = TriageHandler(context, peers, explainer)
         Reassigner(context, link, peers, self.dispatcher, self.reporter)
         context.start_task(
             repeat_step, partial(relocation.relocate_old_rows, context), None, relocation.INTERVAL_S
         )
+        context.observe_entries(InvariantChecker(context.machine).check_entry)
+        self.dispatcher.block_unreadable.add_callback(repairer.request_repair)
+        checkpointer.block_unreadable.add_callback(repairer.request_repair)
+        repairer.readability_changed.add_callback(self.dispatcher.set_readability)

@@ -13,6 +13,7 @@ from skyledger.protocol.trace import (
     RowSelection,
     SelectedRows,
 )
+from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.peers import Peers
@@ -83,12 +84,14 @@ class RowRouter:
         self, campaign: SiteCampaign, selection: RowSelection, *, includes_provisional: bool
     ) -> RowExtraction | None:
         block = selection.block
-        record, progress = campaign.ledger.records[block], campaign.progress.get(block)
-        if record.seal:
-            return RowExtraction(selection, "accepted", record.seal.manifest)
-        if not (includes_provisional and progress and selection.jobs and selection.jobs[0] in progress.done):
-            return None
-        if progress.seal:
-            return RowExtraction(selection, "provisional", progress.seal.manifest)
-        request = build_seal_request(campaign, block, [self._context.node])
-        return RowExtraction(selection, "provisional", None, request)
+        match campaign.get_block_state(block):
+            case BlockState.ACCEPTED if seal := campaign.ledger.records[block].seal:
+                return RowExtraction(selection, "accepted", seal.manifest)
+            case _ if not (includes_provisional and selection.jobs):
+                return None
+            case BlockState.SEALED if seal := campaign.get_local_seal(block):
+                return RowExtraction(selection, "provisional", seal.manifest)
+            case BlockState.PARTIAL | BlockState.DONE if selection.jobs[0] in campaign.progress[block].done:
+                request = build_seal_request(campaign, block, [self._context.node])
+                return RowExtraction(selection, "provisional", None, request)
+        return None

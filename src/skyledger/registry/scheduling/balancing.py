@@ -16,6 +16,8 @@ MIN_GAIN_S = 1.0
 MOVE_LATENCY_S = 1.5  # From the jobs that a report counts until the recipient starts its new ones.
 SPEED_NOISE_RATIO = 1.5
 ON_DEMAND_SHARE = 0.25
+# Moving one shard of up to twice the quota leaves a smaller imbalance than moving nothing.
+FIRST_SHARD_QUOTA_RATIO = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,6 +97,8 @@ class Balancer:
 
     def find_recipient(self) -> str | None:
         """Return the site that would finish first, if that is much sooner than this site."""
+        if self._reports[self._campaign.site].capacity.has_silent_workers:
+            return None
         own = self._backlogs[self._campaign.site]
         recipient = min(self._backlogs, key=self.estimate_remaining_seconds)
         if self.estimate_remaining_seconds(recipient) >= IMBALANCE_RATIO * own.duration_s:
@@ -106,46 +110,57 @@ class Balancer:
     def estimate_remaining_seconds(self, site: str) -> float:
         return self._backlogs[site].duration_s
 
-    def plan_donation(
-        self, recipient: str, schedule: Sequence[int], is_untouched: Callable[[int], bool]
+    def plan_rebalance(
+        self, recipient: str, schedule: Sequence[int], is_unstarted: Callable[[int], bool]
     ) -> list[Move]:
-        """Give `recipient` untouched shards of `schedule`, so that the sites finish together."""
-        own, other = self._backlogs[self._campaign.site], self._backlogs[recipient]
-        backlogs = self._backlogs.values()
-        common_s = sum(item.work for item in backlogs) / sum(item.work_per_s for item in backlogs)
-        quota = min(own.work - common_s * own.work_per_s, common_s * other.work_per_s - other.work)
-        # The new border's images must cross the link, behind whatever is already waiting there.
-        min_gain_s = MIN_GAIN_S + self._estimate_link_delay(recipient)
-        if other.duration_s + min_gain_s > own.duration_s:
-            return []  # Spares each review the ordering of shards.
+        """Give `recipient` unstarted shards of `schedule`, so that the sites finish together."""
+        if not self._is_gain_sufficient(recipient, moved_work=0.0, next_work=0.0):
+            return []  # No shard can pass this test, so skip the cost of ordering them.
+        quota, unrunnable = self._compute_quota(recipient), self._ledger.find_unrunnable_blocks(recipient)
         moved: dict[int, None] = {}
-        moved_work, unrunnable = 0.0, self._ledger.find_unrunnable_blocks(recipient)
+        moved_work = 0.0
 
-        def is_donatable(block: int) -> bool:
-            return is_untouched(block) and block not in unrunnable
+        def is_movable(block: int) -> bool:
+            return is_unstarted(block) and block not in unrunnable
 
-        for shard in self._list_donatable_shards(schedule, recipient, is_untouched):
-            blocks = [shard, *filter(is_donatable, self._list_departing_inputs(shard, moved))]
+        for shard in self._list_movable_shards(schedule, recipient, is_unstarted):
+            blocks = [shard, *filter(is_movable, self._list_departing_inputs(shard, moved))]
             work = self._measure_work(blocks)
-            own_s = Backlog(own.work - moved_work, own.work_per_s).duration_s
-            other_s = Backlog(other.work + moved_work + work, other.work_per_s).duration_s
-            if (moved_work + work if moved else work / 2) > quota or other_s + min_gain_s > own_s:
+            max_work = quota if moved else FIRST_SHARD_QUOTA_RATIO * quota
+            if moved_work + work > max_work or not self._is_gain_sufficient(recipient, moved_work, work):
                 break
             moved |= dict.fromkeys(blocks)
             moved_work += work
         # The new border crosses the link whichever side runs it, so it makes up the last fraction of a shard.
-        for block in self._list_new_border(moved, is_donatable):
+        for block in self._list_new_border(moved, is_movable):
             if moved_work + self._graph.job_counts[block] <= quota:
                 moved[block] = None
                 moved_work += self._graph.job_counts[block]
         return [self._campaign.describe_move(block, recipient) for block in moved]
 
+    def _compute_quota(self, recipient: str) -> float:
+        """Return the most work that can move before either site passes the common finish time."""
+        own, other = self._backlogs[self._campaign.site], self._backlogs[recipient]
+        backlogs = self._backlogs.values()
+        common_s = sum(item.work for item in backlogs) / sum(item.work_per_s for item in backlogs)
+        surplus_work = own.work - common_s * own.work_per_s
+        spare_capacity = common_s * other.work_per_s - other.work
+        return min(surplus_work, spare_capacity)
+
+    def _is_gain_sufficient(self, recipient: str, moved_work: float, next_work: float) -> bool:
+        """Return whether `recipient` would finish `next_work` sooner than this site, after `moved_work`."""
+        own, other = self._backlogs[self._campaign.site], self._backlogs[recipient]
+        own_s = Backlog(own.work - moved_work, own.work_per_s).duration_s
+        other_s = Backlog(other.work + moved_work + next_work, other.work_per_s).duration_s
+        # The new border's images must cross the link, behind whatever is already waiting there.
+        return other_s + MIN_GAIN_S + self._estimate_link_delay(recipient) <= own_s
+
     def _estimate_link_delay(self, recipient: str) -> float:
         transfers = self._reports[recipient].slow_transfers
         return max((item.age_s for item in transfers if item.source == self._campaign.site), default=0.0)
 
-    def _list_donatable_shards(
-        self, schedule: Sequence[int], recipient: str, is_untouched: Callable[[int], bool]
+    def _list_movable_shards(
+        self, schedule: Sequence[int], recipient: str, is_unstarted: Callable[[int], bool]
     ) -> list[int]:
         """Return the shards with nothing done but borders, nearest to `recipient` first."""
         graph, movable = self._graph, find_movable_blocks(self._ledger, self._campaign.site, [recipient])
@@ -153,16 +168,16 @@ class Balancer:
             shard
             for shard in filter(graph.is_patch_block, schedule)
             if shard in movable
-            and is_untouched(shard)
-            and all(is_untouched(block) for block in graph.inputs[shard] if len(graph.readers[block]) == 1)
+            and is_unstarted(shard)
+            and all(is_unstarted(block) for block in graph.inputs[shard] if len(graph.readers[block]) == 1)
         ]
         nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient))
         # A disc around one shard has a shorter border than a strip along the recipient's region.
         return order_by_affinity(graph, nearest, nearest[:1])
 
-    def _list_new_border(self, moved: Collection[int], is_untouched: Callable[[int], bool]) -> list[int]:
+    def _list_new_border(self, moved: Collection[int], is_unstarted: Callable[[int], bool]) -> list[int]:
         inputs = {block for shard in moved for block in self._graph.inputs[shard]}
-        return sorted(filter(is_untouched, inputs.difference(moved)))
+        return sorted(filter(is_unstarted, inputs.difference(moved)))
 
     def _list_departing_inputs(self, shard: int, moved: Collection[int]) -> list[int]:
         """Return the inputs of `shard` that no shard staying at this site reads."""

@@ -4,13 +4,6 @@ from collections.abc import Collection
 
 from skyledger.ledger.mobility import find_movable_blocks
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.scheduling.leases import LeaseTable
-
-
-def find_started_blocks(campaign: SiteCampaign, leases: LeaseTable) -> set[int]:
-    """Return the blocks that cannot move without revoking a done or running job."""
-    done = {block for block, progress in campaign.progress.items() if progress.done}
-    return done.union(filter(leases.is_leased, campaign.ledger.list_unaccepted_blocks(campaign.site)))
 
 
 def find_surplus_blocks(campaign: SiteCampaign, started: set[int], *, is_working: bool) -> set[int]:
@@ -27,7 +20,7 @@ def find_surplus_blocks(campaign: SiteCampaign, started: set[int], *, is_working
 
 
 def select_departing_blocks(
-    campaign: SiteCampaign, surplus: set[int], started: set[int], sites: Collection[str]
+    campaign: SiteCampaign, surplus: frozenset[int], started: set[int], sites: Collection[str]
 ) -> list[int]:
     """Return the `surplus` blocks to give to `sites`.
 

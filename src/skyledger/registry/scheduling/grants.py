@@ -40,7 +40,7 @@ class GrantBuilder:
             for excluded, reason in campaign.ledger.exclusions[block]:
                 if jobs := campaign.select_needed_jobs(block, epoch, excluded - leased):
                     leased |= jobs
-                    self._add_lease(block, jobs, 1, exclusion_reason=reason)
+                    self._add_lease(block, jobs, attempt=1, loss_count=0, exclusion_reason=reason)
             if len(self.leases) > lease_count:
                 return  # Each block costs an expansion, so other workers take the next ones.
 
@@ -58,7 +58,9 @@ class GrantBuilder:
             if jobs:
                 if self.budget.size_lease(block, len(jobs)) == 0:
                     break
-                self._add_lease(block, jobs, max(attempt, straggler.attempt + 1), straggler.generation + 1)
+                loss_count, _ = self.losses.select_most_lost_jobs(block, jobs)
+                attempt = max(attempt, straggler.attempt + 1)
+                self._add_lease(block, jobs, attempt, loss_count, straggler.generation + 1)
             stragglers.remove(straggler)
 
     def add_queued_jobs(self) -> None:
@@ -73,11 +75,11 @@ class GrantBuilder:
                     return
                 continue
             attempt, jobs = self.campaign.select_next_attempt(block, self.queue.unleased[block])
-            _, jobs = self.losses.select_most_lost_jobs(block, jobs)
+            loss_count, jobs = self.losses.select_most_lost_jobs(block, jobs)
             if not jobs:  # The last attempt failed on a worker that had timed out.
                 self.queue.refresh_block(block)
             elif job_count := self.budget.size_lease(block, len(jobs)):
-                self._add_lease(block, jobs[:job_count], attempt)
+                self._add_lease(block, jobs[:job_count], attempt, loss_count)
             else:
                 return
 
@@ -89,14 +91,21 @@ class GrantBuilder:
         jobs = jobs - progress.find_failed_jobs() if progress else jobs
         if not jobs or self.budget.size_lease(block, 1) == 0:
             return False
-        self._add_lease(block, jobs[:1], 1)
+        loss_count, jobs = self.losses.select_most_lost_jobs(block, jobs[:1])
+        self._add_lease(block, jobs, 1, loss_count)
         return True
 
     def _get_health(self, block: int) -> StageHealth:
         return self.health[self.campaign.graph.is_patch_block(block)]
 
     def _add_lease(
-        self, block: int, jobs: BitMap, attempt: int, generation: int = 0, exclusion_reason: str | None = None
+        self,
+        block: int,
+        jobs: BitMap,
+        attempt: int,
+        loss_count: int,
+        generation: int = 0,
+        exclusion_reason: str | None = None,
     ) -> None:
         lease_id, epoch = next(self.lease_ids), self.campaign.ledger.records[block].epoch
         lease = ActiveLease(lease_id, self.worker, block, epoch, jobs, jobs, self.now, attempt)
@@ -116,6 +125,6 @@ class GrantBuilder:
                 inputs=self.campaign.get_inputs(block) or [],
                 is_urgent=attempt > 1,
                 exclusion_reason=exclusion_reason,
-                loss_count=self.losses.select_most_lost_jobs(block, jobs)[0],
+                loss_count=loss_count,
             )
         )

@@ -7,6 +7,7 @@ from skyledger.protocol.work import LOSSES_TO_ISOLATE_WORKER, Failure
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import MAX_EXAMPLES
 from skyledger.registry.scheduling.leases import ActiveLease, WorkerState
+from skyledger.registry.scheduling.silence import SILENCE_GRACE_PERIOD_S
 
 # Bounds the retries of a job that ends its worker even from a child process. The first loss after
 # LOSSES_TO_ISOLATE_WORKER uses an attempt, but not each later one, because most are preemptions.
@@ -21,6 +22,7 @@ class LossCounter:
     def __init__(self, campaign: SiteCampaign) -> None:
         self._campaign = campaign
         self._jobs: dict[tuple[int, int], dict[int, BitMap]] = {}  # By block and epoch, then by loss count.
+        self._lost_at: dict[tuple[int, int], float] = {}
 
     def select_most_lost_jobs(self, block: int, jobs: BitMap) -> tuple[int, BitMap]:
         """Return the highest loss count among `jobs`, and the jobs that have it."""
@@ -30,14 +32,35 @@ class LossCounter:
                 return loss_count, selected
         return 0, jobs
 
-    def record_loss(self, worker: WorkerState) -> list[Failure]:
+    def may_be_running(self, block: int, now: float) -> bool:
+        """Return whether a worker that timed out with a lease of `block` may still report its jobs.
+
+        The grace period doubles with each move, so it eventually exceeds any silence that the jobs cause.
+        """
+        epoch = self._campaign.ledger.records[block].epoch
+        lost_at = self._lost_at.get((block, epoch))
+        return lost_at is not None and (now - lost_at) / SILENCE_GRACE_PERIOD_S < 2 ** (epoch - 1)
+
+    def record_loss(self, worker: WorkerState, now: float) -> list[Failure]:
         """Return the failures to commit, for jobs whose losses now use an attempt."""
-        self._jobs = {key: item for key, item in self._jobs.items() if self._campaign.is_assigned(*key)}
         failures = []
         for lease in worker.leases.values():
             if self._campaign.is_assigned(lease.block, lease.epoch):
+                self._lost_at[lease.block, lease.epoch] = now
                 failures += self._build_failures(lease, self._count_loss(lease))
         return failures
+
+    def record_return(self, lease: ActiveLease) -> None:
+        """The worker was only late. Its jobs stay isolated, but their next loss uses no attempt."""
+        jobs_by_count = self._jobs.get((lease.block, lease.epoch), {})
+        for loss_count in [count for count in jobs_by_count if count >= LOSSES_TO_ISOLATE_WORKER]:
+            jobs = jobs_by_count[loss_count] & lease.jobs
+            jobs_by_count[loss_count] -= jobs
+            jobs_by_count.setdefault(LOSSES_TO_ISOLATE_WORKER - 1, BitMap()).update(jobs)
+
+    def remove_unassigned_blocks(self) -> None:
+        for key in [key for key in self._jobs if not self._campaign.is_assigned(*key)]:
+            del self._jobs[key], self._lost_at[key]
 
     def _count_loss(self, lease: ActiveLease) -> BitMap:
         """Add a loss to each unfinished job, and return those for which it uses an attempt."""

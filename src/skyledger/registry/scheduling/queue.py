@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from pyroaring import BitMap
 
+from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.ordering import order_blocks
@@ -22,16 +23,15 @@ class RunQueue:
     Released jobs keep their block's rank, so retries first serve the blocks that are nearest to sealing.
     """
 
-    def __init__(self, campaign: SiteCampaign, leases: LeaseTable, suspect_blocks: set[int]) -> None:
-        """`suspect_blocks` are being repaired, so their readers cannot run."""
+    def __init__(self, campaign: SiteCampaign, leases: LeaseTable) -> None:
         self._campaign = campaign
         self._graph = campaign.graph
         self._leases = leases
-        self.suspect_blocks = suspect_blocks
+        self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
         self.unleased: dict[int, BitMap] = {}
-        self.is_throttled = False
-        self.withheld_blocks: set[int] = set()
+        self._is_throttled = False
+        self._withheld_blocks: frozenset[int] = frozenset()
         self.image_job_count = 0  # Unleased, in open and unopened blocks.
         self.patch_job_count = 0  # Unleased, in open blocks.
         self._open: list[int] = []  # The keys of `unleased`, by rank.
@@ -43,6 +43,29 @@ class RunQueue:
     @property
     def has_jobs(self) -> bool:
         return self.is_rebuilding or self.can_lease() or bool(self._unopened)
+
+    @property
+    def is_throttled(self) -> bool:
+        return self._is_throttled
+
+    def update_throttle(self, *, can_checkpoint: bool) -> None:
+        """Apply `max_unaccepted_jobs`, unless no checkpoint can lower the number of unaccepted jobs."""
+        self._is_throttled = can_checkpoint and self._campaign.exceeds_unaccepted_limit()
+
+    def is_unreadable(self, block: int) -> bool:
+        return block in self._unreadable_blocks
+
+    def set_readability(self, block: int, is_readable: bool) -> None:
+        if is_readable:
+            self._unreadable_blocks.discard(block)
+        else:
+            self._unreadable_blocks.add(block)
+
+    def is_unopened(self, block: int) -> bool:
+        """Return whether `find_next_block` will refresh `block` later."""
+        if not self._unopened or self._graph.is_patch_block(block) or block in self._campaign.progress:
+            return False
+        return self.ranks.get(block, -1) >= self.ranks[self._unopened[0]] and block not in self.unleased
 
     def can_lease(self) -> bool:
         if self.is_rebuilding:
@@ -81,9 +104,9 @@ class RunQueue:
         """Do a few milliseconds of work. Entries may be applied between calls."""
         next(self._rebuild_steps, None)
 
-    def withhold_blocks(self, blocks: set[int]) -> None:
+    def withhold_blocks(self, blocks: frozenset[int]) -> None:
         """Replace the set of blocks that must not be leased, because they are about to leave the site."""
-        previous, self.withheld_blocks = self.withheld_blocks, blocks
+        previous, self._withheld_blocks = self._withheld_blocks, blocks
         if any(map(self._campaign.is_assigned, previous - blocks)):
             self.start_rebuild()
         for block in sorted(self.unleased.keys() & blocks):
@@ -153,14 +176,13 @@ class RunQueue:
         campaign = self._campaign
         return (
             block in self.ranks
-            and block not in self.withheld_blocks
-            and campaign.get_local_seal(block) is None
+            and block not in self._withheld_blocks
+            and campaign.get_block_state(block) in (BlockState.PENDING, BlockState.PARTIAL)
             and campaign.get_inputs(block) is not None
-            and campaign.is_assigned(block)
         )
 
     def _can_start(self, block: int) -> bool:
-        return self.suspect_blocks.isdisjoint(self._graph.inputs[block])
+        return self._unreadable_blocks.isdisjoint(self._graph.inputs[block])
 
     def _find_open_index(self, rank: int) -> int:
         return bisect.bisect_left(self._open, rank, key=self.ranks.__getitem__)

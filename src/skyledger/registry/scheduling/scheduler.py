@@ -17,6 +17,7 @@ from skyledger.protocol.work import (
     HeldLease,
     Lease,
 )
+from skyledger.registry.block_states import STATES_WITH_RESULTS, BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry, PendingReassignment
 from skyledger.registry.scheduling.durations import DurationModel, Estimate
@@ -34,11 +35,9 @@ DEFAULT_P90_TO_MEAN_RATIO = 2.0
 
 
 class Scheduler:
-    def __init__(
-        self, campaign: SiteCampaign, leases: LeaseTable, lease_ids: Iterator[int], suspect_blocks: set[int]
-    ) -> None:
+    def __init__(self, campaign: SiteCampaign, leases: LeaseTable, lease_ids: Iterator[int]) -> None:
         self.campaign = campaign
-        self.queue = RunQueue(campaign, leases, suspect_blocks)
+        self.queue = RunQueue(campaign, leases)
         self.durations = DurationModel(campaign.graph)
         self.losses = LossCounter(campaign)
         self._leases = leases
@@ -64,6 +63,13 @@ class Scheduler:
             case LedgerDelta():
                 self._follow_records(entry.base_sequence)
                 self._follow_actions()
+                self.losses.remove_unassigned_blocks()
+
+    def is_started(self, block: int, now: float) -> bool:
+        """Return whether moving `block` would revoke a job that is done or may be running."""
+        if (state := self.campaign.get_block_state(block)) is BlockState.PENDING:
+            return self._leases.is_leased(block) or self.losses.may_be_running(block, now)
+        return state in STATES_WITH_RESULTS
 
     def record_samples(self, worker: WorkerState, samples: Sequence[DurationSample], now: float) -> None:
         has_success = [False, False]
@@ -94,6 +100,7 @@ class Scheduler:
                 self._leases.add_lease(lease)
                 if self.campaign.is_assigned(lease.block, lease.epoch):
                     self.queue.remove_jobs(lease.block, jobs)
+                    self.losses.record_return(lease)
         held_ids = {held.lease_id for held in held_leases}
         for lease, jobs in previous:
             if lease.lease_id in held_ids:
@@ -197,19 +204,14 @@ class Scheduler:
         for record in campaign.ledger.actions[self._action_count :]:
             match record.action:
                 case ExcludeJobs(job_sets) | RetryJobs(job_sets):
-                    # Any other block is refreshed when its turn comes.
-                    self._refresh_blocks(filter(self._is_started, (item.block for item in job_sets)))
+                    blocks = (item.block for item in job_sets)
+                    self._refresh_blocks(itertools.filterfalse(self.queue.is_unopened, blocks))
                 case UpdatePipeline():
                     self.health = self._create_health()
                     self._refresh_blocks(
                         block for block, item in campaign.progress.items() if item.failed_by_attempt
                     )
         self._action_count = len(campaign.ledger.actions)
-
-    def _is_started(self, block: int) -> bool:
-        return (
-            block in self.campaign.progress or block in self.queue.unleased or self._leases.is_leased(block)
-        )
 
     def _refresh_blocks(self, blocks: Iterable[int]) -> None:
         for block in blocks:

@@ -1,0 +1,208 @@
+"""Decides every change of ownership: fencing, rejoining, rebalancing, draining and giving up after a stall.
+
+The machine takes events and the time, and returns instructions. It does no I/O.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from skyledger.protocol.ledger import Move, Reassign, Rejoin
+from skyledger.protocol.records import MoveReason
+from skyledger.protocol.sites import SiteReport
+from skyledger.registry.block_states import BlockState
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import PendingReassignment
+from skyledger.registry.machine import RegistryMachine
+from skyledger.registry.scheduling import draining
+from skyledger.registry.scheduling.balancing import Balancer
+from skyledger.registry.scheduling.scheduler import Scheduler
+
+STALL_FENCE_RATIO = 2.0
+MIN_STALL_S = 30.0
+# An imbalance must last for this share of the recipient's remaining time, so a brief slowdown moves nothing.
+PERSISTENCE_SHARE = 0.1
+
+Reports = Mapping[str, SiteReport]
+
+
+@dataclass(frozen=True, slots=True)
+class SitesObserved:
+    reports: Reports  # Of this site and the live ones.
+    silent_seconds: Mapping[str, float]  # By site that is not live: for how long no live site has heard it.
+    is_ledger_fresh: bool
+    scheduler: Scheduler | None  # The machine only reads it.
+
+
+@dataclass(frozen=True, slots=True)
+class MovesCommitted:
+    """A `PendingReassignment` was applied. It had no effect if one of its blocks got a done job first."""
+
+    campaign: str
+
+
+@dataclass(frozen=True, slots=True)
+class WithholdBlocks:
+    """Lease no job of `blocks`, until the next instruction of this type."""
+
+    blocks: frozenset[int]
+
+
+Event = SitesObserved | MovesCommitted
+# A `PendingReassignment` is to be committed to the site's log, and a `Reassign` or `Rejoin` to the ledger.
+Instruction = WithholdBlocks | PendingReassignment | Reassign | Rejoin
+
+
+class ReassignmentMachine:
+    def __init__(self, registry: RegistryMachine) -> None:
+        self._registry = registry
+        self._site = registry.site
+        self._stalled_since: float | None = None
+        self._stall_count = (-1, 0)  # An `ownership_sequence`, and `_count_stalls` at that sequence.
+        self._recipient: str | None = None
+        self._recipient_since = 0.0
+
+    def handle_event(self, event: Event, now: float) -> list[Instruction]:
+        """The instructions must be finished, in order, or have failed before the next event."""
+        if isinstance(event, MovesCommitted):
+            return self._propose_pending_moves(self._registry.campaigns[event.campaign])
+        if (campaign := self._registry.latest_campaign) is None:
+            return []
+        report = event.reports[self._site]
+        self._track_stall(campaign, report, now)
+        withheld = frozenset(
+            self._find_withheld_blocks(event.scheduler, report, now) if event.scheduler else ()
+        )
+        can_propose = event.is_ledger_fresh and len(event.reports) > 1
+        commands = self._plan_commands(campaign, event, withheld, now) if can_propose else []
+        return [WithholdBlocks(withheld), *commands]
+
+    def _track_stall(self, campaign: SiteCampaign, report: SiteReport, now: float) -> None:
+        # Workers may leave during a pause, which is no stall.
+        is_paused = report.capacity.is_paused or campaign.ledger.is_paused
+        is_over = campaign.ledger.is_cancelled or campaign.ledger.is_complete
+        if is_over or is_paused or report.capacity.can_work:
+            self._stalled_since = None
+        elif self._stalled_since is None:
+            self._stalled_since = now
+
+    def _find_withheld_blocks(self, scheduler: Scheduler, report: SiteReport, now: float) -> set[int]:
+        """Return the blocks that this site must not start, because an operator has fenced or drained it."""
+        campaign, modes = scheduler.campaign, self._registry.ledger.site_modes
+        if self._site in modes.fenced:
+            return set(campaign.ledger.list_unaccepted_blocks(self._site))
+        if self._site not in modes.drained:
+            return set()
+        is_working = report.capacity.can_work and not (report.is_quiescent or campaign.ledger.is_paused)
+        return draining.find_surplus_blocks(
+            campaign, _find_started_blocks(scheduler, now), is_working=is_working
+        )
+
+    def _plan_commands(
+        self, campaign: SiteCampaign, event: SitesObserved, withheld: frozenset[int], now: float
+    ) -> list[Instruction]:
+        site, modes, scheduler = self._site, self._registry.ledger.site_modes, event.scheduler
+        if site in modes.silent:
+            return [Rejoin()]
+        sites = [name for name in sorted(event.reports) if name == site or not modes.is_disabled(name)]
+        reports = {name: event.reports[name] for name in sites}
+        if command := self._plan_fence(campaign, reports, event.silent_seconds):
+            return [command]
+        if moves := self._plan_stall_reassignment(campaign, reports, now):
+            return [Reassign(campaign.name, MoveReason.STALL, site, moves)]
+        if scheduler is None or site in modes.fenced:
+            return []
+        if commands := self._propose_pending_moves(campaign):
+            return commands
+        if site in modes.drained:
+            moves = self._plan_drain(scheduler, reports, withheld, now)
+        else:
+            moves = self._plan_rebalance(scheduler, reports, now)
+        blocks = withheld.union(move.block for move in moves)
+        return [WithholdBlocks(blocks), PendingReassignment(campaign.name, moves)] if moves else []
+
+    def _plan_fence(
+        self, campaign: SiteCampaign, reports: Reports, silent_seconds: Mapping[str, float]
+    ) -> Reassign | None:
+        modes, timeout_s = self._registry.ledger.site_modes, campaign.policy.fence_after_s
+        silent_sites = {site for site, seconds in silent_seconds.items() if seconds > timeout_s}
+        for site in sorted(silent_sites.union(modes.fenced) - {self._site}):
+            moves = self._plan_takeover(campaign, reports, site)
+            if moves or site not in (*modes.silent, *modes.fenced):
+                return Reassign(campaign.name, MoveReason.FENCE, site, moves)
+        return None
+
+    def _plan_takeover(self, campaign: SiteCampaign, reports: Reports, owner: str) -> list[Move]:
+        modes = self._registry.ledger.site_modes
+        has_work = campaign.ledger.unaccepted_blocks[owner] and not campaign.ledger.is_cancelled
+        if not has_work or modes.is_disabled(self._site):
+            return []
+        balancer = Balancer(campaign, reports)
+        takes_all = campaign.policy.reassign == "all" or owner in modes.fenced
+        return balancer.plan_takeover(owner) if takes_all else balancer.plan_demand(owner)
+
+    def _plan_stall_reassignment(self, campaign: SiteCampaign, reports: Reports, now: float) -> list[Move]:
+        """Give up everything if this site has long been unable to work, since nobody will fence it.
+
+        The timeout doubles whenever a block moves for this reason, because its jobs may be the cause.
+        """
+        if self._stalled_since is None or not any(item.capacity.can_work for item in reports.values()):
+            return []
+        if self._stall_count[0] != campaign.ledger.ownership_sequence:
+            self._stall_count = campaign.ledger.ownership_sequence, _count_stalls(campaign)
+        timeout_s = max(MIN_STALL_S, STALL_FENCE_RATIO * campaign.policy.fence_after_s)
+        if now - self._stalled_since <= timeout_s * 2 ** self._stall_count[1]:
+            return []
+        return Balancer(campaign, reports).plan_takeover(self._site)
+
+    def _plan_drain(
+        self, scheduler: Scheduler, reports: Reports, surplus: frozenset[int], now: float
+    ) -> list[Move]:
+        if not (surplus and reports[self._site].capacity.is_known):
+            return []
+        balancer, started = Balancer(scheduler.campaign, reports), _find_started_blocks(scheduler, now)
+        recipients = balancer.list_recipients(self._site)
+        blocks = draining.select_departing_blocks(scheduler.campaign, surplus, started, recipients)
+        return balancer.divide_blocks(self._site, blocks)
+
+    def _plan_rebalance(self, scheduler: Scheduler, reports: Reports, now: float) -> list[Move]:
+        campaign = scheduler.campaign
+        sequence = campaign.ledger.ownership_sequence
+        if not all(item.capacity.is_known and item.ledger_sequence >= sequence for item in reports.values()):
+            return []
+        balancer = Balancer(campaign, reports)
+        if (recipient := balancer.find_recipient()) != self._recipient:
+            self._recipient, self._recipient_since = recipient, now
+        if recipient is None:
+            return []
+        if now - self._recipient_since < PERSISTENCE_SHARE * balancer.estimate_remaining_seconds(recipient):
+            return []
+
+        def is_unstarted(block: int) -> bool:
+            if campaign.get_block_state(block) is not BlockState.PENDING or scheduler.is_started(block, now):
+                return False
+            return block not in campaign.progress  # A move would reset its failed attempts.
+
+        return balancer.plan_rebalance(recipient, list(scheduler.queue.ranks), is_unstarted)
+
+    def _propose_pending_moves(self, campaign: SiteCampaign) -> list[Instruction]:
+        modes = self._registry.ledger.site_modes
+        # Only a new epoch ends the MOVING state, so a block whose recipient has left service moves here.
+        moves = [
+            campaign.describe_move(move.block, self._site) if modes.is_disabled(move.owner) else move
+            for move in campaign.list_pending_moves()
+        ]
+        reason = MoveReason.DRAIN if self._site in modes.drained else MoveReason.REBALANCE
+        return [Reassign(campaign.name, reason, self._site, moves)] if moves else []
+
+
+def _find_started_blocks(scheduler: Scheduler, now: float) -> set[int]:
+    blocks = scheduler.campaign.ledger.unaccepted_blocks[scheduler.campaign.site]
+    return {block for block in blocks if scheduler.is_started(block, now)}
+
+
+def _count_stalls(campaign: SiteCampaign) -> int:
+    """Return the most times that one of the site's unaccepted blocks has moved because of a stall."""
+    events = (event for event in campaign.ledger.history if event.reason == MoveReason.STALL)
+    counts = Counter(record.block for event in events for record in event.blocks)
+    return max((counts[block] for block in campaign.ledger.unaccepted_blocks[campaign.site]), default=0)

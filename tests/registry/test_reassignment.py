@@ -1,0 +1,146 @@
+import pytest
+
+from skyledger.protocol.control import DrainSite, FenceSite, Pause
+from skyledger.protocol.ledger import Reassign, Rejoin
+from skyledger.protocol.records import MoveReason
+from skyledger.protocol.sites import Capacity, SiteReport
+from skyledger.registry.entries import PendingReassignment
+from skyledger.registry.scheduling.reassignment import (
+    MovesCommitted,
+    ReassignmentMachine,
+    SitesObserved,
+    WithholdBlocks,
+)
+from skyledger.registry.scheduling.silence import SilentSlots
+from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, WESTHAVEN, LedgerHarness
+from tests.registry.fixtures import SiteHarness
+
+ALL_BLOCKS = range(5)
+LARGE = Capacity(slot_count=128, can_work=True, is_known=True)
+SMALL = Capacity(slot_count=1, can_work=True, is_known=True, has_runnable_jobs=True)
+NO_WORKERS = Capacity(is_known=True)
+
+
+class ReassigningSite(SiteHarness):
+    """Northmoor, which hears an idle Lyra."""
+
+    def __init__(self, owner=NORTHMOOR):
+        super().__init__(LedgerHarness([owner] * 5, fence_after_s=100, reassign="all"))
+        self.reassigner = ReassignmentMachine(self.machine)
+
+    def observe_sites(self, now, capacity=LARGE, is_ledger_fresh=True, **silent_seconds):
+        """Return the last instruction, unless it only withholds blocks."""
+        self.copy_ledger()
+        reports = {
+            site: SiteReport(site, (1, 1), self.machine.ledger.sequence, CAMPAIGN, capacity=item)
+            for site, item in ((NORTHMOOR, capacity), (LYRA, LARGE))
+        }
+        event = SitesObserved(reports, silent_seconds, is_ledger_fresh, self.scheduler)
+        self.instructions = self.reassigner.handle_event(event, now)
+        return None if isinstance(self.instructions[-1], WithholdBlocks) else self.instructions[-1]
+
+    def move_all_blocks(self, previous_owner, owner, reason):
+        moves = [self.campaign.describe_move(block, owner) for block in ALL_BLOCKS]
+        self.ledger.apply_command(previous_owner, Reassign(CAMPAIGN, reason, previous_owner, moves))
+        self.copy_ledger()
+
+
+def list_blocks(command):
+    return sorted(move.block for move in command.moves)
+
+
+def test_silent_site_is_fenced_only_after_the_timeout_and_with_a_fresh_ledger():
+    site = ReassigningSite(owner=WESTHAVEN)
+    assert site.observe_sites(0, westhaven=100) is None
+    assert site.observe_sites(0, westhaven=101, is_ledger_fresh=False) is None
+    command = site.observe_sites(0, westhaven=101)
+    assert (command.reason, command.previous_owner) == (MoveReason.FENCE, WESTHAVEN)
+    assert list_blocks(command) == list(ALL_BLOCKS)
+
+
+def test_site_that_was_fenced_for_silence_rejoins():
+    site = ReassigningSite()
+    site.ledger.move_blocks(NORTHMOOR, LYRA)
+    assert site.observe_sites(0) == Rejoin()
+
+
+def test_site_that_an_operator_fenced_starts_and_gives_away_nothing():
+    site = ReassigningSite()
+    site.ledger.commit_action(FenceSite(NORTHMOOR))
+    site.observe_sites(0, SMALL)
+    assert site.instructions == [WithholdBlocks(frozenset(ALL_BLOCKS))]
+
+
+@pytest.mark.parametrize("is_job_done_first", [False, True])
+def test_rebalancing_withholds_then_commits_then_proposes(is_job_done_first):
+    site = ReassigningSite()
+    entry = site.observe_sites(0, SMALL)
+    assert site.instructions[-2] == WithholdBlocks(frozenset(list_blocks(entry)))
+    if is_job_done_first:
+        site.complete_jobs(list_blocks(entry)[-1], [0])
+    site.apply_entry(entry)
+    expected = [] if is_job_done_first else [Reassign(CAMPAIGN, MoveReason.REBALANCE, NORTHMOOR, entry.moves)]
+    assert site.reassigner.handle_event(MovesCommitted(CAMPAIGN), 0) == expected
+
+
+def test_drained_site_keeps_only_the_shard_that_it_has_started():
+    site = ReassigningSite()
+    site.complete_jobs(I1, [0])
+    site.ledger.commit_action(DrainSite(NORTHMOOR), NORTHMOOR)
+    assert list_blocks(site.observe_sites(0)) == [P0, I0]
+
+
+def test_pending_move_to_a_drained_site_stays_at_the_owner():
+    site = ReassigningSite()
+    site.apply_entry(PendingReassignment(CAMPAIGN, [site.campaign.describe_move(BORDER, LYRA)]))
+    site.ledger.commit_action(DrainSite(LYRA), LYRA)
+    assert site.observe_sites(0).moves == [site.campaign.describe_move(BORDER, NORTHMOOR)]
+
+
+def test_nothing_is_rebalanced_while_workers_may_only_be_late():
+    site = ReassigningSite()
+    assert site.observe_sites(0, Capacity(is_known=True, has_silent_workers=True)) is None
+    assert list_blocks(site.observe_sites(30, NO_WORKERS)) == list(ALL_BLOCKS)
+
+
+@pytest.mark.parametrize(("move_count", "grace_period_s"), [(0, 30), (2, 120)])
+def test_block_of_a_silent_worker_stays_for_a_period_that_doubles_with_each_move(move_count, grace_period_s):
+    site = ReassigningSite()
+    for _ in range(move_count):
+        site.move_all_blocks(NORTHMOOR, NORTHMOOR, MoveReason.REBALANCE)
+    (lease,) = site.poll_work("a", 1)
+    site.lose_worker("a")
+    assert lease.block not in list_blocks(site.observe_sites(grace_period_s - 1, NO_WORKERS))
+    assert lease.block in list_blocks(site.observe_sites(grace_period_s, NO_WORKERS))
+
+
+def test_block_with_a_failed_job_is_not_rebalanced():
+    site = ReassigningSite()
+    site.fail_jobs(I0, [0], 1)
+    assert I0 not in list_blocks(site.observe_sites(0, NO_WORKERS))
+
+
+@pytest.mark.parametrize(("owner", "timeout_s"), [(NORTHMOOR, 200), (LYRA, 400)])
+def test_stall_timeout_doubles_for_blocks_that_stalled_another_site(owner, timeout_s):
+    site = ReassigningSite(owner)
+    if owner != NORTHMOOR:
+        site.move_all_blocks(owner, NORTHMOOR, MoveReason.STALL)
+    assert [site.observe_sites(now, Capacity()) for now in (0, timeout_s)] == [None, None]
+    assert site.observe_sites(timeout_s + 1, Capacity()).reason == MoveReason.STALL
+
+
+def test_pause_is_no_stall():
+    site = ReassigningSite()
+    site.ledger.commit_action(Pause())
+    assert [site.observe_sites(now, Capacity()) for now in (0, 1e6)] == [None, None]
+
+
+def test_silent_slots_count_until_they_are_replaced_or_the_grace_period_ends():
+    slots = SilentSlots()
+    slots.record_timeout(50, now=0)
+    assert slots.is_significant(50, now=1)
+    slots.record_arrival(45)
+    assert not slots.is_significant(95, now=2)
+    slots.record_timeout(20, now=10)
+    assert slots.is_significant(75, now=39)
+    assert not slots.is_significant(75, now=40)
