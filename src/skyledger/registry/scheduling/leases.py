@@ -83,6 +83,11 @@ class LeaseTable:
     def is_leased(self, block: int) -> bool:
         return block in self._by_block
 
+    def find_oldest_lease(self) -> ActiveLease | None:
+        """Visit one lease per block. After a failover, that is the first one that a worker listed."""
+        first_leases = (next(iter(leases.values())) for leases in self._by_block.values())
+        return min(first_leases, key=lambda lease: lease.granted_at, default=None)
+
     def list_leases(self, block: int, epoch: int) -> list[ActiveLease]:
         return [lease for lease in self._by_block.get(block, {}).values() if lease.epoch == epoch]
 

@@ -120,7 +120,7 @@ class Scheduler:
 
     def detect_stragglers(self) -> bool:
         """Choose the leases to copy at the next polls. Return whether there are any."""
-        self._stragglers = find_stragglers(self._leases, self._estimate_duration, is_busy=self.queue.has_jobs)
+        self._stragglers = find_stragglers(self._leases, self.estimate_duration, is_busy=self.queue.has_jobs)
         self._stragglers.sort(key=lambda lease: self.queue.ranks.get(lease.block, 0))
         return bool(self._stragglers)
 
@@ -173,7 +173,7 @@ class Scheduler:
         slot_seconds += self.queue.patch_job_count * (self.durations.patch_seconds or 0.0)
         return WorkerBudget(worker, self.durations, slot_seconds / max(1, self._leases.slot_count))
 
-    def _estimate_duration(self, block: int) -> Estimate | None:
+    def estimate_duration(self, block: int) -> Estimate | None:
         """A new leader has no samples, and gets none if only stragglers remain, so it uses the site's log."""
         estimate = self.durations.estimate_duration(block)
         mean_s = self.campaign.state.job_seconds[self.campaign.graph.is_patch_block(block)]
