@@ -8,7 +8,7 @@ from skyledger.protocol.control import UpdatePipeline
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.ledger import Checkpoint, CheckpointBlock, FixCatalogSchema, Receipt
 from skyledger.protocol.records import CatalogSchema
-from skyledger.protocol.work import Completion
+from skyledger.protocol.work import Completion, CompletionStatus
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1
 from tests.registry.fixtures import SiteHarness
 
@@ -66,7 +66,7 @@ def test_ledger_accepts_only_blocks_with_the_first_proposed_schema():
 @pytest.mark.parametrize(("is_converted", "expected"), [(True, []), (False, [P0])])
 def test_update_revokes_a_block_only_if_a_refused_job_has_failed(is_converted, expected):
     site = create_site()
-    assert report_leaf(site, P0, 1, FLOATS).has_schema_conflict
+    assert report_leaf(site, P0, 1, FLOATS).status == CompletionStatus.SCHEMA_CONFLICT
     if is_converted:
         report_leaf(site, P0, 1, INTEGERS)
     site.fail_jobs(P0, [2 if is_converted else 1], attempt=1)

@@ -41,13 +41,14 @@ from skyledger.protocol.work import (
     PROBE_LEADER,
     REPORT_WORK,
     Completion,
+    CompletionResult,
+    CompletionStatus,
     Failure,
     Lease,
     PollReply,
     PollRequest,
     ReportReply,
     ReportRequest,
-    Verdict,
 )
 from skyledger.registry.schemas import ProvisionalSchemas
 from skyledger.store.client import StoreClient
@@ -251,7 +252,7 @@ class FakeSite:
         ]
         self.failures += request.failures
         self.cancelled_slot_seconds += request.cancelled_slot_seconds
-        return ReportReply([refusal or Verdict(False, BitMap().serialize()) for refusal in refusals])
+        return ReportReply([refusal or CompletionResult(CompletionStatus.DONE) for refusal in refusals])
 
     def _put_piece(self, piece: Piece) -> FileState:
         if self.put_state is FileState.HELD:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from skyledger.config.pipeline import StageConfig
 from skyledger.protocol.store import FileState
-from skyledger.protocol.work import Verdict
+from skyledger.protocol.work import CompletionResult
 from tests.simulation.loop import run_simulation
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK
 
@@ -74,10 +74,10 @@ def test_final_schema_is_remembered_after_a_revoked_report(create_site):
                 await site.wait_until_idle()
 
     def build_verdict(*fields):
-        return Verdict(*fields, is_schema_final=bool(site.list_done_jobs(PATCH_BLOCK)))
+        return CompletionResult(*fields, is_schema_final=bool(site.list_done_jobs(PATCH_BLOCK)))
 
     site = create_site()
-    with mock.patch("tests.worker.site.Verdict", build_verdict):
+    with mock.patch("tests.worker.site.CompletionResult", build_verdict):
         run_simulation(run_leases())
     first, last = (item for item in site.completions if item.block == PATCH_BLOCK)
     assert first.candidate_schema is not None and last.candidate_schema is None

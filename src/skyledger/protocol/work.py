@@ -1,5 +1,9 @@
 """Between a worker and its site's registry leader. Job sets are serialized pyroaring bitmaps."""
 
+import enum
+
+from pyroaring import BitMap
+
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message
@@ -103,19 +107,27 @@ class ReportRequest(Message, frozen=True):
     cancelled_slot_seconds: float  # Used by jobs of cancelled leases since the last report.
 
 
-class Verdict(Message, frozen=True):
-    """Unless `is_revoked`, every job of the completion is now done."""
+class CompletionStatus(enum.IntEnum):
+    DONE = 0  # Every job of the completion is now done.
+    REVOKED = 1  # The site no longer produces the block under this epoch and from these inputs.
+    SCHEMA_CONFLICT = 2  # Report the jobs again with leaves of `expected_schema`.
 
-    is_revoked: bool
-    duplicate_jobs: bytes  # An earlier outcome won (R3), possibly from a retry of the same report.
-    # With `is_revoked`: only the leaves were refused. Report the jobs again with `expected_schema`.
-    has_schema_conflict: bool = False
+
+class CompletionResult(Message, frozen=True):
+    status: CompletionStatus
+    # An earlier outcome won (R3), possibly from a retry of the same report.
+    duplicate_jobs: bytes = BitMap().serialize()
     expected_schema: CatalogSchema | None = None  # None if the block still needs a `candidate_schema`.
     is_schema_final: bool = False  # The ledger has fixed it, so a `candidate_schema` would be ignored.
 
+    @property
+    def is_revoked(self) -> bool:
+        """Whether the registry discarded the completion, for either cause."""
+        return self.status != CompletionStatus.DONE
+
 
 class ReportReply(Message, frozen=True):
-    verdicts: list[Verdict]  # One for each completion.
+    verdicts: list[CompletionResult]  # One for each completion.
 
 
 POLL_WORK = Method("work.poll", PollRequest, PollReply, local_roles=(Role.WORKER,))

@@ -12,7 +12,7 @@ from skyledger.protocol.files import FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.operator import SlotUsage
 from skyledger.protocol.records import BlockRecord, CatalogSchema
-from skyledger.protocol.work import Completion, Failure, Verdict
+from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus, Failure
 from skyledger.registry.block_states import ASSIGNED_STATES, BlockState
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
@@ -178,16 +178,16 @@ class SiteCampaign:
     def describe_move(self, block: int, owner: str) -> Move:
         return Move(block, self.ledger.records[block].epoch, owner)
 
-    def record_completion(self, completion: Completion, location: RowsLocation) -> Verdict:
+    def record_completion(self, completion: Completion, location: RowsLocation) -> CompletionResult:
         block, usage = completion.block, self.state.slot_seconds
         record, inputs = self.ledger.records[block], self.get_inputs(block)
         if record.seal is not None and (record.owner, record.epoch) == (self.site, completion.epoch):
             usage.speculative += completion.slot_seconds
-            return Verdict(is_revoked=False, duplicate_jobs=completion.jobs)
+            return CompletionResult(CompletionStatus.DONE, duplicate_jobs=completion.jobs)
         has_current_inputs = inputs is not None and hash_manifests(inputs) == completion.inputs_digest
         if not (self.is_assigned(block, completion.epoch) and has_current_inputs):
             usage.redone += completion.slot_seconds
-            return Verdict(is_revoked=True, duplicate_jobs=serialize_jobs(BitMap()))
+            return CompletionResult(CompletionStatus.REVOKED)
         progress, final_schema = self._open_block(block), self.ledger.catalog_schema
         if refusal := self.state.schemas.admit_completion(completion, final_schema):
             return refusal
@@ -198,8 +198,8 @@ class SiteCampaign:
             self.state.job_seconds[self.graph.is_patch_block(block)] = useful_seconds / job_count
         usage.useful += useful_seconds
         usage.speculative += max(0.0, completion.slot_seconds - useful_seconds)
-        return Verdict(
-            is_revoked=False,
+        return CompletionResult(
+            CompletionStatus.DONE,
             duplicate_jobs=serialize_jobs(duplicates),
             is_schema_final=final_schema is not None,
         )

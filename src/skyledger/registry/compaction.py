@@ -7,7 +7,7 @@ compacts to one only when no unaccepted block has rows before it.
 import asyncio
 from itertools import takewhile
 
-from skyledger.protocol.work import Verdict
+from skyledger.protocol.work import CompletionResult
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.machine import RegistryMachine
 
@@ -17,7 +17,7 @@ LOG_TO_SNAPSHOT_RATIO = 32
 MAX_PENDING_SNAPSHOTS = 8
 
 
-async def run_compaction(group: RaftGroup[Verdict | None], machine: RegistryMachine) -> None:
+async def run_compaction(group: RaftGroup[CompletionResult | None], machine: RegistryMachine) -> None:
     snapshots: list[tuple[int, bytes]] = []
     previous_log_bytes, bytes_until_snapshot = 0, MIN_BYTES_PER_SNAPSHOT
     while True:

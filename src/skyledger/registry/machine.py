@@ -8,7 +8,7 @@ from skyledger.ledger.state import Ledger
 from skyledger.protocol.codec import Codec
 from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
-from skyledger.protocol.work import Completion, Failure, Verdict
+from skyledger.protocol.work import Completion, CompletionResult, Failure
 from skyledger.registry import entries
 from skyledger.registry.campaign import SiteCampaign, SiteCampaignState
 from skyledger.registry.entries import ENTRY_CODEC, Entry
@@ -46,11 +46,11 @@ class RegistryMachine:
             for progress in campaign.progress.values():
                 yield from progress.rows
 
-    def apply(self, index: int, data: bytes) -> Verdict | None:
-        verdict = None
+    def apply(self, index: int, data: bytes) -> CompletionResult | None:
+        result = None
         match entry := ENTRY_CODEC.decode(data):
             case Completion():
-                verdict = self.campaigns[entry.campaign].record_completion(
+                result = self.campaigns[entry.campaign].record_completion(
                     entry, RowsLocation(index, len(data))
                 )
             case Failure():
@@ -87,7 +87,7 @@ class RegistryMachine:
                     self.latest_campaign.record_site_pause(entry)
         for observer in self.observers:
             observer(entry)
-        return verdict
+        return result
 
     def take_snapshot(self) -> bytes:
         states = {name: campaign.state for name, campaign in self.campaigns.items()}

@@ -7,9 +7,8 @@ proposed to the ledger, so an atypical first leaf fails the jobs of its own bloc
 import msgspec
 from pyroaring import BitMap
 
-from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.records import CatalogSchema
-from skyledger.protocol.work import Completion, Verdict
+from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus
 
 
 class BlockSchema(msgspec.Struct, array_like=True):
@@ -36,7 +35,9 @@ class ProvisionalSchemas(msgspec.Struct, array_like=True):
             if (self.get_digest(block) != final_schema.digest if final_schema else item.is_outdated)
         ]
 
-    def admit_completion(self, completion: Completion, final_schema: CatalogSchema | None) -> Verdict | None:
+    def admit_completion(
+        self, completion: Completion, final_schema: CatalogSchema | None
+    ) -> CompletionResult | None:
         """Return a refusal unless every leaf has the ledger's schema or, before there is one, the block's."""
         if not completion.catalog_schema_ids:
             return None
@@ -49,10 +50,8 @@ class ProvisionalSchemas(msgspec.Struct, array_like=True):
             return None
         if block in self.blocks:
             self.blocks[block].refused_jobs |= BitMap.deserialize(completion.jobs)
-        return Verdict(
-            is_revoked=True,
-            duplicate_jobs=serialize_jobs(BitMap()),
-            has_schema_conflict=True,
+        return CompletionResult(
+            CompletionStatus.SCHEMA_CONFLICT,
             expected_schema=expected,
             is_schema_final=final_schema is not None,
         )

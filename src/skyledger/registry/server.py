@@ -33,7 +33,7 @@ class RegistryServer:
         node: str,
         cluster: ClusterConfig,
         network: Network,
-        group: RaftGroup[work.Verdict | None],
+        group: RaftGroup[work.CompletionResult | None],
         machine: RegistryMachine,
         ledger_replica: LedgerMachine,
     ) -> None:

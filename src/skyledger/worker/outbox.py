@@ -11,7 +11,14 @@ from functools import partial
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.store import FIRST_BULK_LANE
-from skyledger.protocol.work import MAX_COMPLETION_JOBS, PROBE_LEADER, REPORT_WORK, ReportRequest, Verdict
+from skyledger.protocol.work import (
+    MAX_COMPLETION_JOBS,
+    PROBE_LEADER,
+    REPORT_WORK,
+    CompletionResult,
+    CompletionStatus,
+    ReportRequest,
+)
 from skyledger.system.backoff import Backoff
 from skyledger.worker.completions import CompletionBuffer, FailedJobs, build_failures
 from skyledger.worker.context import WorkerContext
@@ -131,13 +138,13 @@ class Outbox:
             is_schema_final=self._is_schema_final,
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
-        verdicts: list[Verdict] = []
+        verdicts: list[CompletionResult] = []
         if await self._retry_call(
             f"storing packs of {subject}", partial(self._context.stores.put_files, packs)
         ):
             verdicts = await self._send_report(subject, ReportRequest([completion], [], 0.0))
         self._is_schema_final |= any(verdict.is_schema_final for verdict in verdicts)
-        if verdicts and verdicts[0].has_schema_conflict:
+        if verdicts and verdicts[0].status == CompletionStatus.SCHEMA_CONFLICT:
             # The expected schema changes at most twice, to the block's and to the ledger's.
             for lease, part in await asyncio.to_thread(buffer.convert_leaves, verdicts[0].expected_schema):
                 self.add_results(lease, *part)
@@ -166,9 +173,9 @@ class Outbox:
             # The leader retries a failed job once a poll no longer lists it.
             self._context.poll_timer.request_poll()
 
-    async def _send_report(self, subject: str, request: ReportRequest) -> list[Verdict]:
+    async def _send_report(self, subject: str, request: ReportRequest) -> list[CompletionResult]:
         """Return no verdicts if the report is refused permanently."""
-        verdicts: list[Verdict] = []
+        verdicts: list[CompletionResult] = []
 
         async def call_leader() -> None:
             reply = await self._context.leader.call(

@@ -11,7 +11,7 @@ from skyledger.protocol.control import COMMIT_ACTION, CommitAction
 from skyledger.protocol.ledger import Decision, Reassign
 from skyledger.protocol.operator import GET_STATUS, PUBLISH_RELEASE
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.work import POLL_WORK, REPORT_WORK, Verdict
+from skyledger.protocol.work import POLL_WORK, REPORT_WORK, CompletionResult
 from skyledger.registry.entries import ENTRY_CODEC
 from skyledger.registry.machine import RegistryMachine
 from tests.simulation.invariants.consensus import GroupChecker
@@ -70,7 +70,9 @@ class Monitor:
             elif isinstance(proposal.command, CommitAction):
                 self.event_counts[type(proposal.command.record.action).__name__] += 1
 
-    def observe_registry_entry(self, node: str, index: int, data: bytes, verdict: Verdict | None) -> None:
+    def observe_registry_entry(
+        self, node: str, index: int, data: bytes, verdict: CompletionResult | None
+    ) -> None:
         machine = self.machines[node]
         if self.registry_groups[machine.site].check_entry(node, index, data, summarize_registry(machine)):
             self.registry.check_entry(machine, ENTRY_CODEC.decode(data), verdict)

@@ -8,7 +8,7 @@ from pyroaring import BitMap
 from skyledger.formats.rows_header import decode_rows, get_record_dtype
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.records import CampaignSpec
-from skyledger.protocol.work import Completion, Verdict
+from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus
 from skyledger.registry.entries import Entry, PendingReassignment
 from skyledger.registry.machine import RegistryMachine
 from tests.simulation.invariants.files import FileIndex
@@ -64,7 +64,7 @@ class RegistryChecker:
         records = (record for record in view.records.values() if site in (None, record.owner))
         return sum(len(self.outcomes[view.spec.name, record.block, record.epoch]) for record in records)
 
-    def check_entry(self, machine: RegistryMachine, entry: Entry, verdict: Verdict | None) -> None:
+    def check_entry(self, machine: RegistryMachine, entry: Entry, verdict: CompletionResult | None) -> None:
         """Check the first replica that has applied `entry`."""
         site, views = machine.site, self._ledger.history.get(machine.ledger.sequence)
         check_rule("P2", copy_facts(machine.ledger) == views, "%s's copy is not a prefix of the ledger", site)
@@ -94,20 +94,20 @@ class RegistryChecker:
             readable = view.get_manifest(record.block) or (local if record.owner == site else None)
             check_rule("R4", manifest == readable, "%s reads %s under %s", site, manifest, record)
 
-    def check_acknowledgement(self, completion: Completion, verdict: Verdict) -> None:
+    def check_acknowledgement(self, completion: Completion, verdict: CompletionResult) -> None:
         key = (completion.campaign, completion.block, completion.epoch)
         missing = set(BitMap.deserialize(completion.jobs)) - self.outcomes[key].keys()
         check_rule("P1", verdict.is_revoked or not missing, "jobs %s of %s are not committed", missing, key)
 
     def _check_completion(
-        self, site: str, view: CampaignFacts, completion: Completion, verdict: Verdict
+        self, site: str, view: CampaignFacts, completion: Completion, verdict: CompletionResult
     ) -> None:
         key, record = (
             (completion.campaign, completion.block, completion.epoch),
             view.records[completion.block],
         )
         is_owned = (record.owner, record.epoch) == (site, completion.epoch)
-        if verdict.is_revoked and not verdict.has_schema_conflict:
+        if verdict.status == CompletionStatus.REVOKED:
             self.entry_counts["revoked completion"] += 1
             check_rule("P3", not is_owned or key in self._donations, "%s refused its own block %s", site, key)
             return

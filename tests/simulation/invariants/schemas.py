@@ -3,7 +3,7 @@
 from skyledger.protocol.control import UpdatePipeline
 from skyledger.protocol.ledger import Reassign
 from skyledger.protocol.records import CatalogSchema
-from skyledger.protocol.work import Completion, Verdict
+from skyledger.protocol.work import Completion, CompletionResult
 from tests.simulation.invariants.ledger import CampaignFacts
 from tests.simulation.invariants.violations import check_rule
 
@@ -14,7 +14,7 @@ class SchemaChecker:
         self._first_schemas: dict[tuple[str, int, int], CatalogSchema] = {}
         self._conflicts: set[tuple[str, int, int]] = set()
 
-    def check_verdict(self, view: CampaignFacts, completion: Completion, verdict: Verdict) -> None:
+    def check_verdict(self, view: CampaignFacts, completion: Completion, verdict: CompletionResult) -> None:
         """An owner refuses exactly the completions of unaccepted blocks that have an unexpected schema."""
         key = (completion.campaign, completion.block, completion.epoch)
         if completion.candidate_schema and not view.catalog_schema:

@@ -10,7 +10,7 @@ from skyledger.config.cluster import ClusterConfig
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.problems import Problem
-from skyledger.protocol.work import Verdict
+from skyledger.protocol.work import CompletionResult
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ENTRY_CODEC, Entry
@@ -34,7 +34,7 @@ class LeaderContext:
     term: int
     cluster: ClusterConfig
     network: Network
-    group: RaftGroup[Verdict | None]
+    group: RaftGroup[CompletionResult | None]
     machine: RegistryMachine
     stores: StoreClient
     tasks: asyncio.TaskGroup
@@ -53,7 +53,7 @@ class LeaderContext:
     def other_sites(self) -> list[str]:
         return [site for site in self.cluster.sites if site != self.site]
 
-    async def commit_entry(self, entry: Entry) -> Verdict | None:
+    async def commit_entry(self, entry: Entry) -> CompletionResult | None:
         self._check_term()
         return await self.group.propose(ENTRY_CODEC.encode(entry))
 

@@ -37,5 +37,5 @@ class OutcomeRecorder:
             )
         is_large = sum(len(completion.rows) for completion in request.completions) > LARGE_REPORT_BYTES
         async with self._large_reports if is_large else nullcontext():
-            verdicts = await asyncio.gather(*map(context.commit_entry, entries))
-        return ReportReply([verdict for verdict in verdicts if verdict is not None])
+            results = await asyncio.gather(*map(context.commit_entry, entries))
+        return ReportReply([result for result in results if result is not None])
