@@ -127,7 +127,7 @@ def check_replacement_starts_blank(centers, supervisor_pid):
     name, address = "westhaven-registry-1", centers.reserve_address("127.0.0.4")
     arguments = ["cluster", "replace-node", name, "--address", address]
     assert "still answers" in centers.run("westhaven", "cluster", "replace-node", name)["error"]
-    assert "still answers" in centers.run("westhaven", *arguments, "--decommissioned")["error"]
+    assert "still answers" in centers.run("westhaven", *arguments)["error"]
     os.kill(supervisor_pid, signal.SIGKILL)
     assert_session_ends(supervisor_pid)
     old_cluster_text = (centers.directory / "westhaven/cluster.toml").read_text()

@@ -29,7 +29,6 @@ def replace_node(
     address: Annotated[
         str | None, typer.Option(help="HOST:PORT of the replacement, if it differs from the old machine's.")
     ] = None,
-    _is_decommissioned: Annotated[bool, typer.Option("--decommissioned", help="Has no effect.")] = False,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     as_json: JsonOption = False,
