@@ -256,6 +256,39 @@ async def test_leader_with_a_hung_write_steps_down_and_later_catches_up(monkeypa
 
 
 @simulate_test
+async def test_follower_with_a_hung_write_does_not_delay_an_election():
+    leader, *followers = await wait_for_leader(start_hosts(site_size=5))
+    await wait_for_items([leader, *followers], [])
+    followers[-1].process.block_threads()
+    leader.group.propose(b"")
+    await asyncio.sleep(2)
+    for host in followers[:-1]:
+        host.process.pause()  # The hung follower times out first.
+    leader.process.kill()
+    await asyncio.sleep(1)
+    for host in followers[:-1]:
+        host.process.resume()
+    await wait_for_leader(followers[:-1], timeout_s=1.5)
+
+
+@pytest.mark.parametrize(("item_count", "idle_s", "is_warm"), [(1, 0, True), (0, 6, True), (0, 0, False)])
+@simulate_test
+async def test_node_survives_the_deletion_of_its_runtime_directory(item_count, idle_s, is_warm):
+    leader, *_ = hosts = await start_cluster()
+    for host in hosts:
+        host.runtime_disk.wipe()
+    await propose_items(leader, ITEMS[:item_count])
+    await wait_for_items(hosts, ITEMS[:item_count])
+    await asyncio.sleep(idle_s + 0.1)
+    assert not any(host.task.done() for host in hosts)
+    for host in hosts:
+        host.process.kill()
+    leader.start_process()
+    await asyncio.sleep(1)
+    assert leader.group.is_voter == is_warm
+
+
+@simulate_test
 async def test_leader_stays_while_every_disk_hangs(monkeypatch):
     leader, *_ = await start_cluster()
     delay_disk_calls(monkeypatch, 30.01)

@@ -7,7 +7,6 @@ import logging
 import os
 import signal
 import sys
-import tempfile
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
@@ -33,12 +32,13 @@ from skyledger.node.directory import lock_data_directory
 from skyledger.node.discovery import follow_running_cluster
 from skyledger.node.formation import SEED_DIRECTORY, Formation, read_seed
 from skyledger.node.reloading import watch_cluster_file
+from skyledger.node.runtime import open_runtime_disk
 from skyledger.node.stamp import check_directory
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 from skyledger.system.logs import configure_logging
-from skyledger.system.process import SHARED_MEMORY_DIRECTORY, pin_process, tune_process
+from skyledger.system.process import pin_process, tune_process
 
 # Other machines wait for a store or registry node, so one on the worker's machine gets the CPU first.
 WORKER_NICENESS = 5
@@ -65,8 +65,10 @@ def serve_registry(
     cluster = load_cluster(cluster_path)
     node = _find_node(cluster, name, Role.REGISTRY)
     disk = _open_disk(cluster, cluster_path, name, data_directory)
-    runtime_directory = runtime_directory or _create_runtime_directory(node)
-    runtime_disk = LocalDisk(create_directory("--runtime-directory", runtime_directory))
+    if runtime_directory is None:
+        runtime_disk = open_runtime_disk(node)
+    else:
+        runtime_disk = LocalDisk(create_directory("--runtime-directory", runtime_directory))
     seed = read_seed(cluster_path.parent / SEED_DIRECTORY / name)
 
     async def run_node(network: Network) -> None:
@@ -179,17 +181,6 @@ def _open_disk(
     disk = LocalDisk(directory)
     check_directory(disk, cluster, name)  # Before the lock, which adds a file.
     return disk
-
-
-def _create_runtime_directory(node: Node) -> Path:
-    """Without shared memory the directory is new at each start, so every restart counts as a reboot (R12)."""
-    if not SHARED_MEMORY_DIRECTORY.is_dir():
-        return Path(tempfile.mkdtemp(prefix="skyledger-"))
-    parent = SHARED_MEMORY_DIRECTORY / f"skyledger-{os.getuid()}"
-    parent.mkdir(mode=0o700, exist_ok=True)
-    if parent.lstat().st_uid != os.getuid():
-        raise InputError(f"{parent} belongs to another user; pass --runtime-directory")
-    return parent / f"{node.name}-{node.host}-{node.port}"
 
 
 def _serve_node(

@@ -41,6 +41,7 @@ class RaftCore:
         self._election = Election(state, random)
         self._last_contacts: dict[str, tuple[float, Status]] = {}
         self._write_start_s = 0.0
+        self._is_writing = False
 
     @property
     def needs_write(self) -> bool:
@@ -61,8 +62,9 @@ class RaftCore:
         if self.leader is None:
             if self._election.is_due:
                 self.follower = None
-                self._election.start_pre_vote()
-                self._advance_election()
+                if not self._has_slow_write():  # Its candidacy would make the peers wait for that write.
+                    self._election.start_pre_vote()
+                    self._advance_election()
         elif self.leader.has_recent_quorum():
             self._election.reset_timer()
             self.leader.handle_tick()
@@ -99,7 +101,7 @@ class RaftCore:
 
     def start_write(self) -> Write:
         state = self.state
-        self._write_start_s = state.clock_s
+        self._write_start_s, self._is_writing = state.clock_s, True
         status = Status.VOTER if self._can_promote() else state.status
         return Write(state.nonce, status, state.hard_state, state.commit_index, state.log.start_update())
 
@@ -109,6 +111,7 @@ class RaftCore:
         if is_new_vote:
             # Each other voter may have to finish one write as slow as this one, and then write its vote.
             self._election.reset_timer(extension_s=2 * (state.clock_s - self._write_start_s))
+        self._is_writing = False
         state.status = write.status
         state.durable_hard_state = write.hard_state
         state.log.finish_update(write.update, stored)
@@ -148,6 +151,10 @@ class RaftCore:
             peer: status for peer, (time_s, status) in self._last_contacts.items() if time_s > cutoff_s
         }
         return state.membership.list_awaited_nodes(replies | {state.node: state.status})
+
+    def _has_slow_write(self) -> bool:
+        duration_s = self.state.clock_s - self._write_start_s
+        return self._is_writing and duration_s > self.state.timing.election_timeout_s
 
     def _has_valid_echo(self, message: Message) -> bool:
         """R12.1: a reply to an earlier nonce answers a request that this node may have forgotten."""

@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import NamedTuple, cast
 
 from skyledger.raft.directory import (
@@ -60,6 +60,7 @@ class LogStorage:
         self._snapshot_index = 0
         self._frame_checksum = 0
         self._last_write: Write | None = None
+        self._runtime_record: RuntimeRecord | None = None
         self._last_stored: StoredPayloads = []
         self._scrub_pass = self._verify_frames()
 
@@ -67,7 +68,6 @@ class LogStorage:
         """Read the directory. The node takes `new_nonce` unless the restart is warm."""
         with self._lock:
             self._check_open()
-            self._runtime_disk.make_directory(self._directory.name)
             log = recover_log(self._directory)
             self._is_blank = self._directory.is_blank()
             if log.last_frame is None:
@@ -114,6 +114,7 @@ class LogStorage:
             if remaining_bytes <= 0:
                 return False
         self._scrub_pass = self._verify_frames()
+        self._restore_runtime_record()
         return True
 
     def set_blank(self) -> None:
@@ -172,8 +173,22 @@ class LogStorage:
             return None
 
     def _write_runtime_record(self, record: RuntimeRecord) -> None:
-        with closing(self._runtime_disk.open_file(self._runtime_path, create=True)) as file:
-            write_frame(file, self._runtime_path, 0, record)
+        """The directory may be deleted at any time. That is safe: without a record, the restart is cold."""
+        self._runtime_record = record
+        with suppress(FileNotFoundError):
+            try:
+                file = self._runtime_disk.open_file(self._runtime_path, create=True)
+            except FileNotFoundError:
+                self._runtime_disk.make_directory(self._directory.name)
+                file = self._runtime_disk.open_file(self._runtime_path, create=True)
+            with closing(file):
+                write_frame(file, self._runtime_path, 0, record)
+
+    def _restore_runtime_record(self) -> None:
+        """Keep an idle node's next restart warm. `store_write` reports a runtime disk that fails."""
+        with self._lock, suppress(OSError):
+            if self._runtime_record and not self._is_closed and self._read_runtime_record() is None:
+                self._write_runtime_record(self._runtime_record)
 
     def _store_snapshot(self, snapshot: Snapshot) -> StoredPayloads:
         """Write `snapshot` if it is new. It takes effect with the first log frame that names it."""
