@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 
 from skyledger.config.cluster import Role
 from skyledger.ledger.machine import LedgerMachine
@@ -13,7 +14,9 @@ from skyledger.system.clock import get_time, wait_for_event
 
 CONFIRM_INTERVAL_S = 0.25
 MAX_COPY_AGE_S = 2.0  # With an older confirmation, the site freezes its view and proposes nothing.
-READ_TIMEOUT_S = 2.0
+COPY_AGE_MARGIN_S = 1.0
+READ_SAMPLE_COUNT = 4
+MAX_READ_S = 4.0  # A read takes two round trips between sites.
 COPY_TIMEOUT_S = 2.0
 PROPOSAL_TIMEOUT_S = 15.0
 
@@ -29,6 +32,7 @@ class LedgerLink:
             fallback=context.node,
         )
         self._confirmed_at = float("-inf")
+        self._read_durations_s: deque[float] = deque([0.0], maxlen=READ_SAMPLE_COUNT)
         self._copied = context.watch_entries(LedgerDelta)
         replica_changed = asyncio.Event()
         replica.on_change = replica_changed.set
@@ -38,7 +42,12 @@ class LedgerLink:
     @property
     def is_fresh(self) -> bool:
         """Whether the site's copy has every decision that was committed a moment ago."""
-        return get_time() - self._confirmed_at <= MAX_COPY_AGE_S
+        return get_time() - self._confirmed_at <= self._max_age_s
+
+    @property
+    def _max_age_s(self) -> float:
+        """A confirmation is two reads old when the next one arrives, so distant sites need a higher limit."""
+        return max(MAX_COPY_AGE_S, 2 * min(self._read_durations_s) + COPY_AGE_MARGIN_S)
 
     async def propose_command(self, command: Command) -> Decision:
         """Return the decision, normally once the site's copy has it. After an error it is unknown (R8)."""
@@ -58,7 +67,9 @@ class LedgerLink:
     async def confirm_copy(self) -> None:
         """Compare the site's copy with a linearizable read of the ledger."""
         started_at = get_time()
-        sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=READ_TIMEOUT_S)
+        timeout_s = self._max_age_s if self.is_fresh else MAX_READ_S
+        sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=timeout_s)
+        self._read_durations_s.append(get_time() - started_at)
         if await self._wait_for_copy(sequence):
             self._confirmed_at = max(self._confirmed_at, started_at)
 

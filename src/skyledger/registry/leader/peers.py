@@ -1,15 +1,15 @@
 """Collects the other sites' reports, and decides which sites are live and which are silent."""
 
 import asyncio
-from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.sites import GET_REPORTS, AgedReport, SiteReport
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
 
-POLL_INTERVAL_S = 0.25
+POLL_INTERVAL_S = 0.4
+RETRY_DELAY_S = 0.25
 POLL_TIMEOUT_S = 4.0
 PEER_TIMEOUT_S = 2.0  # A site whose latest report is older gets no offers, blocks or calls.
 
@@ -25,7 +25,7 @@ class Peers:
         for site in context.other_sites:
             for node in context.cluster.list_nodes(site, Role.REGISTRY):
                 self._leaders.setdefault(site, node)
-                context.start_task(repeat_step, partial(self._poll_node, site, node), None, POLL_INTERVAL_S)
+                context.start_task(self._run_polls, site, node)
 
     def is_live(self, site: str) -> bool:
         return site in self._live_since and get_time() - self._heard_at[site] <= PEER_TIMEOUT_S
@@ -58,6 +58,12 @@ class Peers:
             except RpcError as error:
                 if error.code not in (ErrorCode.UNREACHABLE, ErrorCode.NOT_LEADER) or not self.is_live(site):
                     raise
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _run_polls(self, site: str, node: str) -> None:
+        """Polls overlap, or a report would be two round trips old when the next one arrives."""
+        while True:
+            self._context.start_task(self._poll_node, site, node)
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _poll_node(self, site: str, node: str) -> None:
@@ -66,8 +72,15 @@ class Peers:
         self._leaders[site] = node
         for aged in aged_reports:
             subject = aged.report.site
-            if subject in self._reports and aged.report.version > self._reports[subject].version:
+            if subject in self._reports and self._is_newer(aged.report, sent_at - aged.age_s):
                 self._record_report(aged.report, sent_at - aged.age_s)
+
+    def _is_newer(self, report: SiteReport, heard_at: float) -> bool:
+        """Versions order only concurrent reports, because a site that is restored reuses its terms."""
+        version, lead_s = self._reports[report.site].version, heard_at - self._heard_at[report.site]
+        if abs(lead_s) <= PEER_TIMEOUT_S or report.version == version or (0, 0) in (report.version, version):
+            return report.version > version
+        return lead_s > 0
 
     def _record_report(self, report: SiteReport, heard_at: float) -> None:
         site = report.site
