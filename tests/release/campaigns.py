@@ -113,7 +113,7 @@ class FakeCampaign:
     site = SITES[0]
     cluster = CLUSTER
     list_stale_peers = OperatorClient.list_stale_peers
-    avoid_sites = OperatorClient.avoid_sites
+    avoid_stale_peers = OperatorClient.avoid_stale_peers
 
     def __init__(self, plan: Plan) -> None:
         self.plan = plan

@@ -12,8 +12,9 @@ from skyledger.net.rpc import RpcError
 from skyledger.net.transport import IDLE_TIMEOUT_S
 from skyledger.protocol.store import FIRST_BULK_LANE, READ_RANGES
 from skyledger.release.serve.connections import maintain_connections
-from skyledger.release.serve.hedging import HEDGE_DELAY_S, HedgedReader
+from skyledger.release.serve.hedging import run_hedged_read
 from skyledger.store.reader import PIPELINE_DEPTH
+from skyledger.store.site_health import SILENT_AFTER_S
 from tests.store.harness import MEGABYTE, SITES, make_file, measure_duration, simulate_test, start_cluster
 
 MAX_REMOTE_READ_S = 0.2
@@ -26,7 +27,6 @@ class ServedFile:
         self.cluster, self.holders = cluster, holders
         self.file, self.contents = make_file(size)
         self.client = cluster.connect_client(role=Role.OPERATOR)
-        self.reader = HedgedReader(self.client.peers)
         self.request_counts = Counter()
         cluster.fabric.observers.append(self._count_request)
 
@@ -36,7 +36,7 @@ class ServedFile:
 
     async def measure_read(self):
         read = partial(self.client.read_ranges, [(self.file, 0, self.file.size)], self.holders)
-        duration_s, buffers = await measure_duration(self.reader.run_read(read, self.holders))
+        duration_s, buffers = await measure_duration(run_hedged_read(self.client.peers, read, self.holders))
         assert buffers == [self.contents]
         return duration_s
 
@@ -69,7 +69,7 @@ async def serve_file(holders, size=1000):
 @simulate_test
 async def test_read_is_one_request_to_the_nearest_holder(holders, avoided_site, expected_site):
     served = await serve_file(holders)
-    served.client.peers.avoided_site = avoided_site
+    served.client.peers.report_down_sites([avoided_site])
     await served.measure_read()
     await asyncio.sleep(1)
     assert served.request_counts == {expected_site: 1}
@@ -82,7 +82,7 @@ async def test_paused_site_costs_one_hedge_delay_and_is_used_after_it_resumes(ho
     processes = [served.cluster.processes[store] for store in served.cluster.list_stores(holders[0])]
     for process in processes:
         process.pause()
-    assert max(await served.measure_concurrent_reads(20)) < HEDGE_DELAY_S + MAX_REMOTE_READ_S
+    assert max(await served.measure_concurrent_reads(20)) < SILENT_AFTER_S + MAX_REMOTE_READ_S
     assert sum(task.get_coro().__qualname__ == "StoreClient.read_ranges" for task in asyncio.all_tasks()) == 1
     assert await served.measure_read() < MAX_REMOTE_READ_S
     for process in processes:
@@ -98,7 +98,7 @@ async def test_reads_return_to_the_local_replica_of_a_paused_store():
     served = await serve_file(SITES[:2])
     served.cluster.processes[served.cluster.list_holders(served.file)[0]].pause()
     for _ in range(100):
-        assert await served.measure_read() < HEDGE_DELAY_S + MAX_REMOTE_READ_S
+        assert await served.measure_read() < SILENT_AFTER_S + MAX_REMOTE_READ_S
         await asyncio.sleep(0.2)
     assert served.request_counts["westhaven"] < 20
 
@@ -107,7 +107,7 @@ async def test_reads_return_to_the_local_replica_of_a_paused_store():
 async def test_congested_link_causes_no_duplicate_reads():
     served = await serve_file(SITES[1:], size=20_000)
     served.cluster.fabric.set_bandwidth("lyra", "westhaven", MEGABYTE)
-    assert max(await served.measure_concurrent_reads(100)) > 4 * HEDGE_DELAY_S
+    assert max(await served.measure_concurrent_reads(100)) > 4 * SILENT_AFTER_S
     assert served.request_counts == {"westhaven": 100}
 
 
@@ -131,9 +131,9 @@ async def test_hedges_build_no_backlog_on_a_slower_link(holders, reader_count):
 @simulate_test
 async def test_slow_read_is_not_hedged_at_an_avoided_site():
     served = await serve_file(SITES[:2], size=MEGABYTE)
-    served.client.peers.avoided_site = "lyra"
+    served.client.peers.report_down_sites(["lyra"])
     served.cluster.fabric.set_bandwidth("lyra", "westhaven", MEGABYTE)
-    assert await served.measure_read() > 4 * HEDGE_DELAY_S
+    assert await served.measure_read() > 4 * SILENT_AFTER_S
     assert served.request_counts == {"westhaven": 1}
 
 

@@ -154,3 +154,18 @@ async def test_roles_write_only_their_kinds_at_their_site():
             "lyra-store-0", PUT_PIECES, [Piece(pack[0], 0, pack[1])], timeout_s=1
         )
         assert await get_error_code(call) == ErrorCode.FORBIDDEN
+
+
+@simulate_test
+async def test_site_with_two_failed_stores_is_read_last_until_the_backoff_ends():
+    cluster, sites = await start_cluster(), ["westhaven", "northmoor"]
+    file, contents = await cluster.put_file(1000, site="northmoor")
+    client = cluster.connect_client(role=Role.OPERATOR)
+    cluster.fabric.isolate_site("westhaven")
+    for store in cluster.list_stores("westhaven")[:2]:
+        assert client.peers.rank_sites(sites) == sites
+        await client.peers.call_store(store, READ_RANGES, [], timeout_s=0.1)
+    async with asyncio.timeout(0.9):
+        assert await client.read_file(file, sites) == contents
+    await asyncio.sleep(1)
+    assert client.peers.rank_sites(sites) == sites

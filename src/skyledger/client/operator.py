@@ -5,7 +5,7 @@ import contextlib
 import getpass
 import os
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator
 from functools import cached_property
 from typing import TYPE_CHECKING
 
@@ -159,9 +159,11 @@ class OperatorClient:
         sites = (await self.get_status()).sites
         return [name for name, site in sites.items() if site.stale and name != self.site]
 
-    def avoid_sites(self, silent_sites: Sequence[str]) -> None:
-        """Read from a silent site's stores last. A file is at two sites, so reads can avoid only one."""
-        self.stores.peers.avoided_site = silent_sites[0] if len(silent_sites) == 1 else None
+    async def avoid_stale_peers(self) -> list[str]:
+        """Make reads use a stale site's stores last, and return the stale sites."""
+        stale_sites = await self.list_stale_peers()
+        self.stores.peers.report_down_sites(stale_sites)
+        return stale_sites
 
     async def get_node_status(self, node: str, *, timeout_s: float = NODE_TIMEOUT_S) -> NodeStatus:
         return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=timeout_s)

@@ -32,7 +32,7 @@ async def find_output(
     client: OperatorClient, campaign: str | None, key: int | tuple[int | str, int | str], name: str
 ) -> JobOutput:
     """`key` is a patch, or an exposure id and a detector."""
-    client.avoid_sites(await client.list_stale_peers())
+    await client.avoid_stale_peers()
     outline = await client.get_outline(campaign)
     expander = PlanExpander(await load_plan(client, outline))
     if isinstance(key, int):

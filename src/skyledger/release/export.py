@@ -59,7 +59,7 @@ async def export_release(
     if hash_release(records, release.documents) != release.root_digest:
         raise SkyledgerError(f"the accepted manifests do not have root digest {release.root_digest.hex()}")
 
-    client.avoid_sites(await client.list_stale_peers())
+    await client.avoid_stale_peers()
     references = {layout.PLAN_PATH: spec.plan, **dict(sorted(release.documents.items()))}
     contents = await client.stores.read_files(list(references.values()), list(client.cluster.sites))
     plan = await asyncio.to_thread(decode_plan, contents[0])

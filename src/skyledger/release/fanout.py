@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Generic
 
@@ -18,8 +18,6 @@ logger = logging.getLogger(__name__)
 
 SCHEDULING_INTERVAL_S = 0.25
 PREFERRED_STORE_COUNT = 2  # At each holding site, which keeps at least this many copies.
-
-SiteSorter = Callable[[Sequence[str]], tuple[str, ...]]
 
 
 @dataclass(frozen=True)
@@ -37,7 +35,7 @@ async def run_store_tasks(
     *,
     stale_sites: list[str],
     timeout_s: float,
-    prepare_request: Callable[[RequestT, SiteSorter], RequestT] = lambda request, _: request,
+    prepare_request: Callable[[RequestT, StorePeers], RequestT] = lambda request, _: request,
 ) -> None:
     """Call `handle_reply(store, reply)` once per task. Raises the `RpcError` of one that keeps failing."""
     ordered = sorted(tasks, key=lambda task: -task.cost)
@@ -57,7 +55,7 @@ async def run_store_tasks(
     try:
         while queue.remaining_count:
             for attempt in queue.start_attempts(get_time()):
-                request = prepare_request(ordered[attempt.task_index].request, queue.sort_sites)
+                request = prepare_request(ordered[attempt.task_index].request, peers)
                 call = asyncio.create_task(
                     peers.call_store(attempt.store, method, request, timeout_s=timeout_s)
                 )

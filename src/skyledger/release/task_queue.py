@@ -1,6 +1,5 @@
 """Decides which store runs which task: largest first, near its data, and elsewhere if it fails or is slow."""
 
-import math
 from collections import Counter, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -46,8 +45,6 @@ class TaskQueue:
         self._idle = {site: dict.fromkeys(names) for site, names in stores.items()}
         self._backoffs: dict[Attempt, float] = {}  # The time at which the store of a failed attempt is idle.
         self._store_failure_counts: Counter[str] = Counter()
-        # Since each site's last success.
-        self._site_failure_counts = {site: math.inf if site in stale_sites else 0 for site in stores}
         # A task stays in these queues after it starts, and is dropped when it reaches the front.
         self._by_site: dict[str, deque[_Task]] = {site: deque() for site in stores}
         self._by_store: dict[str, deque[_Task]] = {name: deque() for site in stores for name in stores[site]}
@@ -87,7 +84,6 @@ class TaskQueue:
         task = self._end_attempt(attempt)
         self._idle[attempt.site][attempt.store] = None
         del self._store_failure_counts[attempt.store]
-        self._site_failure_counts[attempt.site] = 0
         if task.is_done:
             return False
         task.is_done = True
@@ -101,17 +97,12 @@ class TaskQueue:
         task = self._end_attempt(attempt)
         self._backoffs[attempt] = now + min(2 ** self._store_failure_counts[attempt.store], MAX_BACKOFF_S)
         self._store_failure_counts[attempt.store] += 1
-        self._site_failure_counts[attempt.site] += 1
         task.failure_counts[attempt.site] += 1
         for site in task.failure_counts:
             self._by_site[site].appendleft(task)
         for store in task.holders:
             self._by_store[store].appendleft(task)
         return not task.is_done and not task.attempts and sum(task.failure_counts.values()) >= MAX_FAILURES
-
-    def sort_sites(self, sites: Sequence[str]) -> tuple[str, ...]:
-        """Put the sites that are stale or failing last."""
-        return tuple(sorted(sites, key=self._site_failure_counts.__getitem__))
 
     def _select_store(self, task: _Task, site: str) -> str:
         idle = self._idle[site]

@@ -20,7 +20,8 @@ from skyledger.release.audit.release import (
     check_root_digest,
     parse_root_digest,
 )
-from skyledger.release.fanout import SiteSorter, StoreTask, run_store_tasks
+from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.store.peers import StorePeers
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_pair
 
@@ -52,8 +53,7 @@ async def verify_stored_release(
     started_at, root_digest, progress = get_time(), parse_root_digest(root_digest), Progress()
     records = await client.get_records(campaign)
     spec, release, blocks = records.spec, get_release(records), list_accepted_blocks(records)
-    stale_sites = await client.list_stale_peers()
-    client.avoid_sites(stale_sites)
+    stale_sites = await client.avoid_stale_peers()
     plan, contents = await gather_pair(
         read_plan(client, spec),
         client.stores.read_files(list(release.documents.values()), list(client.cluster.sites)),
@@ -101,9 +101,9 @@ async def verify_stored_release(
     return report, progress
 
 
-def _sort_holders(request: AuditRequest, sort_sites: SiteSorter) -> AuditRequest:
+def _sort_holders(request: AuditRequest, peers: StorePeers) -> AuditRequest:
     """A store tries a block's holders in order, and a silent site costs it a timeout for each store there."""
-    blocks = [block._replace(holders=sort_sites(block.holders)) for block in request.blocks]
+    blocks = [block._replace(holders=tuple(peers.rank_sites(block.holders))) for block in request.blocks]
     return msgspec.structs.replace(request, blocks=blocks)
 
 

@@ -1,6 +1,6 @@
 """One process's view of all stores: which to use for a file, and which to avoid after a failure."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from skyledger.config.cluster import ClusterConfig
@@ -9,6 +9,7 @@ from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, 
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES
 from skyledger.store.placement import Placement, PlacementKey, get_file_key
+from skyledger.store.site_health import SiteHealth
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 
@@ -38,10 +39,28 @@ class StorePeers:
         self.receive_budgets = create_budgets(network, cluster, Direction.RECEIVE)
         self._outages: dict[str, _Outage] = {}
         self._full_until: dict[str, float] = {}
-        self.avoided_site: str | None = None  # Known to be down, which saves a timeout on each of its stores.
+        self.health = {site: SiteHealth() for site in cluster.sites}
+
+    def report_down_sites(self, sites: Collection[str]) -> None:
+        """Use the stores of `sites` last. A file is at two sites, so reads can avoid only one."""
+        for site, health in self.health.items():
+            health.is_reported_down = site in sites and len(sites) == 1
+
+    def rank_sites(self, sites: Iterable[str]) -> list[str]:
+        """Return `sites` with the healthiest first. This site leads unless it is down or silent."""
+
+        def get_rank(site: str) -> tuple[bool, float, bool, bool]:
+            health = self.health[site]
+            silence_s = max(0.0, -health.get_time_until_silent())
+            return health.is_reported_down, silence_s, site != self.site, health.is_failing()
+
+        return sorted(sites, key=get_rank)
+
+    def _get_site_health(self, store: str) -> SiteHealth:
+        return self.health[self.cluster.nodes[store].site]
 
     def is_down(self, store: str) -> bool:
-        if self.avoided_site and self.cluster.nodes[store].site == self.avoided_site:
+        if self._get_site_health(store).is_reported_down:
             return True
         return store in self._outages and get_time() < self._outages[store].probe_at
 
@@ -92,8 +111,10 @@ class StorePeers:
                 # Concurrent calls fail together, so only a probe doubles the delay.
                 outage = self._outages.setdefault(store, _Outage())
                 outage.probe_at = get_time() + (outage.backoff.delay_s or outage.backoff.record_failure())
+                self._get_site_health(store).record_failure(store, outage.probe_at)
             return error
         self._outages.pop(store, None)
+        self._get_site_health(store).record_reply()
         return reply
 
     async def _probe_store(self, store: str, lane: int) -> None:

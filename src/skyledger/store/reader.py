@@ -48,7 +48,9 @@ class RangeReader:
         first_site: str | None = None,
     ) -> list[Buffer]:
         """Try `holders`, the likely stores of `first_site`, this site and `sites`, then all their stores."""
-        sites = list(dict.fromkeys([first_site or self._peers.site, self._peers.site, *sites]))
+        sites = list(
+            dict.fromkeys([first_site or self._peers.site, self._peers.site, *self._peers.rank_sites(sites)])
+        )
         reads = self._plan_reads(ranges, sites, holders)
         await self._try_candidates(reads)
         for batch in split_batches((read for read in reads if read.data is None), MAX_REQUEST_FILES):

@@ -21,7 +21,7 @@ from skyledger.protocol.records import BlockRecord, Release
 from skyledger.release import hats
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import CatalogFile
-from skyledger.release.serve.hedging import HedgedReader
+from skyledger.release.serve.hedging import run_hedged_read
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import SkyledgerError
 
@@ -45,7 +45,7 @@ class StoredRelease:
         self.campaign = campaign.name
         self.root_digest = release.root_digest.hex()
         self._client = client
-        self._reader = HedgedReader(client.stores.peers)
+        self._run_read = partial(run_hedged_read, client.stores.peers)
         self._records = campaign.records
         self._documents = release.documents
         self._indexes = indexes
@@ -70,14 +70,14 @@ class StoredRelease:
     async def _read_index(self, record: BlockRecord) -> _ShardIndex:
         assert record.seal is not None
         read = partial(self._client.stores.read_files, [record.seal.manifest], record.holders)
-        manifest = Manifest((await self._reader.run_read(read, record.holders))[0])
+        manifest = Manifest((await self._run_read(read, record.holders))[0])
         patches = convert_to_numpy(manifest.read_columns(["patch"])["patch"], np.int64)
         return _ShardIndex(patches, manifest.read_locations([CATALOG_OUTPUT]))
 
     def _open_range(self, file: FileRef, start: int, total_size: int, sites: tuple[str, ...]) -> CatalogFile:
         async def read_range(offset: int, size: int) -> Buffer:
             read = partial(self._client.stores.read_ranges, [(file, start + offset, size)], sites)
-            return (await self._reader.run_read(read, sites))[0]
+            return (await self._run_read(read, sites))[0]
 
         return CatalogFile(total_size, read_range)
 
@@ -113,7 +113,7 @@ class ReleaseWatcher:
         sites = list(dict.fromkeys([self._client.site, *self._client.cluster.sites]))
         replies = await asyncio.gather(*(self._client.poll_registry_nodes(site) for site in sites))
         silent_sites = [site for site, nodes in zip(sites, replies, strict=True) if not any(nodes.values())]
-        self._client.avoid_sites(silent_sites)
+        self._client.stores.peers.report_down_sites(silent_sites)
         failures = dict.fromkeys(silent_sites, "no node answers")
         for site in sites:
             try:
