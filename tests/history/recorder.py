@@ -140,6 +140,9 @@ class RecordingNetwork:
                 item.reason or item.action.__struct_config__.tag
                 for item in records.actions + records.later_actions
             ],
+            "required_holders": sorted(
+                {site for item in records.blocks if len(item.holders) <= 2 for site in item.holders}
+            ),
             "history_length": len(records.history),
             "release": _get_root_digest(records.release),
         }
@@ -189,6 +192,7 @@ def _describe_status(status: operator.Status) -> dict[str, Any]:
             name: _select_fields(site, *VIEW_FIELDS, "fenced", "paused", "drain")
             for name, site in status.sites.items()
         },
+        "shows_shortage": any(f"{status.campaign} is short of copies" in item for item in status.problems),
         "store_count": own_site.store_count,
         "received_bytes": {
             source: sum(

@@ -18,7 +18,6 @@ ACTION_WEIGHTS = dict.fromkeys(Action, 1.0) | {
     Action.ISOLATE_SITE: 2,
     Action.KILL: 3,
     Action.DESTROY_SITE: 0.7,
-    Action.HANG_DISK: 0,
 }
 LAST_TRIGGER_S = 28.0
 MAX_DURATION_S = 14.0  # Twice `fence_after_s`.
@@ -95,6 +94,8 @@ def _draw_fault(random: Random, action: Action, sites: list[str], minority_count
     match action:
         case Action.ISOLATE_SITE:
             keys["duration_s"] += 4
+        case Action.HANG_DISK:
+            keys["duration_s"] += 8  # Most hangs then outlast their detection.
         case Action.CUT_LINK:
             keys["one_way"] = random.random() < 0.5
         case Action.LIMIT_LINK:

@@ -19,6 +19,16 @@ def remove_isolated_report(example: Example) -> None:
     example.requests["isolated report"]["completions"] = example.replies["isolated report"]["verdicts"] = []
 
 
+def hide_shortage_of_copies(example: Example) -> None:
+    example.add_event(None, "fault", id="1", phase="begin", fault={"action": "destroy_site", "site": "lyra"})
+    example.add_event(None, "fault", id="1", phase="active")
+    example.time_s += 4
+    example.add_status("late status", "westhaven", is_cut=True, lyra=(0, 0), westhaven=(3, 3))
+    example.replies["late status"].update(release="root", shows_shortage=False)
+    example.add_records("late records", [], "root")
+    example.replies["late records"]["required_holders"] = ["lyra", "westhaven"]
+
+
 def move_fault_to_past(example: Example) -> None:
     for event in example.events:
         if event.kind == "fault":
@@ -250,6 +260,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "first owner": lambda example: example.settings["readable_sites"]["7"].remove("lyra"),
         "owner after a fence": lambda example: example.settings["readable_sites"]["7"].remove("westhaven"),
     },
+    "check_reported_shortages": {"destroyed holder": hide_shortage_of_copies},
     "check_link_caps": {"twice the cap": edit_reply("complete status", received_bytes={"lyra": 6_000_000})},
 }
 

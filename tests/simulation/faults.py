@@ -88,6 +88,8 @@ class FaultInjector:
             self.corrupt_disk: 3,
             self.fill_disk: 2,
             self.fill_site_disks: 1,
+            self.hang_disk: 3,
+            self.hang_site_stores: 0.7,
             self.isolate_node: 2,
             self.isolate_site: 4,
             self.cut_link: 2,
@@ -226,6 +228,15 @@ class FaultInjector:
     async def fill_site_disks(self, host: Host, duration_s: float) -> None:
         hosts = self._cluster.list_hosts(host.site, host.role)
         await asyncio.gather(*(self.fill_disk(target, duration_s) for target in hosts))
+
+    async def hang_disk(self, host: Host, duration_s: float) -> None:
+        if host.role != Role.WORKER:
+            with host.hang_disk():
+                await asyncio.sleep(1.5 * duration_s)
+
+    async def hang_site_stores(self, host: Host, duration_s: float) -> None:
+        hosts = self._cluster.list_hosts(host.site, Role.STORE)
+        await asyncio.gather(*(self.hang_disk(target, duration_s) for target in hosts))
 
     async def isolate_node(self, host: Host, duration_s: float) -> None:
         self._fabric.isolate_node(host.name)

@@ -15,6 +15,7 @@ from tests.history.checker import (
     isolation,
     limits,
     publication,
+    replicas,
     versions,
 )
 from tests.history.checker.actions import ActionLog
@@ -62,6 +63,7 @@ CHECKS = {
         publication.check_publication_order,
         publication.check_exports,
         publication.check_refusals,
+        replicas.check_reported_shortages,
     ),
     "audit": (audit.check_command_outcomes, audit.check_audit_order, audit.check_released_audit_log),
     "control": (
