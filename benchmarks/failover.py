@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import uvloop
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from benchmarks.campaigns import open_ready_testbed, replace_pipeline, wait_for_status
 from benchmarks.harness import Metrics, compare_contenders, create_parser, load_scaled_scenario
@@ -23,12 +23,15 @@ from skyledger.config.cluster import Role
 from skyledger.config.pipeline import PipelineConfig, StageConfig, resolve_pipeline
 from skyledger.config.scenario import Scenario
 from skyledger.plan.builder import build_plan
+from skyledger.specs.pipeline import StageSpec
 
 
 def enable_start_log(scenario: Scenario, log_directory: Path) -> Scenario:
-    def wrap_stage(stage: StageConfig) -> StageConfig:
+    def wrap_stage(stage: StageSpec) -> StageConfig:
         suffix = "_with_sleep" if stage.batch_function.endswith("_with_sleep") else ""
-        return replace(stage, batch_function=f"benchmarks.pipelines:run_logged_batch{suffix}")
+        return replace(
+            StageConfig(**asdict(stage)), batch_function=f"benchmarks.pipelines:run_logged_batch{suffix}"
+        )
 
     spec = resolve_pipeline(scenario.campaign.pipeline)
     overrides = {"start_log_directory": str(log_directory), "failure_rate": 0, "straggler_rate": 0}

@@ -18,6 +18,7 @@ from skyledger.formats.rows_header import get_output_kinds
 from skyledger.protocol.files import FileKind, FileRef, Seal, hash_manifests
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
+from skyledger.specs.stored import StoredMap
 from skyledger.system.disk import Buffer
 
 HEADER_KEY = b"skyledger.manifest.v1"
@@ -26,7 +27,7 @@ OUTCOMES = ("succeeded", "excluded")
 ROW_GROUP_JOBS = 16_384
 
 
-class ManifestHeader(msgspec.Struct, frozen=True):
+class ManifestHeader(StoredMap, frozen=True):
     """Stored as JSON in the Parquet footer, under `HEADER_KEY`."""
 
     campaign: str

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from skyledger.ledger import actions, rules
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.protocol import control
-from skyledger.protocol.codec import Codec
+from skyledger.protocol.codec import Codec, read_version
 from skyledger.protocol.control import AuditRecord, CommitAction
 from skyledger.protocol.ledger import (
     AddHolder,
@@ -22,9 +22,10 @@ from skyledger.protocol.ledger import (
     Rejoin,
 )
 from skyledger.protocol.records import BlockRecord, MoveReason, OwnershipEvent
+from skyledger.system.version import INITIAL_CLUSTER_VERSION
 
-PROPOSAL_CODEC = Codec[Proposal]("ledger entry", Proposal, version=1)
-SNAPSHOT_CODEC = Codec[LedgerDelta]("ledger snapshot", LedgerDelta, version=1)
+PROPOSAL_CODEC = Codec[Proposal]("ledger entry", Proposal)
+SNAPSHOT_CODEC = Codec[LedgerDelta]("ledger snapshot", LedgerDelta)
 FIRST_EPOCH = 1
 
 
@@ -42,12 +43,15 @@ def _refuse_if_cancelled(campaign: Campaign) -> None:
 class LedgerMachine:
     def __init__(self) -> None:
         self.ledger = Ledger()
+        self.cluster_version = INITIAL_CLUSTER_VERSION  # The latest version of any entry.
         self.on_change: Callable[[], None] = lambda: None
 
     def apply(self, index: int, data: bytes) -> Decision:
+        proposal = PROPOSAL_CODEC.decode(data)
+        self.cluster_version = max(self.cluster_version, read_version(data))
         self.ledger.sequence = index
         try:
-            self._execute_proposal(PROPOSAL_CODEC.decode(data))
+            self._execute_proposal(proposal)
             decision = Decision(index)
         except _RefusalError as refusal:
             decision = Decision(index, str(refusal), refusal.blocks)
@@ -57,9 +61,10 @@ class LedgerMachine:
         return decision
 
     def take_snapshot(self) -> bytes:
-        return SNAPSHOT_CODEC.encode(self.ledger.build_delta(0))
+        return SNAPSHOT_CODEC.encode(self.ledger.build_delta(0), self.cluster_version)
 
     def restore(self, snapshot: bytes) -> None:
+        self.cluster_version = max(INITIAL_CLUSTER_VERSION, read_version(snapshot))
         self.ledger = Ledger()
         self.ledger.apply_delta(SNAPSHOT_CODEC.decode(snapshot))
         self.on_change()

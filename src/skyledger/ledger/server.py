@@ -4,6 +4,7 @@ import asyncio
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
+from skyledger.ledger.upgrade import ClusterUpgrader
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.control import CommitAction, SiteAction
 from skyledger.protocol.ledger import (
@@ -29,6 +30,7 @@ class LedgerServer:
         self._machine = machine
         network.register_handler(PROPOSE_COMMAND, self._propose_command)
         network.register_handler(READ_SEQUENCE, self._read_sequence)
+        ClusterUpgrader(cluster, network, group, machine).register_handlers()
 
     async def run(self) -> None:
         """Keep the log short."""
@@ -52,7 +54,7 @@ class LedgerServer:
                     raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} cannot act as {record.site}")
                 if isinstance(record.action, SiteAction):
                     self._check_sites([record.action.site])
-        return await self._group.propose(PROPOSAL_CODEC.encode(proposal))
+        return await self._group.propose(PROPOSAL_CODEC.encode(proposal, self._machine.cluster_version))
 
     async def _read_sequence(self, _caller: Identity, _request: None) -> int:
         await self._group.confirm_leadership()

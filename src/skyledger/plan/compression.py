@@ -2,16 +2,16 @@
 
 import zlib
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray
+from skyledger.specs.stored import StoredArray
 
 _LEVEL = 4
 
 
-class CompressedIntegers(msgspec.Struct, array_like=True):
+class CompressedIntegers(StoredArray):
     """Each value after `first` is its predecessor plus `min_step` plus a residual, modulo 2**64."""
 
     count: int
@@ -21,7 +21,7 @@ class CompressedIntegers(msgspec.Struct, array_like=True):
     residuals: memoryview  # Deflated little-endian unsigned integers.
 
 
-class CompressedTexts(msgspec.Struct, array_like=True):
+class CompressedTexts(StoredArray):
     width: int
     code_point_bytes: int
     code_points: memoryview  # Deflated, little-endian and padded with zeros to `width` per text.

@@ -2,10 +2,10 @@
 
 from functools import cached_property
 
-import msgspec
+from skyledger.specs.stored import StoredMap
 
 
-class BlockGraph(msgspec.Struct, frozen=True, dict=True):
+class BlockGraph(StoredMap, frozen=True, dict=True):
     """Blocks are numbered from 0. Block `s` below `shard_count` is the patch block of shard `s`.
 
     The remaining blocks are image blocks. Every block has at least one job, numbered from 0 in sky order.

@@ -28,7 +28,7 @@ from skyledger.plan.images import get_detector_numbers
 from skyledger.plan.rows import ExposureRows
 from skyledger.plan.shards import Shards
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.specs.stored import AddedIn
+from skyledger.specs.stored import AddedIn, StoredArray
 
 _MAGIC = b"SKYPLAN\0"
 # Also versions the geometry: any change to the arithmetic of expansion changes the meaning of a stored plan.
@@ -59,7 +59,7 @@ class Plan:
         return get_detector_numbers(self.exposures, self.camera, exposure_index, detector)
 
 
-class _StoredPlan(msgspec.Struct, array_like=True):
+class _StoredPlan(StoredArray):
     """The MessagePack document after the pointings. Its `memoryview` fields are decoded without a copy."""
 
     graph: BlockGraph

@@ -1,33 +1,62 @@
 """Versioned MessagePack for the entries and snapshots of the replicated state machines."""
 
+from collections.abc import Callable, Mapping
 from typing import Any, Generic, TypeVar
 
 import msgspec
 from pyroaring import BitMap
 
 from skyledger.plan.graph import BlockGraph
-from skyledger.system.errors import SkyledgerError
+from skyledger.specs.stored import remove_later_fields
+from skyledger.system.errors import NodeRefusedError
+from skyledger.system.version import INITIAL_CLUSTER_VERSION, get_max_cluster_version
 
 ValueT = TypeVar("ValueT")
 
 
 class Codec(Generic[ValueT]):
-    """An array of a one-byte version and the value. A `BitMap` is stored in its portable serialization."""
+    """An array of the one-byte cluster version and the value. A `BitMap` is in its portable serialization.
 
-    def __init__(self, name: str, value_type: Any, version: int) -> None:
+    `migrations[n]` rewrites an untyped value of version `n` into one of version `n + 1`. Appended fields
+    need no migration.
+    """
+
+    def __init__(
+        self, name: str, value_type: Any, migrations: Mapping[int, Callable[[Any], Any]] | None = None
+    ) -> None:
         self._name = name
-        self._version = version
+        self._migrations = sorted((migrations or {}).items())
         self._encoder = msgspec.msgpack.Encoder(enc_hook=serialize_jobs)
         self._decoder = msgspec.msgpack.Decoder(value_type, dec_hook=lambda _, data: BitMap.deserialize(data))
 
-    def encode(self, value: ValueT) -> bytes:
-        return self._encoder.encode((self._version, value))
+    def encode(self, value: ValueT, version: int = INITIAL_CLUSTER_VERSION) -> bytes:
+        """Return bytes that every build with `version` reads whole."""
+        is_latest = version == get_max_cluster_version()
+        return self._encoder.encode((version, value if is_latest else remove_later_fields(value, version)))
 
     def decode(self, data: bytes) -> ValueT:
-        if data[1] != self._version:
-            raise SkyledgerError(f"{self._name} has format version {data[1]}; expected {self._version}")
-        value: ValueT = self._decoder.decode(memoryview(data)[2:])
+        version, body = read_version(data), memoryview(data)[2:]
+        if version > (max_version := get_max_cluster_version()):
+            raise NodeRefusedError(
+                f"a {self._name} has cluster version {version}, but this build supports versions up to "
+                f"{max_version}; install a later skyledger"
+            )
+        for source_version, migrate_value in self._migrations:
+            if version <= source_version:
+                body = memoryview(self._encoder.encode(migrate_value(msgspec.msgpack.decode(body))))
+        try:
+            value: ValueT = self._decoder.decode(body)
+        except msgspec.ValidationError as error:
+            raise NodeRefusedError(
+                f"a {self._name} of cluster version {version} does not have this build's layout: {error}; "
+                "install the skyledger that the other registry nodes run"
+            ) from error
         return value
+
+
+def read_version(data: bytes) -> int:
+    """Return the version of an encoded entry or snapshot. An entry keeps the meaning of its own version."""
+    return data[1]
 
 
 def serialize_jobs(jobs: BitMap) -> bytes:

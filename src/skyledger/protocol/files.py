@@ -10,8 +10,8 @@ NO_BLOCK = -1
 RING_SIZE = 1 << 16
 
 
-class Message(msgspec.Struct, frozen=True, array_like=True):
-    """Encoded by position: a later release may only append fields, with defaults."""
+class Message(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Encoded by position: a later release may only append fields, with `AddedIn` and a default."""
 
 
 class FileKind(enum.IntEnum):

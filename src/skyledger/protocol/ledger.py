@@ -75,8 +75,20 @@ class Publish(Message, frozen=True, tag="publish"):
     operator: str = ""
 
 
+class UpgradeCluster(Message, frozen=True, tag="upgrade"):
+    """The first entry that is encoded in a new cluster version, which it thereby commits (R14)."""
+
+
 Command = (
-    CreateCampaign | Checkpoint | AddHolder | Reassign | Rejoin | Publish | CommitAction | FixCatalogSchema
+    UpgradeCluster
+    | CreateCampaign
+    | Checkpoint
+    | AddHolder
+    | Reassign
+    | Rejoin
+    | Publish
+    | CommitAction
+    | FixCatalogSchema
 )
 
 

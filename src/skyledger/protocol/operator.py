@@ -24,7 +24,7 @@ class CampaignQuery(Message, frozen=True):
     campaign: str | None = None  # None: the latest.
 
 
-class SlotUsage(msgspec.Struct):
+class SlotUsage(msgspec.Struct, forbid_unknown_fields=True):
     """Slot-seconds by use."""
 
     useful: float = 0.0  # Jobs that are done under an epoch that was not revoked.

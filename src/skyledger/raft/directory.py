@@ -16,7 +16,7 @@ SNAPSHOT = "snapshot"
 MARKER = "initialized"  # Absent while the node is blank, so that setting blank needs no free space.
 
 
-class LogRecord(msgspec.Struct, frozen=True, array_like=True):
+class LogRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """One `Write`. The frame holds one payload per entry."""
 
     previous_checksum: int
@@ -33,7 +33,7 @@ class LogRecord(msgspec.Struct, frozen=True, array_like=True):
         return self.previous_index + len(self.entries)
 
 
-class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True):
+class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The frame holds one payload per chunk."""
 
     index: int
@@ -41,7 +41,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True):
     nonces: Nonces
 
 
-class RuntimeRecord(msgspec.Struct, frozen=True, array_like=True):
+class RuntimeRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     nonce: int
     status: Status
     frame_checksum: int

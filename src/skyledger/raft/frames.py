@@ -16,6 +16,7 @@ from xxhash import xxh3_64_intdigest as compute_checksum
 
 from skyledger.raft.errors import CorruptionError
 from skyledger.raft.log import Location
+from skyledger.specs.stored import StoredArray
 from skyledger.system.disk import Disk, File
 from skyledger.system.errors import InputError
 
@@ -28,7 +29,7 @@ MAX_JOINED_BYTES = 64 << 10  # Up to this mean payload size, a copy costs less t
 RecordT = TypeVar("RecordT", bound=msgspec.Struct)
 
 
-class Metadata(msgspec.Struct, array_like=True):
+class Metadata(StoredArray):
     record: msgspec.Raw
     payloads: list[tuple[int, int]]  # Size and checksum.
 

@@ -10,7 +10,7 @@ from skyledger.raft.settings import Limits, Timing
 from skyledger.system.errors import NodeReplacedError
 
 
-class HardState(msgspec.Struct, frozen=True, array_like=True):
+class HardState(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     term: int = 0
     voted_for: tuple[str, int] | None = None  # The candidate's name and nonce (R12.2).
 

@@ -18,11 +18,12 @@ from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
 from skyledger.registry.schemas import ProvisionalSchemas
+from skyledger.specs.stored import StoredArray
 
 MAX_SITE_PAUSES = 1000
 
 
-class SiteCampaignState(msgspec.Struct, array_like=True):
+class SiteCampaignState(StoredArray):
     """What the site's log says about a campaign, besides the copy of the ledger."""
 
     has_plan: bool = False

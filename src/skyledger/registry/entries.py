@@ -6,6 +6,7 @@ from skyledger.protocol.control import SitePause
 from skyledger.protocol.files import Message, Seal
 from skyledger.protocol.ledger import LedgerDelta, Move, Receipt
 from skyledger.protocol.work import Completion, Failure
+from skyledger.registry.migrations import migrate_version_1_entry
 
 
 class BlockSealed(Message, frozen=True, tag="sealed"):
@@ -46,9 +47,8 @@ class ViewFrozen(Message, frozen=True, tag="frozen"):
     """The global view when the ledger quorum was lost, so that the next leader shows the same (R9)."""
 
     campaign: str
-    ledger_sequence: int
     done_job_counts: dict[str, int]
-    summary: LedgerSummary | None = None  # An entry without it is ignored.
+    summary: LedgerSummary
     action_count: int = 0
 
 
@@ -79,7 +79,7 @@ Entry = (
     | Relocation
     | SitePause
 )
-ENTRY_CODEC = Codec[Entry]("registry entry", Entry, version=1)
+ENTRY_CODEC = Codec[Entry]("registry entry", Entry, {1: migrate_version_1_entry})
 
 
 def decode_completion(data: bytes) -> Completion:

@@ -3,12 +3,12 @@
 import re
 from collections.abc import Iterator, Mapping
 
-import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.protocol.work import Failure
 from skyledger.registry.progress import BlockProgress
+from skyledger.specs.stored import StoredArray
 
 MAX_CAUSES = 32
 MAX_REPORTS_PER_CAUSE = 128
@@ -33,7 +33,7 @@ def normalize_cause(message: str) -> str:
     )
 
 
-class CauseGroup(msgspec.Struct, array_like=True):
+class CauseGroup(StoredArray):
     jobs: dict[int, BitMap] = {}  # By block: the jobs whose latest failure has this cause.
     reports: list[Failure] = []  # The latest ones, oldest first, each with its first few labels.
     workers: list[str] = []
@@ -72,7 +72,7 @@ class CauseGroup(msgspec.Struct, array_like=True):
         self.reports = kept[: MAX_REPORTS_PER_CAUSE * 3 // 4][::-1]
 
 
-class FailureTable(msgspec.Struct, array_like=True):
+class FailureTable(StoredArray):
     groups: dict[str, CauseGroup] = {}
 
     def add_failure(self, failure: Failure, jobs: BitMap, progress: dict[int, BlockProgress]) -> None:

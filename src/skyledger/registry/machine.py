@@ -2,20 +2,21 @@
 
 from collections.abc import Callable, Iterator
 
-import msgspec
-
 from skyledger.ledger.state import Ledger
-from skyledger.protocol.codec import Codec
+from skyledger.protocol.codec import Codec, read_version
 from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.work import Completion, CompletionResult, Failure
 from skyledger.registry import entries
 from skyledger.registry.campaign import SiteCampaign, SiteCampaignState
 from skyledger.registry.entries import ENTRY_CODEC, Entry
+from skyledger.registry.migrations import migrate_version_1_snapshot
 from skyledger.registry.progress import RowsLocation
+from skyledger.specs.stored import StoredArray
+from skyledger.system.version import INITIAL_CLUSTER_VERSION
 
 
-class _Snapshot(msgspec.Struct, array_like=True):
+class _Snapshot(StoredArray):
     ledger: LedgerDelta
     campaigns: dict[str, SiteCampaignState]
     workers: list[str]
@@ -23,12 +24,13 @@ class _Snapshot(msgspec.Struct, array_like=True):
     is_paused: bool
 
 
-_SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, version=1)
+_SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
 
 
 class RegistryMachine:
     def __init__(self, site: str) -> None:
         self.site = site
+        self.cluster_version = INITIAL_CLUSTER_VERSION  # The latest version of any entry in the site's log.
         self.ledger = Ledger()
         self.campaigns: dict[str, SiteCampaign] = {}
         self.workers: set[str] = set()
@@ -85,6 +87,7 @@ class RegistryMachine:
                 self.is_paused = is_paused
                 if self.latest_campaign:
                     self.latest_campaign.record_site_pause(entry)
+        self.cluster_version = max(self.cluster_version, read_version(data))
         for observer in self.observers:
             observer(entry)
         return result
@@ -94,9 +97,10 @@ class RegistryMachine:
         snapshot = _Snapshot(
             self.ledger.build_delta(0), states, sorted(self.workers), self.audited_tokens, self.is_paused
         )
-        return _SNAPSHOT_CODEC.encode(snapshot)
+        return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
     def restore(self, snapshot: bytes) -> None:
+        self.cluster_version = max(INITIAL_CLUSTER_VERSION, read_version(snapshot))
         state = _SNAPSHOT_CODEC.decode(snapshot)
         self.ledger = Ledger()
         self.ledger.apply_delta(state.ledger)

@@ -6,16 +6,17 @@ from pyroaring import BitMap
 from skyledger.protocol.files import Seal
 from skyledger.protocol.work import Completion
 from skyledger.registry.block_states import BlockState
+from skyledger.specs.stored import StoredArray
 
 
-class RowsLocation(msgspec.Struct, array_like=True):
+class RowsLocation(StoredArray):
     """Rows stay in the log entry that brought them."""
 
     log_index: int
     size: int
 
 
-class BlockProgress(msgspec.Struct, array_like=True):
+class BlockProgress(StoredArray):
     done: BitMap = msgspec.field(default_factory=BitMap)
     rows: list[RowsLocation] = []
     slot_seconds: float = 0.0

@@ -9,15 +9,16 @@ from pyroaring import BitMap
 
 from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus
+from skyledger.specs.stored import StoredArray
 
 
-class BlockSchema(msgspec.Struct, array_like=True):
+class BlockSchema(StoredArray):
     schema_id: int
     refused_jobs: BitMap = msgspec.field(default_factory=BitMap)  # Reported with another schema.
     is_outdated: bool = False  # The pipeline was updated while one of those jobs had failed.
 
 
-class ProvisionalSchemas(msgspec.Struct, array_like=True):
+class ProvisionalSchemas(StoredArray):
     blocks: dict[int, BlockSchema] = {}
     schemas: dict[int, CatalogSchema] = {}  # By id, because many blocks share one large schema.
 

@@ -8,10 +8,12 @@ from skyledger.specs.stored import StoredMap
 
 
 class PolicySpec(StoredMap, frozen=True):
-    fence_after_s: Annotated[float, Meta(gt=0, le=1e9)]
-    reassign: Literal["all", "on_demand"]
-    max_attempts: Annotated[int, Meta(ge=1, le=1000)]
-    keep_intermediates: bool
-    max_unaccepted_jobs: Annotated[int, Meta(ge=1)]
-    checkpoint_interval_s: Annotated[float, Meta(ge=0, le=1e9)]
-    push_borders_early: bool
+    """These defaults are part of the format. Those of a campaign file are in `config.campaign.Policy`."""
+
+    fence_after_s: Annotated[float, Meta(gt=0, le=1e9)] = 21600.0
+    reassign: Literal["all", "on_demand"] = "on_demand"
+    max_attempts: Annotated[int, Meta(ge=1, le=1000)] = 5
+    keep_intermediates: bool = True
+    max_unaccepted_jobs: Annotated[int, Meta(ge=1)] = 20_000_000
+    checkpoint_interval_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.4
+    push_borders_early: bool = True

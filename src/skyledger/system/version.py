@@ -4,6 +4,13 @@ import hashlib
 from pathlib import Path
 
 VERSION = "0.1.0"
+# A cluster has this version until its ledger commits a later one. Version 1 is read, and never written.
+INITIAL_CLUSTER_VERSION = 2
+
+
+def get_max_cluster_version() -> int:
+    """Return the latest version of the entries and snapshots that this build can apply (R14)."""
+    return 2
 
 
 def compute_build_id() -> str:

@@ -53,9 +53,9 @@ class LeaderContext:
     def other_sites(self) -> list[str]:
         return [site for site in self.cluster.sites if site != self.site]
 
-    async def commit_entry(self, entry: Entry) -> CompletionResult | None:
+    async def commit_entry(self, entry: Entry, version: int | None = None) -> CompletionResult | None:
         self._check_term()
-        return await self.group.propose(ENTRY_CODEC.encode(entry))
+        return await self.group.propose(ENTRY_CODEC.encode(entry, version or self.machine.cluster_version))
 
     def observe_entries(self, observer: Callable[[Entry], None]) -> None:
         """Call `observer` after each entry is applied. Its exceptions do not reach Raft."""

@@ -26,13 +26,12 @@ class ViewFreezer:
 
     async def freeze_status(self, campaign: SiteCampaign, status: Status) -> None:
         entry = self._last_views.get(campaign, campaign.state.frozen_view)
-        if entry is None or entry.summary is None or self._lacks_command(campaign, entry):
+        if entry is None or self._lacks_command(campaign, entry):
             entry = self._build_entry(campaign, status)
         self._last_views[campaign] = entry
         if entry != campaign.state.frozen_view:
             self._proposed_campaigns.add(campaign)
             await self._context.commit_entry(entry)
-        assert entry.summary is not None
         view.freeze_status(status, entry.summary, entry.done_job_counts)
 
     def _lacks_command(self, campaign: SiteCampaign, entry: ViewFrozen) -> bool:
@@ -48,7 +47,6 @@ class ViewFreezer:
     def _build_entry(self, campaign: SiteCampaign, status: Status) -> ViewFrozen:
         return ViewFrozen(
             campaign.name,
-            self._context.machine.ledger.sequence,
             {name: site.done_job_count for name, site in status.sites.items()},
             view.summarize_status(status),
             len(campaign.ledger.actions),

@@ -76,7 +76,9 @@ class LedgerLink:
     async def _copy_decisions(self) -> None:
         base_sequence = self._context.machine.ledger.sequence
         if self._replica.ledger.sequence > base_sequence:
-            await self._context.commit_entry(self._replica.ledger.build_delta(base_sequence))
+            # The first delta in a new cluster version switches the site's registry to that version (R14).
+            delta = self._replica.ledger.build_delta(base_sequence)
+            await self._context.commit_entry(delta, self._replica.cluster_version)
 
     async def _wait_for_copy(self, sequence: int, timeout_s: float = COPY_TIMEOUT_S) -> bool:
         deadline = get_time() + timeout_s
