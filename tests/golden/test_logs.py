@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from skyledger.ledger.machine import LedgerMachine
+from skyledger.protocol.work import CompletionResult, CompletionStatus
 from skyledger.registry.machine import RegistryMachine
 from tests.golden.files import RELEASE_DIRECTORIES, format_test_id
 
@@ -22,12 +23,28 @@ def create_machine(site, snapshot=None):
     return machine
 
 
+def convert_result(result):
+    """Return a completion's result with the fields that the first release had."""
+    if not isinstance(result, CompletionResult):
+        return result
+    is_conflict = result.status == CompletionStatus.SCHEMA_CONFLICT
+    return (
+        result.is_revoked,
+        result.duplicate_jobs,
+        is_conflict,
+        result.expected_schema,
+        result.is_schema_final,
+    )
+
+
 @pytest.mark.parametrize("restores_snapshots", [False, True])
 def test_entries_give_the_released_results_and_states(logs, restores_snapshots):
     for log in logs:
         machine = create_machine(log["site"])
         for index, data, expected_result, snapshot in log["steps"]:
-            result = msgspec.msgpack.decode(msgspec.msgpack.encode(machine.apply(index, data)))
+            result = msgspec.msgpack.decode(
+                msgspec.msgpack.encode(convert_result(machine.apply(index, data)))
+            )
             # A result is not stored, so it may have gained fields.
             assert (result[: len(expected_result)] if expected_result else result) == expected_result
             if snapshot:

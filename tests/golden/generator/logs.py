@@ -14,7 +14,7 @@ import msgspec
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.protocol.control import Action, CommitAction
 from skyledger.protocol.ledger import Command, Reassign
-from skyledger.protocol.work import CompletionResult
+from skyledger.protocol.work import Verdict
 from skyledger.registry.entries import ENTRY_CODEC, Entry
 from skyledger.registry.machine import RegistryMachine
 from tests.simulation import test_catalog_schemas, test_operations, test_outages, test_triage
@@ -86,6 +86,6 @@ def replay_log(site, entries):
             kinds.add(type(entry.record.action).__name__)
         elif isinstance(entry, Reassign):
             kinds.add(f"{entry.reason} move")
-        if isinstance(result, CompletionResult) and result.has_schema_conflict:
+        if isinstance(result, Verdict) and result.has_schema_conflict:
             kinds.add("schema conflict")
     return {"site": site, "steps": steps, "kinds": kinds}
