@@ -55,7 +55,13 @@ def test_forms_of_an_id_file_are_equivalent(tmp_path, text):
 
 
 @pytest.mark.parametrize(
-    ("text", "message"), [("patch\nx\n", "line 2"), ("1,2,3", "line 1"), ("patch\n", "no jobs")]
+    ("text", "message"),
+    [
+        ("patch\nx\n", "line 2"),
+        ("1,2,3", "line 1"),
+        ("visit,expnum\n1,2", "several columns"),
+        ("patch\n", "no jobs"),
+    ],
 )
 def test_invalid_id_file_names_the_cause(tmp_path, text, message):
     path = tmp_path / "ids.csv"

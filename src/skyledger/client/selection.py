@@ -20,7 +20,13 @@ from skyledger.tables.columns import normalize_name
 
 MAX_SELECTED_JOBS = 5_000_000  # Without a restriction to failed jobs. Every registry node keeps exclusions.
 _MAX_LOCATED_IMAGES = 100_000  # A larger selection is tested against the failed jobs' blocks instead.
-_HEADER_NAMES = {"exposure": COLUMN_NAMES["id"], "detector": COLUMN_NAMES["detector"], "patch": (("patch",),)}
+_HEADER_KEYS = {"patch": "patch"} | {
+    normalize_name(name): key
+    for key, groups in (("exposure", COLUMN_NAMES["id"]), ("detector", COLUMN_NAMES["detector"]))
+    for names in groups
+    for name in names
+    if name != "id"  # It may count the rows.
+}
 
 
 @dataclass
@@ -43,7 +49,7 @@ class JobFilter:
         """Read rows of an exposure id and optionally a detector, or the columns that a header names."""
         rows, columns = _read_rows(path), ["exposure", "detector"]
         for index, (_, cells) in enumerate(rows):
-            names = _parse_header(cells)
+            names = _parse_header(path, cells)
             if "exposure" in names or "patch" in names:
                 rows, columns = rows[index + 1 :], names
                 break
@@ -161,13 +167,12 @@ def _match_bands(plan: Plan, bands: Sequence[str]) -> BoolArray:
     return np.array([name in bands or not bands for name in names]).take(plan.exposures.band_codes)
 
 
-def _parse_header(cells: list[str]) -> list[str]:
-    """Return each column's key, or "". Names have the same priority as in an exposure table."""
-    names, keys = [normalize_name(cell) for cell in cells], [""] * len(cells)
-    for key, groups in _HEADER_NAMES.items():
-        candidates = (normalize_name(name) for group in groups for name in group)
-        if match := next((name for name in candidates if name in names), None):
-            keys[names.index(match)] = key
+def _parse_header(path: Path, cells: list[str]) -> list[str]:
+    """Return each column's key, or "". The names are those of an exposure table."""
+    keys = [_HEADER_KEYS.get(normalize_name(cell), "") for cell in cells]
+    for key in filter(None, keys):
+        if keys.count(key) > 1:
+            raise InputError(f"{path}: the header {cells} has several columns for the {key}; keep one")
     return keys
 
 
