@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
+from skyledger.config.credentials import CREDENTIAL_REMEDY, list_document_credentials
 from skyledger.config.loading import convert_document, read_toml
 from skyledger.config.pipeline import PipelineConfig, resolve_pipeline
 from skyledger.config.schema import (
@@ -22,6 +23,7 @@ from skyledger.config.schema import (
     convert_section,
 )
 from skyledger.specs.policy import PolicySpec
+from skyledger.system.errors import InputError
 
 MAX_PATCH_ORDER = 13
 COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector", "instrument")
@@ -209,6 +211,8 @@ class CampaignConfig(Section, frozen=True):
 def load_campaign(path: str | Path) -> CampaignConfig:
     """Read a campaign file, or the campaign of a scenario file. Paths in the result are absolute."""
     document = {key: value for key, value in read_toml(path).items() if key not in SCENARIO_KEYS}
+    if description := next(list_document_credentials(document), None):  # Before any error can quote it.
+        raise InputError(f"{path}: {description}; {CREDENTIAL_REMEDY}")
     config = convert_document(document, CampaignConfig, path)
     directory = Path(path).parent
     return replace(

@@ -16,8 +16,7 @@ from skyledger.config.credentials import (
     is_secret_name,
 )
 from skyledger.system.errors import InputError
-from skyledger.tables.units import DEGREES_PER_UNIT as DEGREES_PER_UNIT
-from skyledger.tables.units import compute_unit_scale
+from skyledger.tables.units import DEGREES_PER_UNIT, compute_unit_scale
 
 ValueT = TypeVar("ValueT")
 

@@ -12,8 +12,9 @@ from skyledger.plan.camera import Camera, build_lsstcam, build_single_detector_c
 from skyledger.plan.tables.alignment import MAX_POSITION_ERROR
 from skyledger.plan.tables.detectors import parse_detectors
 from skyledger.system.errors import InputError
-from skyledger.tables.columns import DEGREES_PER_UNIT, Column, Table, parse_number
+from skyledger.tables.columns import Column, Table, parse_number
 from skyledger.tables.reader import read_table
+from skyledger.tables.units import DEGREES_PER_UNIT
 
 logger = logging.getLogger(__name__)
 

@@ -57,7 +57,6 @@ _ROTATION_NAMES = (
     r"(.*dith.*|cam|field|sky|boresight)?rot.*|.*rotation.*|posang.*|crota\d|orientat.*|(inst|sky)?pa"
 )
 _REQUIRED_KEYS = ("id", "ra", "dec")
-_INDEX_NAMES = ("", "__index_level_0__")  # How pandas saves an unnamed index.
 
 
 def read_known_columns(path: Path, config: ExposuresConfig) -> Table:
@@ -124,7 +123,7 @@ def read_kept_columns(table: Table, config: ExposuresConfig) -> list[Column]:
     """Return the columns of `keep_columns`. The default of all is read only after its size is checked."""
     names = config.keep_columns
     if names is None:
-        names = tuple(name for name in table.names if name not in _INDEX_NAMES)
+        names = tuple(name for name in table.names if name)  # pandas saves its row labels without a name.
     if table.row_count * len(names) > MAX_KEPT_VALUES:
         raise InputError(
             f"{table.path}: {table.row_count:,} rows of {len(names)} columns exceed a plan's limit of "

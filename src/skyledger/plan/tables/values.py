@@ -11,7 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyledger.tables.columns import DEGREES_PER_UNIT, Column, Table, clean_value, parse_number
+from skyledger.tables.columns import Column, Table, clean_value, parse_number
+from skyledger.tables.units import DEGREES_PER_UNIT
 
 _SEXAGESIMAL = re.compile(
     r"([+-]?)(\d{1,3})([:hd° ])\s*([0-5]?\d)(?:[:m' ]\s*([0-5]?\d(?:[.,]\d*)?|60(?:[.,]0*)?))?[ms'\"]?",
@@ -102,6 +103,7 @@ def parse_id(value: Any) -> int | str:
 def convert_to_scalars(table: Table, column: Column) -> Sequence[Any]:
     """Return values that JSON can represent. A text file's column is numeric only if all its values are."""
     if not table.delimiter:
+        table.check_credentials(column)
         return [_convert_to_scalar(value) for value in column.values]
     texts = [clean_value(value) for value in column.values]
     if all(_PLAIN_INTEGER.fullmatch(text) and abs(int(text)) < 1 << 63 for text in texts if text):
@@ -110,6 +112,7 @@ def convert_to_scalars(table: Table, column: Column) -> Sequence[Any]:
         texts = [text and text.replace(",", ".") for text in texts]
     if all(_PLAIN_NUMBER.fullmatch(text) for text in texts if text):
         return [text and float(text) for text in texts]
+    table.check_credentials(column)
     return [text or None for text in column.values]
 
 

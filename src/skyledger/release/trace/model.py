@@ -12,6 +12,7 @@ class TracedImage(msgspec.Struct, kw_only=True):
     detector: int | str  # The survey's name for it.
     band: str
     exposure: dict[str, Any]  # Its row of the exposure table, which may locate the raw file.
+    is_exposure_verified: bool = False  # That row is only declared: nothing compares it with the raw file.
     patches: list[int]  # Those of this trace that it overlaps.
     block: int
     state: RowsState = "unaccepted"
