@@ -90,6 +90,9 @@ async def time_campaign(scenario: Scenario, plan: Plan, directory: Path) -> tupl
 def _sum_cpu_seconds(testbed: Testbed) -> Counter[Role]:
     cpu_s: Counter[Role] = Counter()
     for node in testbed.nodes:
-        times = psutil.Process(node.process.pid).cpu_times()
-        cpu_s[node.role] += times.user + times.system
+        process = psutil.Process(node.process.pid)
+        for member in (process, *process.children(recursive=True)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                times = member.cpu_times()
+                cpu_s[node.role] += times.user + times.system
     return cpu_s

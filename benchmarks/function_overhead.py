@@ -21,6 +21,7 @@ STAGES = {
     "function": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job"),
     "batch_function": StageConfig(IMAGE_OUTPUTS, batch_function="benchmarks.pipelines:echo_batch"),
     "async_sleep": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job_after_sleep"),
+    "20_mb": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_large_image"),
     "timeout_s": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job", timeout_s=60),
     "command": StageConfig(IMAGE_OUTPUTS, command=("touch", *IMAGE_OUTPUTS)),
 }

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -25,6 +26,20 @@ async def echo_job_after_sleep(job: ImageJob) -> dict[str, bytes]:
 
 def echo_batch(batch: ImageBatch) -> BatchResult:
     return BatchResult(dict.fromkeys(IMAGE_OUTPUTS, compute_job_ids(batch)))
+
+
+def run_loop(job: ImageJob) -> dict[str, bytes]:
+    started_at = time.time()
+    for _ in range(job.parameters["iterations"]):
+        pass
+    with open(job.parameters["log"], "a") as log:
+        print(started_at, time.time(), file=log)
+    return {"image": b""}
+
+
+def echo_large_image(job: ImageJob) -> dict[str, bytes]:
+    outputs = echo_job(job)
+    return outputs | {"image": outputs["image"] * 2_500_000}
 
 
 def skip_patches(batch: PatchBatch) -> BatchResult:

@@ -1,0 +1,114 @@
+"""CPU-bound jobs on one worker of a running cluster, against the same jobs in a bare process pool.
+
+Each job runs a fixed Python loop, or a fixed `awk` loop as a command, and logs when it started and ended.
+A rate is the jobs over the time from the first start to the last end, so it omits submission and start-up.
+"""
+
+import multiprocessing
+import subprocess
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import uvloop
+
+from benchmarks.campaigns import restrict_to_first_site, time_campaign
+from benchmarks.harness import REPOSITORY, Metrics, compare_contenders, create_parser
+from benchmarks.pipelines import run_loop
+from skyledger.config.campaign import (
+    CameraConfig,
+    CampaignConfig,
+    ExposuresConfig,
+    SkyConfig,
+    SyntheticExposures,
+)
+from skyledger.config.pipeline import PipelineConfig, StageConfig
+from skyledger.config.scenario import Scenario
+from skyledger.plan.builder import build_plan
+
+CALIBRATION_ITERATIONS = 10_000_000
+SCRIPT = 'start=$(date +%s.%N); awk "BEGIN { while (i++ < $0); }" > image; echo $start $(date +%s.%N) >> "$1"'
+COMMAND = (
+    "sh",
+    "-c",
+    SCRIPT.replace("{", "{{").replace("}", "}}"),
+    "{parameters.iterations}",
+    "{parameters.log}",
+)
+STAGES = {
+    "function": StageConfig(("image",), function="benchmarks.pipelines:run_loop"),
+    "command": StageConfig(("image",), command=COMMAND),
+}
+
+
+def run_bare_job(kind: str, parameters: dict) -> None:
+    if kind == "function":
+        run_loop(SimpleNamespace(parameters=parameters))
+    else:
+        subprocess.run(["sh", "-c", SCRIPT, str(parameters["iterations"]), parameters["log"]], check=True)
+
+
+def run_pool(kind: str, parameters: dict, job_count: int, slot_count: int, _directory: Path) -> float:
+    started_at = time.monotonic()
+    with multiprocessing.get_context("fork").Pool(slot_count) as pool:
+        pool.starmap(run_bare_job, [(kind, parameters)] * job_count, chunksize=1)
+        pool.close()
+        pool.join()
+    return time.monotonic() - started_at
+
+
+def run_cluster(kind: str, parameters: dict, job_count: int, slot_count: int, directory: Path) -> float:
+    patch = StageConfig(("empty",), batch_function="benchmarks.pipelines:skip_patches", inputs=("image",))
+    campaign = CampaignConfig(
+        "cpu-bound",
+        ExposuresConfig(synthetic=SyntheticExposures(job_count, ra=(10, 12), dec=(10, 12))),
+        PipelineConfig(image=STAGES[kind], patch=patch, parameters=parameters),
+        CameraConfig(detector_size_deg=(0.1, 0.1)),
+        SkyConfig(patch_order=5),
+    )
+    scenario = restrict_to_first_site(Scenario(campaign, str(REPOSITORY)), 1, slot_count)
+    return uvloop.run(time_campaign(scenario, build_plan(scenario.campaign), directory / "output"))[0]
+
+
+def measure_rate(
+    run: Callable[..., float], iterations: int, job_count: int, slot_count: int, directory: Path
+) -> Metrics:
+    log_path = directory / "times"
+    total_s = run({"iterations": iterations, "log": str(log_path)}, job_count, slot_count, directory)
+    starts, ends = np.loadtxt(log_path, unpack=True)
+    span_s = ends.max() - starts.min()
+    return {
+        "jobs/min": 60 * job_count / span_s,
+        "% of slot time in jobs": 100 * (ends - starts).mean() * job_count / (span_s * slot_count),
+        "seconds with start-up": total_s,
+    }
+
+
+def main() -> None:
+    parser = create_parser(__doc__, has_scale=False)
+    parser.add_argument(
+        "--slots", type=int, default=24, help="slots of the worker, and processes of the pool"
+    )
+    parser.add_argument("--jobs-per-slot", type=int, default=30, help="sets the length of a run")
+    parser.add_argument("--job-seconds", type=float, default=1.0, help="CPU time of one job")
+    parser.add_argument(
+        "--kinds", nargs="+", choices=STAGES, default=list(STAGES), help="kinds of job to time"
+    )
+    options = parser.parse_args()
+    for kind in options.kinds:
+        started_at = time.monotonic()
+        run_bare_job(kind, {"iterations": CALIBRATION_ITERATIONS, "log": "/dev/null"})
+        iterations = int(CALIBRATION_ITERATIONS * options.job_seconds / (time.monotonic() - started_at))
+        sizes = iterations, options.slots * options.jobs_per_slot, options.slots
+        contenders = {f"skyledger {kind}": run_cluster, f"pool {kind}": run_pool}
+        compare_contenders(
+            {name: partial(measure_rate, partial(run, kind), *sizes) for name, run in contenders.items()},
+            options,
+        )
+
+
+if __name__ == "__main__":
+    main()
