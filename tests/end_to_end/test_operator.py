@@ -83,6 +83,9 @@ def resolve_failures(directory: Path) -> None:
     retry = run_json("jobs", "retry", "--cause", "FileNotFoundError", "--reason", "flat restored")
     exclusion = run_json("jobs", "exclude", "--cause", "EOFError", "--reason", EXCLUSION_REASON)
     assert retry["retried_job_count"] == exclusion["excluded_job_count"] == EXPOSURE_COUNT
+    assert run_json("jobs", "retry", "--all-failed", expected_exit_code=1)["retried_job_count"] == 0
+    done_job = ("--exposure=1", "--detector=0", "--reason=too late")
+    assert run_json("jobs", "exclude", *done_job, expected_exit_code=1)["done_job_count"] == 1
 
 
 def drain_northmoor() -> None:

@@ -65,7 +65,7 @@ def test_schema_id_depends_only_on_the_schema():
 
 @pytest.mark.parametrize("table", [pa.table({}), pa.table({"ra": [], "dec": []}), make_table([PATCH + 1])])
 def test_table_without_rows_in_the_patch_has_no_leaf(table):
-    assert encode_leaf(table, PATCH, ORDER) == Leaf(b"", 0, 0)
+    assert encode_leaf(table, PATCH, ORDER) == Leaf(b"", 0, 0, table.num_rows)
 
 
 @pytest.mark.parametrize(

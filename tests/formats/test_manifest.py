@@ -1,5 +1,6 @@
 import hashlib
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -9,9 +10,17 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from skyledger.formats.manifest import Manifest, build_manifest, list_packs, read_output_locations
-from skyledger.formats.rows import ImageProvenance
-from skyledger.protocol.files import FileKind, FileRef, hash_manifests
-from tests.formats.builders import BLOCK, EPOCH, PIPELINE, complete_jobs, make_output, make_seal_request
+from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance
+from skyledger.protocol.files import DroppedRows, FileKind, FileRef, hash_manifests
+from tests.formats.builders import (
+    BLOCK,
+    EPOCH,
+    PIPELINE,
+    complete_jobs,
+    complete_outcomes,
+    make_output,
+    make_seal_request,
+)
 
 JOB_COUNT = 12
 NAMES = PIPELINE.image.outputs
@@ -97,7 +106,7 @@ def test_manifest_is_compact_and_its_footer_lists_the_packs():
 def test_other_parquet_file_is_rejected():
     sink = pa.BufferOutputStream()
     pq.write_table(pa.table({"a": [1]}), sink)
-    with pytest.raises(ValueError, match=r"not a skyledger\.manifest\.v1 file"):
+    with pytest.raises(ValueError, match=r"not a skyledger\.manifest\.v2 file"):
         Manifest(sink.getvalue())
 
 
@@ -106,3 +115,22 @@ def test_completion_from_other_inputs_is_not_sealed():
     current_input = FileRef("dr1", 0, 2, FileKind.MANIFEST, bytes(32), 1)
     with pytest.raises(ValueError, match="inputs_digest"):
         build_manifest(make_seal_request(JOB_COUNT, inputs=[current_input]), [completion])
+
+
+def complete_patch_jobs(jobs, row_counts, dropped_row_counts):
+    outputs = dict.fromkeys(PIPELINE.patch.outputs, pa.array([b"x"] * len(jobs), pa.large_binary()))
+    provenance = PatchProvenance(jobs, 1, [bytes(32)] * len(jobs), row_counts, 1, dropped_row_counts)
+    return complete_outcomes(Outcomes(jobs, provenance, outputs, 1, 1.8e9))[0]
+
+
+def test_dropped_rows_of_version_1_completions_stay_unknown():
+    first, second = complete_patch_jobs([1], [4], [9]), complete_patch_jobs([2, 0, 1], [0, 3, 3], [7, 2, 5])
+    request = make_seal_request(3, is_patch_block=True)
+    seal, manifest = build_manifest(request, [first, second])
+    assert [row["dropped_row_count"] for row in read_rows(manifest)] == [2, 9, 7]
+    assert (seal.dropped_rows, Manifest(manifest).count_dropped_rows()) == (DroppedRows(18, 1, True), 18)
+
+    rows = b"SLR\x01" + msgspec.msgpack.encode(msgspec.msgpack.decode(first.rows[4:])[:5])
+    seal, manifest = build_manifest(request, [msgspec.structs.replace(first, rows=memoryview(rows)), second])
+    assert [row["dropped_row_count"] for row in read_rows(manifest)] == [2, None, 7]
+    assert (seal.dropped_rows, Manifest(manifest).count_dropped_rows()) == (DroppedRows(9, 1, False), None)

@@ -79,7 +79,7 @@ ROWS = decode_rows(COMPLETION.rows)
         ({"jobs": BitMap().serialize()}, "0 jobs"),
         ({"jobs": BitMap([0, 1, 4]).serialize()}, "job 4 is outside"),
         ({"jobs": BitMap([0, 1]).serialize()}, "records have"),
-        ({"rows": b"SLR\x02" + COMPLETION.rows[4:]}, "rows start with"),
+        ({"rows": b"SLR\x03" + COMPLETION.rows[4:]}, "rows start with"),
         ({"rows": COMPLETION.rows[:-1]}, "malformed"),
         ({"rows": encode_rows(replace(ROWS, exclusions={3: "other job"}))}, "exclusions"),
         ({"rows": encode_rows(replace(ROWS, exclusions={-1: "negative job"}))}, "exclusions"),
@@ -88,6 +88,8 @@ ROWS = decode_rows(COMPLETION.rows)
         ({"packs": COMPLETION.packs * 2}, "packs have sizes"),
         ({"packs": [replace(pack, size=pack.size + 1) for pack in COMPLETION.packs]}, "packs have sizes"),
         ({"packs": [replace(pack, digest=b"short") for pack in COMPLETION.packs]}, "digest of 5 bytes"),
+        ({"excluded_jobs": (1,)}, "excluded_jobs"),
+        ({"rows": encode_rows(replace(ROWS, dropped_row_counts=[1]))}, "dropped_row_counts"),
         ({"epoch": 9}, "block and epoch"),
     ],
 )

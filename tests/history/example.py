@@ -214,6 +214,7 @@ class Example:
         self.add_call("running jobs", "westhaven", "jobs.failures", {}, exhausted=[])
         self._record_retry()
         self.add_command("exclude", jobs=[[0, [0]]])
+        self.release.audit_log[-1].update(jobs=[], unaffected_jobs=[[0, [0]]])
         self.add_poll("exclusion poll", "westhaven", "v1", build_lease(0, 1, "command exclude"))
 
     def _record_publication(self) -> None:

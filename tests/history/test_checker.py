@@ -191,6 +191,11 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "other site": lambda example: example.release.audit_log[0].update(site="lyra"),
         "other jobs": lambda example: example.release.audit_log[-1].update(jobs=[[1, [0]]]),
     },
+    "check_exclusion_effects": {
+        "claims a done job": lambda example: example.release.audit_log[-1].update(
+            jobs=[[0, [0]]], unaffected_jobs=[]
+        )
+    },
     "check_pauses": {"lease during pause": edit_reply("paused poll", leases=[build_lease(1, 2)])},
     "check_local_pauses": {
         "lease during pause": edit_reply("locally paused poll", leases=[build_lease(1, 2)]),
@@ -243,6 +248,9 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
     },
     "check_exit_codes": {
         "success after a timeout": fail_call("retry", "timeout"),
+        "retry of nothing succeeds": edit_reply(
+            "jobs retry --all-failed", output='{"dry_run": false, "retried_job_count": 0}'
+        ),
         "bad input takes effect": edit_reply("site fence westhaven --yes", exit_code=2),
     },
     "check_command_requests": {

@@ -44,7 +44,7 @@ def test_checkpoint_is_safe_to_repeat(ledger):
     for _ in range(2):
         assert ledger.accept_blocks(NORTHMOOR, *SEALS.values()).refusal is None
     assert ledger.campaign.totals[NORTHMOOR].accepted_job_count == 228
-    assert ledger.campaign.output_row_count == 50
+    assert ledger.campaign.results.output_row_count == 50
 
 
 def test_checkpoint_with_an_unaccepted_input_is_refused_whole(ledger):
@@ -165,5 +165,5 @@ def test_copy_catches_up_from_a_replica_that_restored_a_snapshot(ledger):
     restored = LedgerMachine()
     restored.restore(ledger.machine.take_snapshot())
     copy.apply_delta(restored.ledger.build_delta(copy.sequence))
-    for attribute in ("records", "history", "totals", "moved_job_counts", "header", "output_row_count"):
+    for attribute in ("records", "history", "totals", "moved_job_counts", "header", "results"):
         assert getattr(copy.campaigns[CAMPAIGN], attribute) == getattr(ledger.campaign, attribute)

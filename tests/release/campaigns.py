@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig, Policy, SkyConfig
@@ -17,6 +18,8 @@ from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.manifest import build_manifest
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.view import build_status
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
@@ -26,6 +29,7 @@ from skyledger.protocol.files import FileRef, describe_document, hash_manifests
 from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
 from skyledger.protocol.release import BuildRequest
+from skyledger.protocol.sites import AgedReport, SiteReport
 from skyledger.protocol.storage import SealRequest
 from skyledger.release.building import build_release
 from skyledger.release.export import export_release
@@ -138,7 +142,11 @@ class FakeCampaign:
 
     async def get_status(self, campaign=None):
         sites = {site: SimpleNamespace(stale=site == self.stores.dead_site) for site in SITES}
-        return SimpleNamespace(stale=False, sites=sites)
+        campaign = Campaign(self.spec, 1)
+        for record in self.blocks.values():
+            campaign.put_record(record, 1)
+        reports = {site: AgedReport(SiteReport(site), 0.0) for site in SITES}
+        return replace(build_status(Ledger(), campaign, reports, self.site, 0.0), sites=sites)
 
     async def get_outline(self, campaign=None):
         return self.spec
@@ -209,14 +217,15 @@ class FakeCampaign:
         tables = [self.make_catalog(patch) for patch in patches]
         self.catalogs += [table for job, table in enumerate(tables) if job not in exclusions]
         leaves = [
-            encode_leaf(table, patch, PATCH_ORDER) for table, patch in zip(tables, patches, strict=True)
+            encode_leaf(_add_outside_row(table), patch, PATCH_ORDER)
+            for table, patch in zip(tables, patches, strict=True)
         ]
-        contents, row_counts, schema_ids = map(list, zip(*leaves, strict=True))
+        contents, *leaf_columns = map(list, zip(*leaves, strict=True))
         outputs = {
             "coadd": pa.array([make_coadd(patch) for patch in patches], pa.large_binary()),
             "catalog": pa.array(contents, pa.large_binary()),
         }
-        provenance = PatchProvenance(patches, input_counts, input_digests, row_counts, schema_ids)
+        provenance = PatchProvenance(patches, input_counts, input_digests, *leaf_columns)
         return Outcomes(np.arange(len(patches)), provenance, outputs, 1, 1.8e9, exclusions)
 
     def _accept_block(self, block: int) -> None:
@@ -240,6 +249,13 @@ class FakeCampaign:
 
 def make_coadd(patch: int) -> bytes:
     return f"coadd {patch};".encode() * (patch % 3)
+
+
+def _add_outside_row(table: pa.Table) -> pa.Table:
+    """Repeat the first row, if there is one, on the opposite meridian."""
+    row, index = table[:1], table.schema.get_field_index("ra")
+    ra = (row["ra"].to_numpy() + 180) % 360
+    return pa.concat_tables([table, row.set_column(index, row.field(index), [ra])])
 
 
 def _make_output(image: tuple[int | str, int], name: str) -> bytes:

@@ -24,11 +24,15 @@ def run_command(campaign, monkeypatch, capsys):
 def test_check_publish_export_and_verify(run_command, tmp_path):
     directory = tmp_path / "release"
     assert run_command("release", "export", "--output", directory)[0] == 1
-    assert run_command("release", "check", "--json") == (0, {"campaign": "dr1", "reasons": []})
+    exit_code, checked = run_command("release", "check", "--json")
+    assert (exit_code, checked["campaign"], checked["reasons"]) == (0, "dr1", [])
     _, published = run_command("release", "publish", "--json")
     _, summary = run_command("release", "export", "--output", directory, "--json")
     verified = run_command("verify", directory, "--root-digest", published["root_digest"], "--json")
     assert verified == (0, {"problems": [], "summary": summary})
+    for name in ("excluded_job_count", "catalog_row_count", "dropped_row_count"):
+        assert checked[name] == summary[name] > 0
+    assert summary["dropped_row_count"] == len(list(directory.glob("catalog/**/Npix=*")))
     assert "756 image jobs" in run_command("verify", directory)[1]
 
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.client.lookup import find_image_jobs
+from skyledger.formats.rows_header import encode_rows
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.control import AuditRecord, DrainSite, ExcludeJobs, JobSet, UpdatePipeline
 from skyledger.release.publish import publish_release
@@ -27,21 +28,32 @@ def list_problems(campaign):
     return asyncio.run(verify_stored_release(campaign))[0].problems
 
 
-def test_release_has_versions_the_audit_log_and_who_excluded_each_job(campaign, plan, tmp_path):
+def test_release_has_versions_the_audit_log_and_who_excluded_each_job(plan, tmp_path):
+    class ExcludingCampaign(campaigns.FakeCampaign):
+        def make_seal_request(self, record):
+            exclusions = [
+                (BitMap([job]).serialize(), reason)
+                for (block, job), reason in ((first, "dead amplifier"), (second, "too late"))
+                if block == record.block
+            ]
+            return replace(super().make_seal_request(record), exclusions=exclusions)
+
     first, second = (
         find_image_jobs(PlanExpander(plan), exposure, campaigns.EXCLUDED_DETECTOR)[0] for exposure in (10, 11)
     )
+    campaign = ExcludingCampaign(plan)
     campaign.actions = [
         build_record(UpdatePipeline(replace(plan.pipeline, version="2", code_digest="ab" * 32))),
         build_record(build_exclusion(*first), "dead amplifier"),
-        build_record(build_exclusion(*second), "after the pipeline excluded it"),
+        build_record(build_exclusion(*second), "too late"),
         build_record(DrainSite("northmoor")),
     ]
     directory = campaign.publish_and_export(tmp_path / "release")
     assert verify_release(directory).problems == []
     operations = json.loads((directory / "operations.json").read_text())
     assert operations["pipelines"][1]["code_digest"] == "ab" * 32
-    assert [entry.get("job_count") for entry in operations["audit_log"]] == [None, 1, 1, None]
+    assert [entry.get("job_count") for entry in operations["audit_log"]] == [None, 1, None, None]
+    assert [entry.get("unaffected_job_count") for entry in operations["audit_log"]] == [None, None, 1, None]
     rows = map(json.loads, (directory / "exclusions.jsonl").read_text().splitlines())
     assert [row["exposure_id"] for row in rows if row["excluded_by"] == "operator"] == [10]
 
@@ -62,3 +74,12 @@ def test_results_of_a_version_that_the_audit_log_lacks_fail(plan, monkeypatch):
 def test_exclusion_of_a_job_outside_the_plan_fails(campaign):
     campaign.actions = [build_record(build_exclusion(0, 1_000_000))]
     assert "audit_log[0]" in list_problems(campaign)[0]
+
+
+def test_dropped_rows_of_an_upgraded_campaign_are_unknown(plan, tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "skyledger.formats.rows.encode_rows", lambda rows: encode_rows(replace(rows, dropped_row_counts=[]))
+    )
+    directory = campaigns.FakeCampaign(plan).publish_and_export(tmp_path / "release")
+    assert json.loads((directory / "release.json").read_text())["dropped_row_count"] is None
+    assert verify_release(directory).problems == []

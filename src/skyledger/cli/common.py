@@ -94,6 +94,11 @@ def print_diagnostic(text: str) -> None:
     print_text(text, sys.stderr)
 
 
+def format_catalog_rows(row_count: int, dropped_row_count: int | msgspec.UnsetType | None) -> str:
+    dropped = f"{dropped_row_count:,}" if isinstance(dropped_row_count, int) else "an unknown number"
+    return f"{row_count:,} rows, and {dropped} dropped as outside their patch"
+
+
 def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     import uvloop  # Deferred, like the imports below, because offline commands do not need it.
 

@@ -19,6 +19,7 @@ from skyledger.cli.common import (
     PatchOption,
     ReasonOption,
     SiteOption,
+    print_diagnostic,
     print_json,
     run_as_operator,
 )
@@ -141,7 +142,8 @@ def retry_jobs(
         jobs = await _apply_filter(client, job_filter, await _find_exhausted_jobs(client, causes))
         if not is_dry_run:
             await client.retry_jobs(jobs, reason)
-        return {**await _describe_dry_run(client, jobs, is_dry_run), "retried_job_count": count_jobs(jobs)}
+        answer = {**await _describe_dry_run(client, jobs, is_dry_run), "retried_job_count": count_jobs(jobs)}
+        return answer if jobs else _add_error(answer, "no selected job has exhausted its attempts")
 
     _run_command(build_answer, jobs_output.format_retry, cluster_path, site, campaign, as_json)
 
@@ -171,7 +173,12 @@ def exclude_jobs(
         within = await _find_exhausted_jobs(client, causes) if causes or all_failed else None
         jobs = await _apply_filter(client, job_filter, within)
         counts = await client.exclude_jobs(jobs, reason, is_dry_run=is_dry_run)
-        return {**await _describe_dry_run(client, jobs, is_dry_run), **msgspec.structs.asdict(counts)}
+        answer = {**await _describe_dry_run(client, jobs, is_dry_run), **msgspec.structs.asdict(counts)}
+        if job_count := counts.done_job_count:
+            return _add_error(
+                answer, f"{job_count:,} selected job(s) are already done, and cannot be excluded"
+            )
+        return answer if jobs else _add_error(answer, "no job matches the selection")
 
     _run_command(build_answer, jobs_output.format_exclusion, cluster_path, site, campaign, as_json)
 
@@ -194,6 +201,16 @@ def _run_command(
         print_json(answer)
     else:
         jobs_output.print_lines(format_answer(answer), answer["silent_sites"])
+    if "error" in answer:
+        print_diagnostic(f"error: {answer['error']}")
+        raise typer.Exit(answer["exit_code"])
+    if "warning" in answer:
+        print_diagnostic(f"warning: {answer['warning']}")
+
+
+def _add_error(answer: Answer, message: str) -> Answer:
+    """Mark a command that did less than it was asked. Unlike raising an error, this keeps its counts."""
+    return answer | ({"warning": message} if answer["dry_run"] else {"error": message, "exit_code": 1})
 
 
 def _build_filter(

@@ -67,9 +67,12 @@ def format_exclusion(answer: Mapping[str, Any]) -> Iterator[str]:
     yield from _format_selection(answer)
     yield f"{'would exclude' if answer['dry_run'] else 'excluded'} {answer['excluded_job_count']:,} job(s)"
     if job_count := answer["already_excluded_job_count"]:
-        yield f"{job_count:,} selected job(s) are covered by an earlier exclusion"
-    if job_count := answer["done_job_count"]:
-        yield f"{job_count:,} selected job(s) are already done and keep their results"
+        yield f"{job_count:,} selected job(s) were already excluded"
+    if job_count := answer["unconfirmed_job_count"]:
+        yield (
+            f"{job_count:,} more job(s) are running or at a silent site, and will be excluded unless they "
+            "finish first; repeat the command to find out"
+        )
 
 
 def _format_selection(answer: Mapping[str, Any]) -> Iterator[str]:

@@ -16,12 +16,14 @@ from skyledger.cli.common import (
     JsonOption,
     SiteOption,
     create_duration_option,
+    format_catalog_rows,
     print_diagnostic,
     print_json,
     print_text,
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
+from skyledger.protocol.operator import Status
 from skyledger.protocol.records import Release
 from skyledger.release.audit.release import VerificationReport
 from skyledger.release.export import export_release
@@ -45,11 +47,19 @@ def run_check(
     as_json: JsonOption = False,
 ) -> None:
     """List every reason why the release would be refused. Publishes nothing."""
-    name = run_as_operator(cluster_path, site, lambda client: check_release(client, campaign))
+
+    async def check_campaign(client: OperatorClient) -> Status:
+        return await client.get_status(await check_release(client, campaign))
+
+    status = run_as_operator(cluster_path, site, check_campaign)
     if as_json:
-        print_json({"campaign": name, "reasons": []})
+        names = ("total_job_count", "excluded_job_count", "catalog_row_count", "dropped_row_count")
+        counts = {name: getattr(status, name) for name in names}
+        print_json({"campaign": status.campaign, "reasons": [], **counts})
     else:
-        print(f"Campaign {name} passes the release check.")
+        print(f"Campaign {status.campaign} passes the release check.")
+        print(f"{status.excluded_job_count:,} of its {status.total_job_count:,} jobs are excluded.")
+        print(f"Its catalog has {format_catalog_rows(status.catalog_row_count, status.dropped_row_count)}.")
 
 
 def run_publish(
@@ -169,7 +179,7 @@ def _format_progress(progress: Progress) -> str:
 def _format_summary(summary: ReleaseSummary) -> str:
     return (
         f"{summary.campaign}: {summary.image_job_count:,} image jobs, "
-        f"{summary.patch_job_count:,} patch jobs, {summary.excluded_job_count:,} excluded, "
-        f"{summary.catalog_row_count:,} catalog rows\n"
+        f"{summary.patch_job_count:,} patch jobs, {summary.excluded_job_count:,} excluded\n"
+        f"Catalog of {format_catalog_rows(summary.catalog_row_count, summary.dropped_row_count)}\n"
         f"Root digest {summary.root_digest}"
     )

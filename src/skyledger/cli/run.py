@@ -11,7 +11,7 @@ from typing import Annotated, Any
 
 import typer
 
-from skyledger.cli.common import JsonOption, print_json, run_coroutine
+from skyledger.cli.common import JsonOption, format_catalog_rows, print_json, run_coroutine
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario, load_scenario
 from skyledger.pipeline.loader import load_pipeline
@@ -101,10 +101,10 @@ async def _cancel_on_signal(run: Coroutine[Any, Any, Report]) -> Report:
 def _print_summary(report: Report, paths: OutputPaths) -> None:
     print(f"release: {paths.release} ({'verified' if report.verified else 'not verified'})")
     print(f"report:  {paths.report}")
-    print(f"catalog: {report.catalog_row_count:,} rows")
+    print(f"catalog: {format_catalog_rows(report.catalog_row_count, report.dropped_row_count)}")
     print(
-        f"jobs:    {report.accepted_job_count:,} accepted, {report.reassigned_job_count:,} reassigned, "
-        f"{report.refused_job_count:,} late results refused"
+        f"jobs:    {report.accepted_job_count:,} accepted, {report.excluded_job_count:,} of them excluded, "
+        f"{report.reassigned_job_count:,} reassigned, {report.refused_job_count:,} late results refused"
     )
     if report.efficiency is not None:
         print(f"ideal:   {report.ideal_s:.1f} s, efficiency {report.efficiency:.3f}")

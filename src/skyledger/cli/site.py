@@ -91,7 +91,14 @@ def resume_site(
         return (await client.get_status()).sites[target]
 
     site = site or run_as_operator(cluster_path, None, select_operator_site)
-    _print_site(target, run_as_operator(cluster_path, site, commit_resume), as_json=as_json)
+    status = run_as_operator(cluster_path, site, commit_resume)
+    _print_site(target, status, as_json=as_json)
+    if status.drain:
+        print_diagnostic(
+            f"warning: only its own operator can end the drain of {target}; pass --site {target}"
+        )
+    if status.fenced:
+        print_diagnostic(f"warning: {target} stays fenced for its silence until it rejoins by itself")
 
 
 async def _wait_until_drained(client: OperatorClient) -> SiteStatus:

@@ -14,6 +14,7 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     SiteOption,
+    format_catalog_rows,
     print_json,
     print_text,
     run_as_operator,
@@ -100,6 +101,8 @@ def _print_status(status: Status) -> None:
         f"accepted {status.accepted_job_count:,} of {status.total_job_count:,} jobs "
         f"({status.accepted_job_count / total:.1%}); provisionally done {status.done_job_count / total:.1%}"
     )
+    print(f"excluded {status.excluded_job_count:,} of the {status.done_job_count:,} done jobs")
+    print(f"catalog: {format_catalog_rows(status.catalog_row_count, status.dropped_row_count)}")
     table = _create_table("site", "state", "owned", "accepted", "done", "refused", "failed", "slots")
     for name, site in status.sites.items():
         counts = (

@@ -3,7 +3,7 @@
 import asyncio
 import hashlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Self
+from typing import Literal, Self
 
 import msgspec
 from pyroaring import BitMap
@@ -15,9 +15,12 @@ from skyledger.protocol import jobs as protocol
 from skyledger.protocol.control import ExcludeJobs, JobSet, RetryJobs
 from skyledger.protocol.jobs import FailureGroup, FailureReport, JobGroup, JobQuery
 from skyledger.protocol.operator import GET_OUTLINE, CampaignOutline, CampaignQuery
+from skyledger.system.clock import get_time
 from skyledger.system.errors import SkyledgerError
 
 SITE_TIMEOUT_S = 4.0
+CONFIRMATION_TIMEOUT_S = 5.0
+CONFIRMATION_INTERVAL_S = 0.25
 
 Jobs = Mapping[int, BitMap]  # By block.
 
@@ -25,7 +28,8 @@ Jobs = Mapping[int, BitMap]  # By block.
 class ExclusionCounts(msgspec.Struct):
     excluded_job_count: int = 0  # By this call.
     already_excluded_job_count: int = 0
-    done_job_count: int = 0  # They keep their results.
+    done_job_count: int = 0  # They keep their outcomes.
+    unconfirmed_job_count: int = 0  # Running, or at a site that did not answer, so a result may come first.
 
 
 class JobsClient:
@@ -89,22 +93,45 @@ class JobsClient:
             await self.client.commit_action(self.campaign.name, RetryJobs(job_sets), reason)
 
     async def exclude_jobs(self, jobs: Jobs, reason: str, *, is_dry_run: bool = False) -> ExclusionCounts:
-        """A job that is done but not accepted is recorded too, in case its epoch is revoked."""
-        counts, recorded = ExclusionCounts(), []
+        """Request the exclusion of the jobs that have no outcome, and report what became of each job."""
+        counts, new_groups = ExclusionCounts(), []
         for group in await self.explain_jobs(jobs):
-            job_count = len(BitMap.deserialize(group.jobs))
-            if group.exclusion_reason is not None:
-                counts.already_excluded_job_count += job_count
-                continue
-            if group.state in protocol.DONE_STATES:
-                counts.done_job_count += job_count
+            result = _classify_exclusion(group)
+            if result == "done":
+                counts.done_job_count += _count_group_jobs(group)
+            elif group.exclusion_reason is None and not group.is_excluded:
+                new_groups.append(group)
+            elif result == "unconfirmed":
+                counts.unconfirmed_job_count += _count_group_jobs(group)
             else:
-                counts.excluded_job_count += job_count
-            if group.state != "accepted":
-                recorded.append(JobSet(group.block, group.jobs))
-        for job_sets in () if is_dry_run else _split_jobs(merge_job_sets(recorded)):
+                counts.already_excluded_job_count += _count_group_jobs(group)
+        new_jobs = merge_job_sets(new_groups)
+        if is_dry_run:
+            counts.excluded_job_count = count_jobs(new_jobs)
+            return counts
+        for job_sets in _split_jobs(new_jobs):
             await self.client.commit_action(self.campaign.name, ExcludeJobs(job_sets), reason)
+        await self._confirm_exclusion(new_jobs, counts)
         return counts
+
+    async def _confirm_exclusion(self, jobs: Jobs, counts: ExclusionCounts) -> None:
+        """Add `jobs` to `counts`. Until its owner has the exclusion, a job can still finish first (R3)."""
+        deadline = get_time() + CONFIRMATION_TIMEOUT_S
+        while True:
+            unconfirmed = []
+            for group in await self.explain_jobs(jobs):
+                match _classify_exclusion(group):
+                    case "excluded":
+                        counts.excluded_job_count += _count_group_jobs(group)
+                    case "done":
+                        counts.done_job_count += _count_group_jobs(group)
+                    case "unconfirmed":
+                        unconfirmed.append(group)
+            jobs = merge_job_sets(unconfirmed)
+            if get_time() >= deadline or all(group.state == "unknown" for group in unconfirmed):
+                counts.unconfirmed_job_count += count_jobs(jobs)
+                return
+            await asyncio.sleep(CONFIRMATION_INTERVAL_S)
 
     async def _call_sites(
         self, method: Method[RequestT, list[ReplyT]], request: RequestT
@@ -132,11 +159,22 @@ def count_jobs(jobs: Jobs) -> int:
     return sum(map(len, jobs.values()))
 
 
-def merge_job_sets(job_sets: Iterable[JobSet]) -> dict[int, BitMap]:
+def merge_job_sets(job_sets: Iterable[JobSet | JobGroup]) -> dict[int, BitMap]:
     jobs: dict[int, BitMap] = {}
     for job_set in job_sets:
         jobs.setdefault(job_set.block, BitMap()).update(BitMap.deserialize(job_set.jobs))
     return jobs
+
+
+def _classify_exclusion(group: JobGroup) -> Literal["excluded", "done", "unconfirmed"]:
+    if group.state in protocol.DONE_STATES:
+        return "excluded" if group.is_excluded else "done"
+    may_finish = group.exclusion_reason is None or group.state in ("running", "unknown")
+    return "unconfirmed" if may_finish else "excluded"
+
+
+def _count_group_jobs(group: JobGroup) -> int:
+    return len(BitMap.deserialize(group.jobs))
 
 
 def _split_jobs(jobs: Jobs) -> Iterator[list[JobSet]]:

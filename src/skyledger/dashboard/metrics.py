@@ -19,6 +19,7 @@ _CAMPAIGN_METRICS = (
     ("reassigned_jobs", "reassigned_job_count", "Jobs moved after a fence, stall, loss or drain"),
     ("rebalanced_jobs", "rebalanced_job_count", "Jobs moved to a faster site"),
     ("catalog_rows", "catalog_row_count", "Accepted catalog rows"),
+    ("excluded_jobs", "excluded_job_count", "Done jobs whose outcome is an exclusion"),
     ("ledger_writes", "ledger_write_count", "Ledger entries of the campaign"),
 )
 _SITE_METRICS = (

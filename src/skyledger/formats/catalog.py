@@ -31,6 +31,7 @@ class Leaf(NamedTuple):
     contents: bytes  # Empty if `row_count` is 0.
     row_count: int
     schema_id: int  # Leaves with equal ids have equal schemas, so publication reads one leaf per id.
+    dropped_row_count: int = 0  # The table's rows outside the patch.
 
 
 def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
@@ -50,7 +51,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     cells = compute_cells(ra, dec, INDEX_ORDER)
     rows = np.flatnonzero(cells >> 2 * (INDEX_ORDER - order) == patch)
     if not len(rows):
-        return Leaf(b"", 0, 0)
+        return Leaf(b"", 0, 0, len(cells))
     rows = rows[_argsort_stably(cells[rows])]
     first_id = int(patch) * OBJECTS_PER_PATCH
     added = (cells[rows], np.arange(first_id, first_id + len(rows)), np.full(len(rows), patch, np.int64))
@@ -59,7 +60,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
         leaf = pa.Table.from_arrays(columns, [*ADDED_COLUMNS, *names])
         metadata = _encode_column_metadata(table.schema)
         schema_id = xxhash.xxh3_64_intdigest(bytes(leaf.schema.serialize()) + metadata) >> 1
-        return Leaf(_write_parquet(leaf, metadata), len(rows), schema_id)
+        return Leaf(_write_parquet(leaf, metadata), len(rows), schema_id, len(cells) - len(rows))
     except pa.ArrowNotImplementedError as error:
         raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
 

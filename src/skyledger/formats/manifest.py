@@ -1,7 +1,7 @@
 """A block's manifest: a Parquet file with one row per job, in job order, and a `ManifestHeader`."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,18 +10,21 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
+from pyroaring import BitMap
 
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE, Digests
-from skyledger.formats.merge import MergedRows, merge_completions
+from skyledger.formats.merge import UNKNOWN_COUNT, MergedRows, merge_completions
 from skyledger.formats.rows_header import get_output_kinds
-from skyledger.protocol.files import FileKind, FileRef, Seal, hash_manifests
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.files import DroppedRows, FileKind, FileRef, Seal, hash_manifests
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
 from skyledger.specs.stored import StoredMap
 from skyledger.system.disk import Buffer
 
-HEADER_KEY = b"skyledger.manifest.v1"
+HEADER_KEY = b"skyledger.manifest.v2"
+_VERSION_1_HEADER_KEY = b"skyledger.manifest.v1"  # It has no column dropped_row_count.
 OUTCOMES = ("succeeded", "excluded")
 # Reading one job's row decodes its whole row group (journal/trace.md).
 ROW_GROUP_JOBS = 16_384
@@ -74,7 +77,8 @@ class Manifest:
     def __init__(self, contents: Buffer) -> None:
         try:
             self.file = pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False)
-            header = (self.file.metadata.metadata or {})[HEADER_KEY]
+            metadata = self.file.metadata.metadata or {}
+            header = metadata.get(_VERSION_1_HEADER_KEY) or metadata[HEADER_KEY]
             self.header = msgspec.json.decode(header, type=ManifestHeader)
         except (KeyError, OSError, pa.ArrowException, msgspec.DecodeError) as error:
             raise ValueError(f"not a {HEADER_KEY.decode()} file: {error}") from error
@@ -102,6 +106,13 @@ class Manifest:
             np.array(ids.to_pylist()) if pa.types.is_string(ids.type) else convert_to_numpy(ids, np.int64)
         )
         return exposure_ids, convert_to_numpy(detectors, np.int16)
+
+    def count_dropped_rows(self) -> int | None:
+        """Return a patch block's total, or None if it is unknown for any job."""
+        if "dropped_row_count" not in self.file.schema.names:
+            return None
+        (counts,) = self.read_columns(["dropped_row_count"]).columns
+        return None if counts.null_count else int(convert_to_numpy(counts, np.int64).sum())
 
     def read_locations(self, names: Sequence[str]) -> OutputLocations:
         """Locate the outputs `names`, of which there is at least one."""
@@ -156,6 +167,7 @@ def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> t
     )
     contents = _write_parquet(pa.table(columns), header)
     digest = hashlib.sha256(contents).digest()
+    requests = [(BitMap.deserialize(jobs), reason) for jobs, reason in request.exclusions]
     seal = Seal(
         FileRef(
             request.campaign,
@@ -174,12 +186,29 @@ def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> t
             int(merged.records["catalog_row_count"][~is_excluded].sum()) if request.is_patch_block else 0
         ),
         excluded_job_count=len(merged.exclusions),
+        dropped_rows=_summarize_dropped_rows(merged) if request.is_patch_block else DroppedRows(0, 0, True),
+        operator_exclusions=serialize_jobs(select_operator_exclusions(merged.exclusions, requests)),
     )
     return seal, contents
 
 
+def select_operator_exclusions(reasons: Mapping[int, str], requests: Iterable[tuple[BitMap, str]]) -> BitMap:
+    """Return the jobs of `reasons` that one of the operators' `requests` excluded, and not the pipeline."""
+    excluded_jobs = BitMap(reasons)
+    # Rows truncate a long reason.
+    return BitMap(
+        [job for jobs, reason in requests for job in jobs & excluded_jobs if reason.startswith(reasons[job])]
+    )
+
+
 def format_pack_column(kind: FileKind) -> str:
     return f"{kind.name.lower()}_pack"
+
+
+def _summarize_dropped_rows(merged: MergedRows) -> DroppedRows:
+    counts = merged.dropped_row_counts
+    is_known, is_emptied = counts != UNKNOWN_COUNT, (counts > 0) & (merged.records["catalog_row_count"] == 0)
+    return DroppedRows(int(counts[is_known].sum()), int(is_emptied.sum()), bool(is_known.all()))
 
 
 def _build_image_columns(merged: MergedRows) -> dict[str, pa.Array]:
@@ -198,13 +227,14 @@ def _build_image_columns(merged: MergedRows) -> dict[str, pa.Array]:
 
 
 def _build_patch_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
-    records = merged.records
+    records, dropped_row_counts = merged.records, merged.dropped_row_counts
     return {
         "patch": convert_to_arrow(records["patch"]),
         "input_count": convert_to_arrow(records["input_count"].astype(np.int64)),
         "input_digest": convert_to_arrow(records["input_digest"]),
         "catalog_row_count": convert_to_arrow(records["catalog_row_count"].astype(np.int64) * ~is_excluded),
         "catalog_schema_id": convert_to_arrow(records["catalog_schema_id"]),
+        "dropped_row_count": convert_to_arrow(dropped_row_counts, dropped_row_counts == UNKNOWN_COUNT),
     }
 
 

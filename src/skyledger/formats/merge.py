@@ -13,6 +13,7 @@ from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
 
 NO_PACK = -1
+UNKNOWN_COUNT = -1
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,6 +27,7 @@ class MergedRows:
     packs: list[FileRef]  # Those that hold at least one byte of a winning outcome.
     pack_index: dict[FileKind, NDArray[np.int32]]  # NO_PACK if the job has no bytes of that kind.
     offsets: dict[str, NDArray[np.int64]]  # In the pack, by output name.
+    dropped_row_counts: NDArray[np.int64]  # UNKNOWN_COUNT for rows of version 1. Empty for an image block.
 
 
 def merge_completions(request: SealRequest, completions: Sequence[Completion]) -> MergedRows:
@@ -62,7 +64,17 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         for job, reason in rows.exclusions.items()
         if source_index[job] == index
     }
-    return MergedRows(sources, source_index, records, exclusions, packs, pack_index, offsets)
+    dropped_row_counts = np.empty(0, np.int64)
+    if request.is_patch_block:
+        counts = [
+            rows.dropped_row_counts or [UNKNOWN_COUNT] * job_count
+            for rows, job_count in zip(sources, job_counts, strict=True)
+        ]
+        dropped_row_counts = np.concatenate(counts)[winners]
+        dropped_row_counts[list(exclusions)] = 0
+    return MergedRows(
+        sources, source_index, records, exclusions, packs, pack_index, offsets, dropped_row_counts
+    )
 
 
 def _select_winners(jobs: NDArray[np.uint32], request: SealRequest) -> NDArray[np.intp]:

@@ -41,6 +41,7 @@ class PatchProvenance:
     input_digest: Digests | Sequence[bytes]
     catalog_row_count: ArrayLike  # `Leaf.row_count`; 0 for a job without a catalog.
     catalog_schema_id: ArrayLike  # `Leaf.schema_id`; 0 for a job without a catalog.
+    dropped_row_count: ArrayLike = 0  # `Leaf.dropped_row_count`
 
 
 @dataclass(frozen=True, slots=True)
@@ -104,9 +105,25 @@ def build_completion(
     exclusions = {
         int(job): truncate_text(reason, MAX_REASON_LENGTH) for job, reason in outcomes.exclusions.items()
     }
-    rows = encode_rows(Rows(worker, pipeline.version, string_ids, exclusions, records.view(np.uint8).data))
+    dropped_row_counts = []
+    if isinstance(provenance := outcomes.provenance, PatchProvenance):
+        dropped_row_counts = np.broadcast_to(provenance.dropped_row_count, len(jobs))[jobs.argsort()].tolist()
+    rows = Rows(
+        worker, pipeline.version, string_ids, exclusions, records.view(np.uint8).data, dropped_row_counts
+    )
     files = [file for file, _ in packs]
-    return Completion(campaign, block, epoch, encoded_jobs, inputs_digest, slot_seconds, files, rows), packs
+    completion = Completion(
+        campaign,
+        block,
+        epoch,
+        encoded_jobs,
+        inputs_digest,
+        slot_seconds,
+        files,
+        encode_rows(rows),
+        excluded_jobs=tuple(exclusions),
+    )
+    return completion, packs
 
 
 def _encode_jobs(jobs: NDArray[np.uint32]) -> bytes:

@@ -16,8 +16,10 @@ from pyroaring import BitMap
 from skyledger.protocol.files import FileKind, Message
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stored import AddedIn
 
-ROWS_MAGIC = b"SLR\x01"  # The last byte is the format version.
+ROWS_MAGIC = b"SLR\x02"  # The last byte is the format version.
+_READABLE_MAGICS = (b"SLR\x01", ROWS_MAGIC)
 DIGEST_BYTES = 32
 MAX_OUTPUT_BYTES = 2**32 - 1
 MAX_REASON_LENGTH = 500
@@ -40,6 +42,8 @@ class Rows(Message, frozen=True):
     string_ids: list[str]  # If not empty, each record's `exposure_id` is an index into this list.
     exclusions: dict[int, Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]]  # Reasons by job.
     records: memoryview  # One `get_record_dtype` item for each job, in ascending job order.
+    # Parallel to `records`. Empty for image jobs, and in version 1, which did not count them.
+    dropped_row_counts: Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], AddedIn(2)] = []
 
 
 _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
@@ -72,8 +76,8 @@ def encode_rows(rows: Rows) -> memoryview:
 
 
 def decode_rows(data: memoryview) -> Rows:
-    if (magic := bytes(data[: len(ROWS_MAGIC)])) != ROWS_MAGIC:
-        raise ValueError(f"rows start with {magic!r}; expected {ROWS_MAGIC!r}")
+    if (magic := bytes(data[: len(ROWS_MAGIC)])) not in _READABLE_MAGICS:
+        raise ValueError(f"rows start with {magic!r}; expected one of {_READABLE_MAGICS}")
     try:
         return _ROWS_DECODER.decode(data[len(ROWS_MAGIC) :])
     except msgspec.DecodeError as error:
@@ -95,6 +99,10 @@ def validate_completion(
         raise ValueError(f"records have {len(rows.records)} bytes; expected {len(jobs)} x {dtype.itemsize}")
     if not all(0 <= job < job_count and job in jobs for job in rows.exclusions):
         raise ValueError("exclusions name a job that is not in the completion")
+    if not rows.exclusions.keys() >= set(completion.excluded_jobs):
+        raise ValueError("excluded_jobs names a job that the rows do not exclude")
+    if len(rows.dropped_row_counts) not in (0, len(jobs)):
+        raise ValueError(f"dropped_row_counts has {len(rows.dropped_row_counts)} items; expected {len(jobs)}")
     records = np.frombuffer(rows.records, dtype)
     if rows.string_ids and (
         is_patch_block or records["exposure_id"].view("<u8").max() >= len(rows.string_ids)

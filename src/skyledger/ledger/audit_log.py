@@ -5,8 +5,8 @@ from collections import Counter
 from typing import Any
 
 import msgspec
-from pyroaring import BitMap
 
+from skyledger.ledger.exclusions import ActionEffect, iterate_effects
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import control
 from skyledger.protocol.control import AuditRecord
@@ -25,17 +25,22 @@ class AuditEntry(msgspec.Struct):
 
 def build_audit_log(records: CampaignRecords, site: str) -> list[AuditEntry]:
     """Merge the `records` that `site` served by time. Each source keeps its order despite clock skew."""
-    actions = map(describe_record, records.actions + records.later_actions)
+    actions = [describe_record(record, effect) for record, effect in iterate_effects(records)]
+    actions += [describe_record(record, ActionEffect()) for record in records.later_actions]
     reassignments = (_describe_reassignment(records.spec.graph, event) for event in records.history)
     pauses = (_describe_site_pause(site, pause) for pause in records.site_pauses)
     return list(heapq.merge(actions, reassignments, pauses, key=lambda entry: entry.time))
 
 
-def describe_record(record: AuditRecord) -> AuditEntry:
+def describe_record(record: AuditRecord, effect: ActionEffect) -> AuditEntry:
     details: dict[str, Any]
     match action := record.action:
-        case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
-            details = {"job_count": sum(len(BitMap.deserialize(job_set.jobs)) for job_set in job_sets)}
+        case control.ExcludeJobs() | control.RetryJobs():
+            details = {"job_count": sum(map(len, effect.jobs.values()))}
+            if effect.unconfirmed_job_count:
+                details["unconfirmed_job_count"] = effect.unconfirmed_job_count
+            if unaffected_job_count := sum(map(len, effect.unaffected_jobs.values())):
+                details["unaffected_job_count"] = unaffected_job_count
         case control.UpdatePipeline(pipeline):
             details = {"version": pipeline.version}
         case control.Published(root_digest):

@@ -8,10 +8,12 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
+from skyledger.ledger.results import ResultTotals
 from skyledger.protocol import control
 from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.ledger import CampaignDelta, CampaignHeader, LedgerDelta, SiteModes
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, MoveReason, OwnershipEvent
 from skyledger.protocol.sites import SiteReport
 
@@ -54,8 +56,7 @@ class Campaign:
         self.moved_job_counts: Counter[MoveReason] = Counter()
         self.accepted_blocks = BitMap()
         self.held_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # By site in `BlockRecord.holders`.
-        self.output_row_count = 0
-        self.catalog_row_count = 0
+        self.results = ResultTotals()
         self.work_sequence = sequence  # Of the last change that may have made a job runnable.
         self.creation_sequence = sequence
         self._schema_sequence = 0
@@ -78,6 +79,11 @@ class Campaign:
     def ownership_sequence(self) -> int:
         """The sequence from which a copy of the ledger has the current owners."""
         return self._history_sequences[-1] if self.history else self.creation_sequence
+
+    def find_catalog_problem(self) -> Problem | None:
+        if "catalog" not in self.spec.pipeline.patch.publish:
+            return None
+        return self.results.find_catalog_problem(is_final=self.is_complete)
 
     def is_revoked(self, file: FileRef) -> bool:
         return file.epoch < self.records[file.block].epoch
@@ -112,11 +118,15 @@ class Campaign:
 
     def iterate_done_blocks(self, report: SiteReport) -> Iterator[tuple[int, int]]:
         """Yield (block, done job count) for the site's unaccepted blocks whose reported epoch is current."""
-        if report.campaign == self.name:
-            for block, epoch, job_count in report.done_blocks:
-                record = self.records[block]
-                if record.seal is None and (record.owner, record.epoch) == (report.site, epoch):
-                    yield block, job_count
+        return self._select_current_counts(report, report.done_blocks)
+
+    def count_excluded_jobs(self, reports: Iterable[SiteReport]) -> int:
+        """Count the done jobs, accepted or not, whose outcome is an exclusion."""
+        return self.results.excluded_job_count + sum(
+            count
+            for report in reports
+            for _, count in self._select_current_counts(report, report.excluded_blocks)
+        )
 
     def list_changed_records(self, base_sequence: int) -> list[BlockRecord]:
         changes = reversed(self._block_sequences.items())
@@ -201,6 +211,15 @@ class Campaign:
         for action in delta.actions[len(self.actions) - delta.actions_offset :]:
             self.append_action(action, sequence)
 
+    def _select_current_counts(
+        self, report: SiteReport, counts: Iterable[tuple[int, int, int]]
+    ) -> Iterator[tuple[int, int]]:
+        if report.campaign == self.name:
+            for block, epoch, job_count in counts:
+                record = self.records[block]
+                if record.seal is None and (record.owner, record.epoch) == (report.site, epoch):
+                    yield block, job_count
+
     def _add_exclusion(self, job_set: control.JobSet, reason: str) -> None:
         """A job keeps the reason of its first exclusion."""
         jobs = BitMap.deserialize(job_set.jobs)
@@ -222,8 +241,8 @@ class Campaign:
             totals.image_job_count += job_count
             totals.accepted_image_job_count += accepted_job_count
         if record.seal:
-            self.output_row_count += sign * record.seal.output_row_count
-            self.catalog_row_count += sign * record.seal.catalog_row_count
+            is_patch_block = self.graph.is_patch_block(record.block)
+            self.results.add_seal(record.seal, is_patch_block=is_patch_block, sign=sign)
 
 
 class Ledger:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping
 
 from skyledger.ledger import outages, replicas
+from skyledger.ledger.results import ResultTotals
 from skyledger.ledger.state import Campaign, Ledger, SiteTotals
 from skyledger.protocol.files import Message
 from skyledger.protocol.ledger import CampaignHeader
@@ -29,6 +30,8 @@ def build_status(
     """Return the view of a site that has a ledger quorum. `reports` has every site."""
     sites = {site: _describe_site(ledger, campaign, aged) for site, aged in reports.items()}
     header = campaign.header if campaign else CampaignHeader()
+    results = campaign.results if campaign else ResultTotals()
+    site_reports = [aged.report for aged in reports.values()]
     moved_job_counts = dict(campaign.moved_job_counts) if campaign else {}
     rebalanced_job_count = moved_job_counts.pop(MoveReason.REBALANCE, 0)
     for name in ledger.site_modes.drained:
@@ -46,8 +49,10 @@ def build_status(
         local_done_job_count=sites[observer].done_job_count,
         reassigned_job_count=sum(moved_job_counts.values()),
         rebalanced_job_count=rebalanced_job_count,
-        output_row_count=campaign.output_row_count if campaign else 0,
-        catalog_row_count=campaign.catalog_row_count if campaign else 0,
+        output_row_count=results.output_row_count,
+        catalog_row_count=results.catalog_row_count,
+        excluded_job_count=campaign.count_excluded_jobs(site_reports) if campaign else 0,
+        dropped_row_count=results.dropped_row_count,
         ledger_write_count=header.write_count,
         refused_checkpoint_count=header.refused_checkpoint_count,
         release=header.release.root_digest.hex() if header.release else None,
@@ -83,6 +88,8 @@ def _find_problems(
         yield from replicas.describe_shortage(each, reports, sites)
     if campaign and not campaign.is_closed:
         yield from outages.describe_unrunnable_jobs(campaign, sites)
+        if problem := campaign.find_catalog_problem():
+            yield problem
 
 
 def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:
@@ -124,7 +131,8 @@ def _classify_campaign(
     if campaign.is_closed:
         return "cancelled" if campaign.is_cancelled else "published"
     if campaign.is_complete:
-        return "complete"
+        catalog_problem = campaign.find_catalog_problem()
+        return "blocked" if catalog_problem and catalog_problem.is_blocking else "complete"
     if campaign.is_paused:
         return "paused"
     unfinished = [

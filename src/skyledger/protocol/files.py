@@ -3,8 +3,11 @@
 import enum
 import hashlib
 from collections.abc import Iterable
+from typing import Annotated
 
 import msgspec
+
+from skyledger.specs.stored import AddedIn
 
 NO_BLOCK = -1
 RING_SIZE = 1 << 16
@@ -39,6 +42,14 @@ class FileRef(Message, frozen=True):
         return f"{self.kind.name.lower()} file {self.digest.hex()[:16]}{location}"
 
 
+class DroppedRows(Message, frozen=True):
+    """The catalog rows that a block's jobs returned outside their patches."""
+
+    row_count: int = 0
+    emptied_patch_count: int = 0  # Jobs that returned rows, all of which were dropped.
+    is_complete: bool = False  # False if a job's rows have version 1, so that the counts omit it.
+
+
 class Seal(Message, frozen=True):
     """A block's manifest, with the totals that the control plane needs without reading it."""
 
@@ -49,6 +60,9 @@ class Seal(Message, frozen=True):
     output_row_count: int
     catalog_row_count: int
     excluded_job_count: int
+    dropped_rows: Annotated[DroppedRows, AddedIn(2)] = DroppedRows()
+    # A serialized `BitMap` of the jobs whose outcome is an operator's exclusion. None in version 1.
+    operator_exclusions: Annotated[bytes | None, AddedIn(2)] = None
 
 
 def hash_manifests(manifests: Iterable[FileRef]) -> bytes:

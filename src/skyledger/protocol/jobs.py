@@ -71,6 +71,7 @@ class JobGroup(Message, frozen=True):
     exclusion_reason: str | None  # An operator's; it has no effect on a job that was done first.
     missing_inputs: list[MissingInput]
     quotes_failure: bool = False  # `detail` has the failure message of the first of `jobs` only.
+    is_excluded: bool = False  # The jobs are done, and their outcome is known to be an exclusion.
 
 
 def encode_job_sets(jobs: Mapping[int, BitMap]) -> list[JobSet]:

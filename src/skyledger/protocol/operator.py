@@ -91,6 +91,8 @@ class Status(msgspec.Struct, kw_only=True):
     rebalanced_job_count: int
     output_row_count: int
     catalog_row_count: int
+    excluded_job_count: int = 0  # Of the done jobs.
+    dropped_row_count: int | None = 0  # Of the accepted jobs, as outside their patch. None if unknown.
     ledger_write_count: int
     refused_checkpoint_count: int
     release: str | None

@@ -1,11 +1,13 @@
 """The facts that the ledger holds."""
 
 import enum
+from typing import Annotated
 
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.policy import PolicySpec
+from skyledger.specs.stored import AddedIn
 
 MAX_CATALOG_SCHEMA_BYTES = 2 << 20
 
@@ -57,3 +59,4 @@ class OwnershipEvent(Message, frozen=True):
 class Release(Message, frozen=True):
     root_digest: bytes
     documents: dict[str, FileRef]  # The catalog's metadata files, by path in an export.
+    version: Annotated[int, AddedIn(2)] = 1  # Of the release's format.

@@ -70,6 +70,8 @@ class AuditResult(msgspec.Struct, array_like=True):
     excluded_job_count: int = 0
     output_row_count: int = 0
     catalog_row_count: int = 0
+    dropped_row_count: int = 0
+    uncounted_block_count: int = 0  # Patch blocks with a job whose dropped rows are unknown.
     read_bytes: int = 0
 
 

@@ -61,6 +61,7 @@ class SealRequest(Message, frozen=True):
     log_indexes: list[int]  # Of its completions, in the order in which they first committed (R3).
     registry_nodes: list[str]  # Where to read them, in order of preference.
     home: int | None = None  # Of the manifest.
+    exclusions: list[tuple[bytes, str]] = []  # Operators' requests: a serialized `BitMap` and its reason.
 
 
 class RowsRequest(Message, frozen=True):

@@ -47,6 +47,7 @@ class JobRecord(Message, frozen=True):
     input_count: int | None = None  # This field and those below are set for a patch job.
     input_digest: bytes | None = None
     catalog_row_count: int | None = None
+    dropped_row_count: int | None = None  # Also None if it was not counted.
 
 
 class SelectedRows(Message, frozen=True):

@@ -1,6 +1,7 @@
 """Between a worker and its site's registry leader. Job sets are serialized pyroaring bitmaps."""
 
 import enum
+from typing import Annotated
 
 from pyroaring import BitMap
 
@@ -9,6 +10,7 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.records import CatalogSchema
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stored import AddedIn
 
 MAX_COMPLETION_JOBS = 16384
 MAX_FAILURE_MESSAGE_LENGTH = 2000
@@ -83,6 +85,7 @@ class Completion(Message, frozen=True, tag="completion"):
     rows: memoryview  # See `skyledger.formats.rows`. Decoding does not copy a view.
     catalog_schema_ids: tuple[int, ...] = ()  # The distinct ids of its leaves, if the catalog is published.
     candidate_schema: CatalogSchema | None = None  # One of them, in case the block has no schema yet.
+    excluded_jobs: Annotated[tuple[int, ...], AddedIn(2)] = ()  # Saves the registry from decoding `rows`.
 
 
 class Failure(Message, frozen=True, tag="failure"):

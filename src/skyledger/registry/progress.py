@@ -1,12 +1,14 @@
 """What a site has done in one unaccepted block, under the epoch that it holds."""
 
+from typing import Annotated
+
 import msgspec
 from pyroaring import BitMap
 
 from skyledger.protocol.files import Seal
 from skyledger.protocol.work import Completion
 from skyledger.registry.block_states import BlockState
-from skyledger.specs.stored import StoredArray
+from skyledger.specs.stored import AddedIn, StoredArray
 
 
 class RowsLocation(StoredArray):
@@ -26,6 +28,7 @@ class BlockProgress(StoredArray):
     # Item `n` has the jobs with more than `n` failed attempts since an operator last retried them.
     failure_levels: list[BitMap] = []
     exhausted: BitMap = msgspec.field(default_factory=BitMap)  # Out of attempts, and not done.
+    excluded: Annotated[BitMap, AddedIn(2)] = msgspec.field(default_factory=BitMap)  # A subset of `done`.
 
     def get_state(self, job_count: int) -> BlockState:
         if self.pending_owner is not None:
@@ -43,6 +46,8 @@ class BlockProgress(StoredArray):
         if len(duplicates) < len(jobs):
             self.done |= jobs
             self.exhausted -= jobs
+            if completion.excluded_jobs:
+                self.excluded |= BitMap(completion.excluded_jobs) - duplicates
             self.rows.append(location)
             self.slot_seconds += completion.slot_seconds * (1 - len(duplicates) / len(jobs))
         return duplicates

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
+from skyledger.ledger.results import ResultTotals
 from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.operator import CampaignRecords
@@ -45,25 +46,27 @@ def list_root_checksums(records: CampaignRecords, documents: Mapping[str, FileRe
     return {path: file.digest for path, file in files.items()}
 
 
-def hash_release(records: CampaignRecords, documents: Mapping[str, FileRef]) -> bytes:
-    return layout.compute_root_digest(list_root_checksums(records, documents))
+def hash_release(records: CampaignRecords, documents: Mapping[str, FileRef], version: int) -> bytes:
+    return layout.compute_root_digest(list_root_checksums(records, documents), layout.FORMATS[version])
 
 
 def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary:
     """Return the release's counts as the plan and the ledger give them."""
-    seals = [accepted.seal for accepted in list_accepted_blocks(records)]
+    release, results = get_release(records), ResultTotals()
+    for block, seal, _ in list_accepted_blocks(records):
+        results.add_seal(seal, is_patch_block=plan.graph.is_patch_block(block))
     return layout.ReleaseSummary(
-        format=layout.FORMAT,
+        format=layout.FORMATS[release.version],
         campaign=records.spec.name,
-        root_digest=get_release(records).root_digest.hex(),
+        root_digest=release.root_digest.hex(),
         plan_digest=records.spec.plan.digest.hex(),
         exposure_count=plan.exposure_count,
         image_job_count=plan.graph.image_job_count,
         patch_job_count=plan.graph.patch_job_count,
-        excluded_job_count=sum(seal.excluded_job_count for seal in seals),
-        output_row_count=sum(seal.output_row_count for seal in seals),
-        catalog_row_count=sum(seal.catalog_row_count for seal in seals),
-    )
+        excluded_job_count=results.excluded_job_count,
+        output_row_count=results.output_row_count,
+        catalog_row_count=results.catalog_row_count,
+    ).with_dropped_row_count(results.dropped_row_count)
 
 
 async def read_manifests(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[bytes]:

@@ -39,7 +39,7 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
 
 def _describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Release:
     documents = {path: describe_document(records.spec.name, data) for path, data in contents.items()}
-    return Release(hash_release(records, documents), documents)
+    return Release(hash_release(records, documents, layout.VERSION), documents, layout.VERSION)
 
 
 def _encode_history_documents(records: CampaignRecords) -> dict[str, bytes]:

@@ -5,7 +5,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from skyledger.formats.columns import get_null_mask
-from skyledger.formats.manifest import Manifest
+from skyledger.formats.manifest import Manifest, select_operator_exclusions
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.release.operations import Operations
 
@@ -22,8 +22,9 @@ class ExclusionEncoder:
         keys = ["patch"] if is_patch_block else ["exposure_id", "detector"]
         table = manifest.read_columns([*keys, "exclusion_reason"]).rename_columns([*keys, "reason"])
         rows, requests = table.drop_null().to_pylist(), self._requests.get(manifest.header.block, [])
-        for job, row in zip(np.flatnonzero(~get_null_mask(table["reason"])).tolist(), rows, strict=True):
-            # The pipeline may have excluded the job first. A manifest truncates a long reason.
-            is_requested = any(job in jobs and reason.startswith(row["reason"]) for jobs, reason in requests)
-            row["excluded_by"] = "operator" if is_requested else "pipeline"
+        jobs = np.flatnonzero(~get_null_mask(table["reason"])).tolist()
+        reasons = {job: row["reason"] for job, row in zip(jobs, rows, strict=True)}
+        operator_jobs = select_operator_exclusions(reasons, requests)
+        for job, row in zip(jobs, rows, strict=True):
+            row["excluded_by"] = "operator" if job in operator_jobs else "pipeline"
         return msgspec.json.Encoder().encode_lines(rows)

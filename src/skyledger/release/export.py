@@ -56,7 +56,7 @@ async def export_release(
     """Create `output_directory`, which must be absent, empty or an intact export of the same release."""
     records = await client.get_records(campaign)
     spec, release = records.spec, get_release(records)
-    if hash_release(records, release.documents) != release.root_digest:
+    if hash_release(records, release.documents, release.version) != release.root_digest:
         raise SkyledgerError(f"the accepted manifests do not have root digest {release.root_digest.hex()}")
 
     await client.avoid_stale_peers()

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
@@ -13,7 +13,8 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.release import hats
 
-FORMAT = "skyledger.release.v1"
+VERSION = 2
+FORMATS = {version: f"skyledger.release.v{version}" for version in (1, VERSION)}
 SUMMARY_PATH = "release.json"
 CHECKSUMS_PATH = "SHA256SUMS"
 PLAN_PATH = "plan.bin"
@@ -37,6 +38,11 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
     excluded_job_count: int
     output_row_count: int
     catalog_row_count: int
+    dropped_row_count: int | msgspec.UnsetType | None = msgspec.UNSET  # None if unknown. Absent in version 1.
+
+    def with_dropped_row_count(self, row_count: int | None) -> Self:
+        value = msgspec.UNSET if self.format == FORMATS[1] else row_count
+        return msgspec.structs.replace(self, dropped_row_count=value)
 
 
 class PublishedOutput(NamedTuple):
@@ -61,11 +67,11 @@ def is_root_path(path: str) -> bool:
     return path.startswith("provenance/") or path in DOCUMENT_PATHS
 
 
-def compute_root_digest(checksums: Mapping[str, bytes]) -> bytes:
+def compute_root_digest(checksums: Mapping[str, bytes], release_format: str) -> bytes:
     """Hash the digests of the plan, manifests and documents. Every other file derives from these."""
     paths = sorted(filter(is_root_path, checksums))
     lines = encode_checksums((path, checksums[path]) for path in paths)
-    return hashlib.sha256(f"{FORMAT}\n".encode() + lines).digest()
+    return hashlib.sha256(f"{release_format}\n".encode() + lines).digest()
 
 
 def format_manifest_path(block: int, is_patch_block: bool) -> str:

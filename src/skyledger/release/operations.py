@@ -1,11 +1,15 @@
 """operations.json: every pipeline version, and the audit log up to publication."""
 
+from collections.abc import Mapping
+
 import msgspec
 from pyroaring import BitMap
 
 from skyledger.ledger.audit_log import describe_record
+from skyledger.ledger.exclusions import ActionEffect, iterate_effects
 from skyledger.plan.plan import Plan
-from skyledger.protocol.control import AuditRecord, ExcludeJobs, RetryJobs, UpdatePipeline
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.control import AuditRecord, UpdatePipeline
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.specs.pipeline import PipelineSpec
 
@@ -20,6 +24,9 @@ class LogEntry(msgspec.Struct, omit_defaults=True):
     pipeline_version: str | None = None
     job_count: int = 0
     jobs: list[tuple[int, bytes]] = []  # Blocks, each with a serialized `BitMap` of rows of its manifest.
+    unconfirmed_job_count: int = 0  # Those of `jobs` in blocks with a version 1 manifest.
+    unaffected_job_count: int = 0
+    unaffected_jobs: list[tuple[int, bytes]] = []  # Named by an exclusion, but with another outcome.
 
 
 class Operations(msgspec.Struct, frozen=True):
@@ -32,7 +39,7 @@ def build_operations(records: CampaignRecords) -> Operations:
     for record in records.actions:
         if isinstance(record.action, UpdatePipeline):
             pipelines.setdefault(record.action.pipeline.version, record.action.pipeline)
-    return Operations(list(pipelines.values()), [_build_entry(record) for record in records.actions])
+    return Operations(list(pipelines.values()), [_build_entry(*item) for item in iterate_effects(records)])
 
 
 def check_operations(operations: Operations, plan: Plan) -> list[str]:
@@ -47,18 +54,17 @@ def check_operations(operations: Operations, plan: Plan) -> list[str]:
         problems.append(f"the pipeline versions are {versions}; the plan and the audit log give {expected}")
     job_counts = dict(enumerate(plan.graph.job_counts))
     for index, entry in enumerate(operations.audit_log):
-        job_sets = [(block, BitMap.deserialize(jobs)) for block, jobs in entry.jobs]
+        job_sets = [(block, BitMap.deserialize(jobs)) for block, jobs in entry.jobs + entry.unaffected_jobs]
         job_count = sum(jobs.range_cardinality(0, job_counts.get(block, 0)) for block, jobs in job_sets)
-        if job_count != entry.job_count:
+        if job_count != (expected_count := entry.job_count + entry.unaffected_job_count):
             problems.append(
-                f"audit_log[{index}] has {entry.job_count} jobs, of which the plan has {job_count}"
+                f"audit_log[{index}] has {expected_count} jobs, of which the plan has {job_count}"
             )
     return problems
 
 
-def _build_entry(record: AuditRecord) -> LogEntry:
-    entry, action = describe_record(record), record.action
-    job_sets = action.jobs if isinstance(action, ExcludeJobs | RetryJobs) else []
+def _build_entry(record: AuditRecord, effect: ActionEffect) -> LogEntry:
+    entry = describe_record(record, effect)
     return LogEntry(
         time=entry.time,
         site=entry.site,
@@ -68,5 +74,12 @@ def _build_entry(record: AuditRecord) -> LogEntry:
         target_site=entry.details.get("site"),
         pipeline_version=entry.details.get("version"),
         job_count=entry.details.get("job_count", 0),
-        jobs=[(job_set.block, job_set.jobs) for job_set in job_sets],
+        jobs=_encode_jobs(effect.jobs),
+        unconfirmed_job_count=effect.unconfirmed_job_count,
+        unaffected_job_count=entry.details.get("unaffected_job_count", 0),
+        unaffected_jobs=_encode_jobs(effect.unaffected_jobs),
     )
+
+
+def _encode_jobs(jobs: Mapping[int, BitMap]) -> list[tuple[int, bytes]]:
+    return [(block, serialize_jobs(jobs[block])) for block in jobs if jobs[block]]

@@ -11,8 +11,6 @@ import multiprocessing
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
-
 from skyledger.formats.manifest import Manifest
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.graph import BlockGraph
@@ -24,7 +22,6 @@ from skyledger.release.audit.release import (
     ReleaseAuditor,
     VerificationReport,
     check_root_digest,
-    compare_summaries,
     decode_document,
     parse_root_digest,
 )
@@ -56,7 +53,7 @@ def verify_release(
         with _create_executor(process_count) as executor:
             checksums = hash_files(directory, sizes, executor)
             raise_problems(compare_checksums(checksums, read_checksums(directory), layout.CHECKSUMS_PATH))
-            check_root_digest(checksums, summary.root_digest, root_digest)
+            check_root_digest(checksums, summary, root_digest)
             _audit_files(directory, summary, checksums, executor, process_count * _AUDIT_TASKS_PER_PROCESS)
     except VerificationError as error:
         return VerificationReport(list(error.args), None)
@@ -75,7 +72,10 @@ def _create_executor(process_count: int) -> Executor:
 def _read_summary(directory: Path) -> ReleaseSummary:
     contents = (directory / layout.SUMMARY_PATH).read_bytes()
     summary = decode_document(layout.SUMMARY_PATH, contents, ReleaseSummary)
-    raise_problems(compare_summaries(summary, msgspec.structs.replace(summary, format=layout.FORMAT)))
+    if summary.format not in (formats := list(layout.FORMATS.values())):
+        raise VerificationError(
+            f"{layout.SUMMARY_PATH}: format is {summary.format!r}; expected one of {formats}"
+        )
     return summary
 
 

@@ -79,7 +79,7 @@ async def verify_stored_release(
 
     progress.shard_count = plan.graph.shard_count
     try:
-        check_root_digest(checksums, summary.root_digest, root_digest)
+        check_root_digest(checksums, summary, root_digest)
         auditor = ReleaseAuditor(
             summary, plan, checksums, dict(zip(release.documents, contents, strict=True))
         )

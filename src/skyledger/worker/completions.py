@@ -18,7 +18,7 @@ from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.work import Completion, Failure
 from skyledger.system.disk import Buffer
 from skyledger.worker.leases import LeaseState, encode_jobs
-from skyledger.worker.results import ByteColumn, Results
+from skyledger.worker.results import ByteColumn, LeafSummary, Results
 from skyledger.worker.schemas import convert_results, declare_schemas
 
 _ROW_OVERHEAD_BYTES = 256  # So that jobs with empty outputs also count towards the limits in bytes.
@@ -104,8 +104,9 @@ class CompletionBuffer:
         columns["finished_at"] = np.repeat([part.finished_at for part in parts], row_counts)
         merged = _concatenate_results([part.results for part in parts], columns["job"])
         if "patch" in columns:
-            leaves = np.array([merged.leaves.get(row, (0, 0)) for row in range(self.row_count)], np.int64)
-            columns["catalog_row_count"], columns["catalog_schema_id"] = leaves.T
+            leaves = np.array([merged.leaves.get(row, LeafSummary()) for row in range(self.row_count)])
+            names = ("catalog_row_count", "catalog_schema_id", "dropped_row_count")
+            columns.update(zip(names, leaves.T, strict=True))
 
         rows = np.delete(np.arange(self.row_count), list(merged.failures))
         # A speculative copy may have run on the same worker as the original.

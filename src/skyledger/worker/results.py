@@ -26,6 +26,14 @@ class ByteColumn(NamedTuple):
     sizes: bytes  # One native int64 per value.
 
 
+class LeafSummary(NamedTuple):
+    """A `Leaf` without its contents. The defaults describe a job without a catalog."""
+
+    row_count: int = 0
+    schema_id: int = 0
+    dropped_row_count: int = 0
+
+
 @dataclass(slots=True, eq=False)
 class Results:
     """Finished attempts of jobs of one lease. The dictionaries of per-job values are keyed by row."""
@@ -34,7 +42,7 @@ class Results:
     outputs: dict[str, ByteColumn] = field(default_factory=dict)
     failures: dict[int, str] = field(default_factory=dict)
     exclusions: dict[int, str] = field(default_factory=dict)
-    leaves: dict[int, tuple[int, int]] = field(default_factory=dict)  # Catalog row count and schema id.
+    leaves: dict[int, LeafSummary] = field(default_factory=dict)
     log: str = ""  # The child process's stdout and stderr, if there are `failures`.
 
     def add_error(self, row: int, error: object) -> None:
@@ -140,7 +148,7 @@ class ResultConverter:
             raise ValueError(f"got {type(table).__name__}; expected a pyarrow.Table")
         table = cast_catalog(table, resolve_column_types(self.config))
         leaf = encode_leaf(table, self.batch.patch.item(results.indexes[row]), self.batch.order)
-        results.leaves[row] = (leaf.row_count, leaf.schema_id)
+        results.leaves[row] = LeafSummary(leaf.row_count, leaf.schema_id, leaf.dropped_row_count)
         return leaf.contents
 
 

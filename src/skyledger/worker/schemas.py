@@ -38,7 +38,7 @@ def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema |
                 extract_schema(leaves[row], schema_id)
             elif schema_id != schema.schema_id:
                 leaves[row] = convert_leaf(leaves[row], schema)
-                results.leaves[row] = (results.leaves[row][0], schema.schema_id)
+                results.leaves[row] = results.leaves[row]._replace(schema_id=schema.schema_id)
         except (ValueError, pa.ArrowException) as error:
             patch = lease.provenance["patch"][results.indexes[row]]
             problem = "differs from earlier patches" if schema else "cannot define the schema"
@@ -49,9 +49,9 @@ def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema |
 
 def _iterate_leaves(results: Results) -> Iterator[tuple[int, int]]:
     """Yield the row and schema id of each successful job that has a leaf."""
-    for row, (row_count, schema_id) in results.leaves.items():
-        if row_count and row not in results.failures:
-            yield row, schema_id
+    for row, leaf in results.leaves.items():
+        if leaf.row_count and row not in results.failures:
+            yield row, leaf.schema_id
 
 
 def _select_candidate(parts: Sequence[Results], schema_ids: Sequence[int]) -> CatalogSchema | None:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from typing import Any
 
 from tests.history.checker.actions import PUBLICATION, ActionLog
 from tests.history.checker.history import History
@@ -46,6 +47,24 @@ def check_released_audit_log(history: History, release: Release) -> Iterator[str
     for entry in release.audit_log:
         if attempts := log.attempts.get(entry["reason"]):
             expected = attempts[0].request.data | {"site": attempts[0].request.site}
-            for key in ("site", "action", "target_site", "pipeline_version", "jobs"):
+            for key in ("site", "action", "target_site", "pipeline_version"):
                 if entry.get(key) != expected.get(key):
                     yield f"{attempts[0]} has {key} {expected.get(key)}; the release has {entry.get(key)}"
+            jobs = sorted(_list_jobs(entry, "jobs") + _list_jobs(entry, "unaffected_jobs"))
+            if jobs != _list_jobs(expected, "jobs"):
+                yield f"{attempts[0]} has jobs {expected.get('jobs')}; the release has {jobs}"
+
+
+def check_exclusion_effects(_history: History, release: Release) -> Iterator[str]:
+    """An exclusion's entry claims exactly the jobs that have its reason in the manifests."""
+    for entry in release.audit_log:
+        if entry["action"] == "exclude":
+            expected = sorted(
+                job for job, reason in release.exclusion_reasons.items() if reason == entry["reason"]
+            )
+            if (jobs := _list_jobs(entry, "jobs")) != expected:
+                yield f"{entry['reason']!r} claims the jobs {jobs}; the manifests have {expected}"
+
+
+def _list_jobs(entry: dict[str, Any], key: str) -> list[tuple[int, int]]:
+    return sorted((block, job) for block, jobs in entry.get(key, ()) for job in jobs)

@@ -30,6 +30,8 @@ def check_exit_codes(history: History, _release: Release) -> Iterator[str]:
         is_logged = any(write.request.data.get("reason") in log.entries for write in writes)
         if reply["exit_code"] == 0 and not is_acknowledged and _reports_change(_parse_output(reply)):
             yield f"{_describe_command(call)} succeeded without an acknowledged write"
+        if reply["exit_code"] == 0 and _reports_omission(_parse_output(reply)):
+            yield f"{_describe_command(call)} succeeded, but did less than it was asked"
         if reply["exit_code"] == BAD_INPUT_EXIT_CODE and (is_acknowledged or is_logged):
             yield f"{_describe_command(call)} reported bad input, but took effect"
 
@@ -105,6 +107,15 @@ def _reports_change(output: dict[str, Any]) -> bool:
         case {"previous_version": previous_version, "version": version}:
             return previous_version != version
     return True
+
+
+def _reports_omission(output: dict[str, Any]) -> bool:
+    match output:
+        case {"dry_run": False, "retried_job_count": 0}:
+            return True
+        case {"dry_run": False, "done_job_count": done_job_count}:
+            return done_job_count > 0
+    return False
 
 
 def _describe_command(call: Call) -> str:

@@ -65,7 +65,12 @@ CHECKS = {
         publication.check_refusals,
         replicas.check_reported_shortages,
     ),
-    "audit": (audit.check_command_outcomes, audit.check_audit_order, audit.check_released_audit_log),
+    "audit": (
+        audit.check_command_outcomes,
+        audit.check_audit_order,
+        audit.check_released_audit_log,
+        audit.check_exclusion_effects,
+    ),
     "control": (
         control.check_pauses,
         control.check_local_pauses,

@@ -54,7 +54,7 @@ def load_release(directory: Path) -> Release:
     summary = json.loads((directory / "release.json").read_text())
     operations = json.loads((directory / "operations.json").read_text())
     for entry in operations["audit_log"]:
-        for job_set in entry.get("jobs", ()):
+        for job_set in (*entry.get("jobs", ()), *entry.get("unaffected_jobs", ())):
             job_set[1] = list(BitMap.deserialize(base64.b64decode(job_set[1])))
     release = Release(
         root_digest=summary["root_digest"],
@@ -70,7 +70,7 @@ def load_release(directory: Path) -> Release:
         if path.startswith(("plan.bin", "ownership.json", "operations.json", "provenance/", "catalog/"))
         and "Npix=" not in path
     }
-    if (root_digest := _hash_listing("skyledger.release.v1\n", root_files)) != release.root_digest:
+    if (root_digest := _hash_listing("skyledger.release.v2\n", root_files)) != release.root_digest:
         release.file_errors.append(f"the files have root digest {root_digest}, not {release.root_digest}")
     leaves = {int(path.stem.removeprefix("Npix=")): path for path in directory.glob("catalog/**/Npix=*")}
     for path in sorted(directory.glob("provenance/*/*.parquet")):
@@ -87,7 +87,7 @@ def load_release(directory: Path) -> Release:
 
 def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
     file = pq.ParquetFile(path)
-    header = json.loads(file.metadata.metadata[b"skyledger.manifest.v1"])
+    header = json.loads(file.metadata.metadata[b"skyledger.manifest.v2"])
     rows = file.read().to_pylist()
     if header["block"] in release.blocks:
         release.file_errors.append(f"block {header['block']} has two manifests")

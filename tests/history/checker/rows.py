@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-ROWS_MAGIC = b"SLR\x01"
+ROWS_MAGIC = b"SLR\x02"
 OUTPUT_BYTES = 36
 IMAGE_FIELDS = struct.Struct("<dqhH")
 PATCH_FIELDS = struct.Struct("<dqI32sIqH")
@@ -20,6 +20,7 @@ PATCH_COLUMNS = (
     "catalog_row_count",
     "catalog_schema_id",
     "attempt",
+    "dropped_row_count",
 )
 
 
@@ -27,7 +28,9 @@ def fingerprint_reported_rows(rows: bytes, jobs: Sequence[int]) -> list[str]:
     """Return one fingerprint for each of the ascending `jobs` of a completion."""
     if not rows.startswith(ROWS_MAGIC):
         raise ValueError(f"rows start with {rows[:4]!r}; expected {ROWS_MAGIC!r}")
-    worker, version, string_ids, exclusions, records = msgspec.msgpack.decode(rows[len(ROWS_MAGIC) :])[:5]
+    worker, version, string_ids, exclusions, records, dropped_row_counts = msgspec.msgpack.decode(
+        rows[len(ROWS_MAGIC) :]
+    )[:6]
     record_size = len(records) // len(jobs)
     # The two stages' fixed fields have different sizes modulo OUTPUT_BYTES.
     layout = IMAGE_FIELDS if (record_size - IMAGE_FIELDS.size) % OUTPUT_BYTES == 0 else PATCH_FIELDS
@@ -38,6 +41,8 @@ def fingerprint_reported_rows(rows: bytes, jobs: Sequence[int]) -> list[str]:
         fields = list(layout.unpack_from(records, offset + OUTPUT_BYTES * output_count))
         if string_ids:
             fields[1] = string_ids[fields[1]]
+        if layout is PATCH_FIELDS:
+            fields.append(dropped_row_counts[offset // record_size])
         fingerprints.append(_hash_values(worker, version, exclusions.get(job, digests), sizes, fields))
     return fingerprints
 

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
+from skyledger.ledger.exclusions import get_operator_exclusions
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.jobs import JobGroup, JobState, MissingInput
@@ -25,6 +26,7 @@ class _Part(NamedTuple):
     state: JobState
     detail: str
     quotes_failure: bool = False
+    is_excluded: bool = False
 
 
 @dataclass
@@ -40,8 +42,10 @@ class JobExplainer:
         subsets += [
             (jobs & excluded, reason) for excluded, reason in campaign.ledger.exclusions.get(block, ())
         ]
+        excluded_jobs = _find_excluded_jobs(campaign, block)
         for subset, reason in subsets:
-            for part in self._classify_jobs(campaign, block, subset, reason is not None):
+            parts = self._classify_jobs(campaign, block, subset, reason is not None)
+            for part in _split_by_outcome(parts, excluded_jobs):
                 if part.jobs:
                     inputs = self._list_missing_inputs(campaign, block) if part.state == "waiting" else []
                     yield JobGroup(
@@ -54,6 +58,7 @@ class JobExplainer:
                         exclusion_reason=reason,
                         missing_inputs=inputs,
                         quotes_failure=part.quotes_failure,
+                        is_excluded=part.is_excluded,
                     )
 
     def _classify_jobs(
@@ -151,3 +156,15 @@ class JobExplainer:
         if failure := self.receiver.get_failed_transfer(record.seal):
             transfer += f", which has failed for {get_time() - failure.started_at:.0f} s: {failure.cause}"
         return "; ".join([transfer, *filter(None, map(self._describe_silence, sources))])
+
+
+def _find_excluded_jobs(campaign: SiteCampaign, block: int) -> BitMap:
+    if progress := campaign.progress.get(block):
+        return progress.excluded
+    return get_operator_exclusions(campaign.ledger.records[block].seal) or BitMap()
+
+
+def _split_by_outcome(parts: Iterator[_Part], excluded_jobs: BitMap) -> Iterator[_Part]:
+    for part in parts:
+        yield part._replace(jobs=part.jobs - excluded_jobs)
+        yield _Part(part.jobs & excluded_jobs, part.state, f"excluded; {part.detail}", is_excluded=True)

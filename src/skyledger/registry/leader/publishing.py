@@ -51,6 +51,9 @@ class Publisher:
 
     async def submit_campaign(self, _caller: Identity, request: SubmitRequest) -> None:
         validate_submission(request)
+        existing = self._context.machine.ledger.campaigns.get(request.spec.name)
+        if existing and existing.spec.shares != request.spec.shares:  # The ledger compares plan and policy.
+            raise RpcError(ErrorCode.INVALID, f"name: campaign {existing.name!r} exists with other shares")
         plan = request.spec.plan
         tasks = [
             self._context.start_task(self._confirm_at_site, site, ConfirmRequest([plan], []))
@@ -78,6 +81,8 @@ class Publisher:
         if reasons := list_unaccepted_work(campaign.ledger):
             status = await self._queries.build_status(campaign)
             return PublishReply([*status.problems, *reasons], is_permanent=status.state == "blocked")
+        if (problem := campaign.ledger.find_catalog_problem()) and problem.is_blocking:
+            return PublishReply([str(problem)], is_permanent=True)
         if request.is_check_only:
             reply = await self._prepare_release(campaign, is_check_only=True)
             return PublishReply(reply.refusal_reasons, reply.is_permanent)

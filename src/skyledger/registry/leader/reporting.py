@@ -87,6 +87,11 @@ class Reporter:
             done_blocks=tuple(
                 (block, records[block].epoch, len(item.done)) for block, item in campaign.progress.items()
             ),
+            excluded_blocks=tuple(
+                (block, records[block].epoch, len(item.excluded))
+                for block, item in campaign.progress.items()
+                if item.excluded
+            ),
             is_quiescent=self._is_quiescent(campaign),
             refused_workers=scheduler.list_refused_workers() if scheduler else (),
             refused_job_count=campaign.state.refused_job_count,

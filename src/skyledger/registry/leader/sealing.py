@@ -74,4 +74,5 @@ def build_seal_request(
         log_indexes=[rows.log_index for rows in campaign.progress[block].rows],
         registry_nodes=registry_nodes,
         home=home,
+        exclusions=[(jobs.serialize(), reason) for jobs, reason in campaign.ledger.exclusions.get(block, ())],
     )

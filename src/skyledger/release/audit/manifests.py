@@ -46,6 +46,9 @@ class ManifestAuditor:
         check_column("input_digest", convert_to_numpy(table["input_digest"], DIGEST_DTYPE), input_digests)
         self._result.patch_job_count += manifest.job_count
         self._result.patch_input_count += int(input_counts.sum())
+        dropped_row_count = manifest.count_dropped_rows()
+        self._result.dropped_row_count += dropped_row_count or 0
+        self._result.uncounted_block_count += dropped_row_count is None
 
     def _check_header(self, block: int, manifest: Manifest) -> None:
         audit, graph, header = self._audit, self._plan.graph, manifest.header

@@ -93,7 +93,7 @@ class ReleaseAuditor:
             excluded_job_count=total.excluded_job_count,
             output_row_count=total.output_row_count,
             catalog_row_count=total.catalog_row_count,
-        )
+        ).with_dropped_row_count(None if total.uncounted_block_count else total.dropped_row_count)
         raise_problems(compare_summaries(self._summary, expected_summary) + self._compare_index_files())
 
     def _check_root_paths(self) -> None:
@@ -120,10 +120,11 @@ def parse_root_digest(text: str | None) -> str | None:
     return text and text.lower()
 
 
-def check_root_digest(checksums: Mapping[str, bytes], recorded: str, expected: str | None) -> None:
+def check_root_digest(checksums: Mapping[str, bytes], summary: ReleaseSummary, expected: str | None) -> None:
+    recorded = summary.root_digest
     if expected not in (None, recorded):
         raise VerificationError(f"the release's root_digest is {recorded}; expected {expected}")
-    root_digest = layout.compute_root_digest(checksums).hex()
+    root_digest = layout.compute_root_digest(checksums, summary.format).hex()
     if root_digest != recorded:
         raise VerificationError(
             f"the plan, manifests and metadata files have root digest {root_digest}; "

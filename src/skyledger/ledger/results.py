@@ -1,0 +1,47 @@
+"""What a campaign's accepted blocks contain, and what they leave out."""
+
+from dataclasses import dataclass
+
+from skyledger.protocol.files import Seal
+from skyledger.protocol.problems import Problem
+
+# A correct job drops the rows that its images have in adjacent patches, which may be all of its rows, but
+# those patches keep them. These thresholds are far beyond that (journal/dropped-rows.md).
+MIN_EMPTIED_PATCHES = 32
+MAX_DROPPED_ROWS_PER_KEPT_ROW = 10_000
+
+
+@dataclass(slots=True)
+class ResultTotals:
+    output_row_count: int = 0
+    catalog_row_count: int = 0
+    excluded_job_count: int = 0
+    known_dropped_row_count: int = 0
+    emptied_patch_count: int = 0
+    uncounted_block_count: int = 0  # Patch blocks with a job whose dropped rows are unknown.
+
+    @property
+    def dropped_row_count(self) -> int | None:
+        return None if self.uncounted_block_count else self.known_dropped_row_count
+
+    def add_seal(self, seal: Seal, *, is_patch_block: bool, sign: int = 1) -> None:
+        self.output_row_count += sign * seal.output_row_count
+        self.catalog_row_count += sign * seal.catalog_row_count
+        self.excluded_job_count += sign * seal.excluded_job_count
+        self.known_dropped_row_count += sign * seal.dropped_rows.row_count
+        self.emptied_patch_count += sign * seal.dropped_rows.emptied_patch_count
+        self.uncounted_block_count += sign * (is_patch_block and not seal.dropped_rows.is_complete)
+
+    def find_catalog_problem(self, *, is_final: bool) -> Problem | None:
+        """Detect wrong positions. The problem blocks the release if the final catalog has lost every row."""
+        dropped_count, kept_count = self.known_dropped_row_count, self.catalog_row_count
+        has_sample = is_final or self.emptied_patch_count >= MIN_EMPTIED_PATCHES
+        if not has_sample or dropped_count <= MAX_DROPPED_ROWS_PER_KEPT_ROW * kept_count:
+            return None
+        return Problem(
+            f"{dropped_count:,} of the {dropped_count + kept_count:,} catalog rows of the accepted patch "
+            "jobs were dropped as outside their patch; ra and dec are probably in radians or hours, "
+            "swapped, or not ICRS",
+            "return ICRS degrees, then run `skyledger cancel` and submit the campaign under another name",
+            is_blocking=is_final and not kept_count,
+        )
