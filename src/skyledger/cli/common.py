@@ -7,6 +7,7 @@ import re
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from pathlib import Path
+from random import Random
 from typing import TYPE_CHECKING, Annotated, Any, TextIO, TypeVar
 
 import msgspec
@@ -38,7 +39,7 @@ SiteOption = Annotated[
     typer.Option(
         "--site",
         envvar="SKYLEDGER_SITE",
-        help="Site to connect to. Default: the first site whose operator key is on this machine.",
+        help="Site to connect to. Default: the first site whose key is on this machine.",
     ),
 ]
 ReasonOption = Annotated[str, typer.Option("--reason", help="Recorded in the audit log.")]
@@ -106,31 +107,37 @@ def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
 
 
 def open_operator_network(
-    cluster: ClusterConfig, directory: Path, site: str | None
+    cluster: ClusterConfig, directory: Path, site: str | None, role: Role = Role.OPERATOR
 ) -> contextlib.AbstractAsyncContextManager[Network]:
     from skyledger.net.tls import find_local_site
     from skyledger.net.transport import open_network
 
-    site = site or find_local_site(cluster, directory, Role.OPERATOR)
-    return open_network(cluster, directory, Identity(site, Role.OPERATOR), f"{site}-operator")
+    site = site or find_local_site(cluster, directory, role)
+    return open_network(cluster, directory, Identity(site, role), f"{site}-{role}")
 
 
 @contextlib.asynccontextmanager
-async def open_operator(cluster_path: Path, site: str | None) -> AsyncIterator["OperatorClient"]:
+async def open_operator(
+    cluster_path: Path, site: str | None, role: Role = Role.OPERATOR
+) -> AsyncIterator["OperatorClient"]:
     from skyledger.client.operator import OperatorClient
+    from skyledger.node.discovery import watch_cluster_id
 
     cluster = load_cluster(cluster_path)
-    async with open_operator_network(cluster, cluster_path.parent, site) as network:
+    async with open_operator_network(cluster, cluster_path.parent, site, role) as network:
         client = OperatorClient(network, cluster)
-        async with client.explain_outage():
+        async with client.explain_outage(), watch_cluster_id(cluster, network, Random()):
             yield client
 
 
 def run_as_operator(
-    cluster_path: Path, site: str | None, operation: Callable[["OperatorClient"], Awaitable[ResultT]]
+    cluster_path: Path,
+    site: str | None,
+    operation: Callable[["OperatorClient"], Awaitable[ResultT]],
+    role: Role = Role.OPERATOR,
 ) -> ResultT:
     async def run_operation() -> ResultT:
-        async with open_operator(cluster_path, site) as client:
+        async with open_operator(cluster_path, site, role) as client:
             return await operation(client)
 
     return run_coroutine(run_operation())

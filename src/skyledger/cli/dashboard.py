@@ -17,6 +17,7 @@ from skyledger.cli.common import (
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
+from skyledger.config.cluster import Role
 from skyledger.dashboard.server import run_dashboard
 from skyledger.system.logs import configure_logging
 
@@ -38,7 +39,7 @@ def serve_dashboard(
         )
 
     with contextlib.suppress(KeyboardInterrupt):
-        run_as_operator(cluster_path, site, serve_forever)
+        run_as_operator(cluster_path, site, serve_forever, Role.READER)
 
 
 def _print_url(site: str, as_json: bool, url: str) -> None:

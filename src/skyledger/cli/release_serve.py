@@ -25,6 +25,7 @@ from skyledger.cli.common import (
     print_json,
     print_text,
 )
+from skyledger.config.cluster import Role
 from skyledger.net.http import create_listeners, is_loopback, open_http_server
 from skyledger.release.serve.processes import run_processes
 from skyledger.system.errors import InputError
@@ -102,7 +103,7 @@ async def _open_releases(
             configure_logging("catalog", None)
             yield {release.campaign: release}
         return
-    async with open_operator(cluster_path, site) as client:
+    async with open_operator(cluster_path, site, Role.READER) as client:
         configure_logging(f"{client.site}-catalog", client.site)
         tasks.create_task(maintain_connections(client.stores.peers))
         watcher = ReleaseWatcher(client, tasks)

@@ -29,6 +29,7 @@ class Role(enum.StrEnum):
     STORE = "store"
     WORKER = "worker"
     OPERATOR = "operator"
+    READER = "reader"  # The dashboard and the catalog server.
 
 
 class WorkerGroup(Section, frozen=True, omit_defaults=True, dict=True):

@@ -13,7 +13,7 @@ from skyledger.system.errors import InputError
 
 
 class NodeCommand(msgspec.Struct, frozen=True):
-    """One `skyledger node` process, or with the operator's role one `skyledger dashboard` process."""
+    """One `skyledger node` process, or with the reader's role one `skyledger dashboard` process."""
 
     name: str
     site: str
@@ -31,7 +31,7 @@ class NodeCommand(msgspec.Struct, frozen=True):
         options = {
             "--cluster": self.cluster_path,
             "--name": None if self.dashboard else self.name,
-            "--site": self.site if self.role in (Role.WORKER, Role.OPERATOR) else None,
+            "--site": self.site if self.role in (Role.WORKER, Role.READER) else None,
             "--data-directory": self.data_directory,
             "--runtime-directory": self.runtime_directory,
             "--slots": self.slots,
@@ -72,7 +72,7 @@ def list_commands(
     for site, config in cluster.sites.items():
         if (dashboard := config.dashboard) and dashboard.host in hosts:
             name = f"{site}-dashboard"
-            commands.append(NodeCommand(name, site, Role.OPERATOR, cluster_path, dashboard=dashboard))
+            commands.append(NodeCommand(name, site, Role.READER, cluster_path, dashboard=dashboard))
         for host in sorted(set(hosts)):
             commands += _iterate_worker_commands(cluster, cluster_path, site, host)
     return commands

@@ -39,7 +39,8 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
 
 
 # The reply is the number of seconds until the end of the reserved interval.
-RESERVE_LINK = Method("link.reserve", Reservation, float, local_roles=tuple(Role))
+# A reservation is part of a read from another site, and stores nothing.
+RESERVE_LINK = Method("link.reserve", Reservation, float, local_roles=tuple(Role), allows_readers=True)
 
 
 class LinkArbiter:

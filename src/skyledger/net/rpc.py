@@ -37,9 +37,13 @@ class Method(Generic[RequestT, ReplyT]):
     local_roles: tuple[Role, ...] = ()
     remote_roles: tuple[Role, ...] = ()
     is_diagnostic: bool = False  # It describes one node, which also answers a caller of another cluster.
+    allows_readers: bool = False  # Readers may call it wherever operators may. It must change nothing.
 
     def is_allowed(self, caller: Identity, server_site: str) -> bool:
-        return caller.role in (self.local_roles if caller.site == server_site else self.remote_roles)
+        roles = self.local_roles if caller.site == server_site else self.remote_roles
+        if caller.role is Role.READER:
+            return self.allows_readers and Role.OPERATOR in roles
+        return caller.role in roles
 
 
 class ErrorCode(enum.StrEnum):

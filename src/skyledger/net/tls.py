@@ -92,5 +92,8 @@ def _create_context(protocol: int, directory: Path, identity: Identity) -> ssl.S
     try:
         context.load_cert_chain(certificate_path, key_path)
     except OSError as error:
-        raise InputError(f"cannot load {certificate_path} with {key_path}: {error.strerror}") from error
+        raise InputError(
+            f"cannot load {certificate_path} with {key_path}: {error.strerror}; "
+            "run `skyledger cluster init` where the site's ca.key is, and copy both files here"
+        ) from error
     return context

@@ -48,7 +48,13 @@ class LinkMeasurement(msgspec.Struct, frozen=True):
 _OPERATORS, _STORES = (Role.OPERATOR,), (Role.STORE,)
 
 DESCRIBE_NODE: Method[None, NodeDescription] = Method(
-    "describe_node", NoneType, NodeDescription, _OPERATORS, _OPERATORS, is_diagnostic=True
+    "describe_node",
+    NoneType,
+    NodeDescription,
+    _OPERATORS,
+    _OPERATORS,
+    is_diagnostic=True,
+    allows_readers=True,
 )
 # The request names the store from which the called store reads padding.
 MEASURE_LINK = Method("measure_link", str, LinkMeasurement, _OPERATORS, _OPERATORS)
@@ -56,5 +62,11 @@ READ_PADDING = Method("read_padding", int, bytes, _STORES, _STORES)
 # The highest incarnation of the named registry node that the called one has seen.
 GET_INCARNATION = Method("get_incarnation", str, int, _OPERATORS, _OPERATORS, is_diagnostic=True)
 GET_FORMATION_REPORT: Method[None, FormationReport] = Method(
-    "get_formation_report", NoneType, FormationReport, tuple(Role), tuple(Role), is_diagnostic=True
+    "get_formation_report",
+    NoneType,
+    FormationReport,
+    tuple(Role),
+    tuple(Role),
+    is_diagnostic=True,
+    allows_readers=True,
 )

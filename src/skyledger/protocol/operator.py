@@ -161,10 +161,16 @@ class PublishReply(Message, frozen=True):
 
 _OPERATOR = (Role.OPERATOR,)
 SUBMIT_CAMPAIGN = Method("campaign.submit", SubmitRequest, type(None), _OPERATOR)
-GET_STATUS = Method("campaign.status", CampaignQuery, Status, _OPERATOR, _OPERATOR)
-GET_OUTLINE = Method("campaign.outline", CampaignQuery, CampaignOutline, _OPERATOR, _OPERATOR)
-GET_RECORDS = Method("campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR)
+GET_STATUS = Method("campaign.status", CampaignQuery, Status, _OPERATOR, _OPERATOR, allows_readers=True)
+GET_OUTLINE = Method(
+    "campaign.outline", CampaignQuery, CampaignOutline, _OPERATOR, _OPERATOR, allows_readers=True
+)
+GET_RECORDS = Method(
+    "campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR, allows_readers=True
+)
 PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERATOR)
 PREVIEW_FENCE = Method("site.preview_fence", FenceSite, FenceCost, _OPERATOR)
 # Every registry node answers this one, leader or not.
-GET_NODE_STATUS = Method("node.status", type(None), NodeStatus, _OPERATOR, _OPERATOR, is_diagnostic=True)
+GET_NODE_STATUS = Method(
+    "node.status", type(None), NodeStatus, _OPERATOR, _OPERATOR, is_diagnostic=True, allows_readers=True
+)

@@ -76,11 +76,15 @@ _REMOTE_READERS = (Role.STORE, Role.REGISTRY, Role.OPERATOR)
 
 PUT_PIECES = Method("store.put", list[Piece], list[FileState], (Role.WORKER, Role.STORE, Role.OPERATOR))
 # For each `FileRanges`: its ranges concatenated, or the reason why the store cannot read them.
-READ_RANGES = Method("store.read", list[FileRanges], list[bytes | FileState], _ALL_ROLES, _REMOTE_READERS)
+READ_RANGES = Method(
+    "store.read", list[FileRanges], list[bytes | FileState], _ALL_ROLES, _REMOTE_READERS, allows_readers=True
+)
 FETCH_RANGES = Method(
     "store.fetch", list[FileRanges], FetchReply, remote_roles=(Role.STORE,)
 )  # For handoffs.
-CHECK_FILES = Method("store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMOTE_READERS)
+CHECK_FILES = Method(
+    "store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMOTE_READERS, allows_readers=True
+)
 READ_LOCATIONS = Method("store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES)
 CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES)
 # None: the file must be fetched, and this store's disk is full.
