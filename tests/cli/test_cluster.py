@@ -24,8 +24,8 @@ def read_files(directory, pattern="*"):
 
 def test_init_creates_private_keys_and_backdated_certificates(run_init, tmp_path):
     report = run_init()
-    assert (len(report["seed_directories"]), len(report["certificates"])) == (9, 15)
-    assert [path.stat().st_mode & 0o777 for path in tmp_path.rglob("*.key")] == [0o600] * 15
+    assert (len(report["seed_directories"]), len(report["certificates"])) == (9, 18)
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.rglob("*.key")] == [0o600] * 18
     skewed_time = datetime.datetime.now(datetime.UTC) - datetime.timedelta(days=365)
     for data in read_files(tmp_path, "*.crt").values():
         assert x509.load_pem_x509_certificate(data).not_valid_before_utc < skewed_time

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.admission import Admission, Hello
+from skyledger.net.expiry import ExpiryTracker
 from skyledger.net.rpc import CONTROL_LANE, MAX_MESSAGE_BYTES, ErrorCode, Identity, Method, RpcError
 from skyledger.system.clock import get_time
 from tests.simulation.connection import REPLY, REQUEST, Connection
@@ -58,6 +59,7 @@ class SimulatedNetwork:
         self.name = name
         self.identity = identity
         self.admission = Admission(identity.site, identity.role)
+        self.expiry_tracker = ExpiryTracker(name)
         self.process: SimulatedProcess | None = None
         self._fabric = fabric
         self._handlers: dict[str, tuple[Method, Callable]] = {}

@@ -73,11 +73,14 @@ def serve_registry(
 
     async def run_node(network: Network) -> None:
         formation = Formation(name, cluster, network, disk, seed, Random())
-        Diagnostics(
+        diagnostics = Diagnostics(
             name, cluster, cluster_path.parent, network, disk, lambda: formation.wait_reason
-        ).register_handlers()
+        )
+        diagnostics.register_handlers()
         async with formation.join_cluster():
-            await run_registry(name, cluster, network, disk, runtime_disk, Random())
+            await run_registry(
+                name, cluster, network, disk, runtime_disk, Random(), diagnostics.set_disk_failure
+            )
 
     with lock_data_directory(disk.root):
         _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.net.leader import RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.plan.graph import BlockGraph
@@ -27,6 +28,7 @@ from skyledger.protocol.deployment import DESCRIBE_NODE
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
+from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import CampaignSpec
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
@@ -190,9 +192,13 @@ class OperatorClient:
                 raise
             replies = await self.poll_registry_nodes(self.site)
             statuses = [status for status in replies.values() if status]
-            if statuses and not any(status.registry.awaited_nodes for status in statuses):
+            if statuses and not any(
+                status.registry.awaited_nodes or status.disk_failure for status in statuses
+            ):
                 raise
             reasons = await self._describe_awaited_nodes(replies)
+            if causes := self._network.expiry_tracker.list_causes():
+                reasons.append(str(Problem("; ".join(causes), RENEWAL_REMEDY)))
             raise RpcError(error.code, "; ".join(reasons)) from error
 
     async def describe_missing_quorums(self) -> list[str]:
@@ -210,7 +216,12 @@ class OperatorClient:
             },
             "the ledger": {node for status in statuses for node in status.ledger.awaited_nodes},
         }
-        return [
+        disk_failures = [
+            f"at {node}, {status.disk_failure}"
+            for node, status in replies.items()
+            if status and status.disk_failure
+        ]
+        return disk_failures + [
             f"{group} has no quorum and waits for {', '.join(sorted(nodes))}"
             for group, nodes in awaited_nodes.items()
             if nodes

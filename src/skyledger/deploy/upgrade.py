@@ -6,7 +6,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from skyledger.config.cluster import ClusterConfig
-from skyledger.net.certificates import read_fingerprint
+from skyledger.net.certificates import read_public_key
 from skyledger.net.tls import AUTHORITY, get_certificate_path
 from skyledger.node.directory import lock_data_directory
 from skyledger.node.stamp import PREPARED_FILE, STAMP_FILE, build_stamp, has_data, write_stamp
@@ -49,6 +49,6 @@ def _needs_stamp(directory: Path) -> bool:
 
 
 def _derive_cluster_id(cluster: ClusterConfig, cluster_path: Path) -> str:
-    """The CA certificates are the only random data that all stopped machines have in common."""
+    """The CAs' public keys are the only random data that all stopped machines have in common."""
     paths = (get_certificate_path(cluster_path.parent, site, AUTHORITY) for site in sorted(cluster.sites))
-    return hashlib.sha256(b"".join(map(read_fingerprint, paths))).hexdigest()[:16]
+    return hashlib.sha256(b"".join(map(read_public_key, paths))).hexdigest()[:16]

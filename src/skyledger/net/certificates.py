@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.expiry import WARNING_PERIOD_S
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import (
     AUTHORITY,
@@ -24,7 +25,7 @@ from skyledger.system.errors import InputError
 
 MAX_CLOCK_SKEW = datetime.timedelta(days=366)
 LIFETIME = datetime.timedelta(days=20 * 365)
-MIN_REMAINING_LIFETIME = datetime.timedelta(days=30)
+MIN_REMAINING_LIFETIME = datetime.timedelta(seconds=WARNING_PERIOD_S)
 
 PrivateKey = ec.EllipticCurvePrivateKey
 
@@ -73,8 +74,9 @@ def find_certificate_problem(data: bytes) -> str | None:
     return f"the certificate is valid only from {start:%F} to {end:%F}"
 
 
-def read_fingerprint(path: Path) -> bytes:
-    return _load_certificate(path).fingerprint(hashes.SHA256())
+def read_public_key(path: Path) -> bytes:
+    key = _load_certificate(path).public_key()
+    return key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
 
 
 def _create_site_certificates(directory: Path, site: str) -> list[Path]:

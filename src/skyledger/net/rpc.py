@@ -7,6 +7,7 @@ from typing import Generic, Protocol, TypeVar
 
 from skyledger.config.cluster import Role
 from skyledger.net.admission import Admission
+from skyledger.net.expiry import ExpiryTracker
 from skyledger.system.errors import SkyledgerError
 
 RequestT = TypeVar("RequestT")
@@ -79,6 +80,9 @@ class Network(Protocol):
 
     @property
     def admission(self) -> Admission: ...
+
+    @property
+    def expiry_tracker(self) -> ExpiryTracker: ...
 
     async def call(
         self,

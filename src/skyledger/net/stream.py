@@ -13,6 +13,7 @@ from typing import cast
 import msgspec
 
 from skyledger.net.admission import INITIAL_HELLO, Admission, Hello
+from skyledger.net.expiry import Expiry, describe_certificate
 from skyledger.net.frames import Frame, FrameDecoder, FrameError, FrameKind, encode_prefix
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials, format_dns_name
@@ -33,6 +34,8 @@ class FrameStream(asyncio.Protocol, abc.ABC):
         self._loop = asyncio.get_running_loop()
         self._credentials = credentials
         self._admission = admission
+        self._server_identity = server_identity
+        self._tracked_expiry: Expiry | None = None
         self._sent_hello = self.peer_hello = INITIAL_HELLO
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         if server_identity is None:
@@ -133,13 +136,25 @@ class FrameStream(asyncio.Protocol, abc.ABC):
 
     def _end_stream(self, reason: str) -> None:
         self.close_reason = reason
+        if self._tracked_expiry:
+            self._credentials.expiry_tracker.remove_use(self._tracked_expiry)
         self._write_queue.clear()
         self.queued_bytes = 0
         self._handle_close(reason)
 
     def _reject_peer(self, error: ssl.SSLError | FrameError) -> None:
+        if isinstance(error, ssl.SSLError):
+            self._credentials.expiry_tracker.record_tls_error(error, self._describe_peer_certificate())
         self.transport.write(self._outgoing.read())  # The TLS alert, if there is one.
         self.close(str(error))
+
+    def _describe_peer_certificate(self) -> str:
+        """OpenSSL does not reveal a certificate that it has rejected."""
+        if server := self._server_identity:
+            return describe_certificate(server.site, server.role)
+        host, *_ = self.transport.get_extra_info("peername") or ["an unknown host"]
+        own = self._credentials.identity
+        return f"the certificate of a process that calls {own.site}'s {own.role} from {host}"
 
     def _advance_handshake(self) -> None:
         try:
@@ -147,7 +162,10 @@ class FrameStream(asyncio.Protocol, abc.ABC):
         except ssl.SSLWantReadError:
             pass
         else:
-            self.peer = self._credentials.identify_peer(self._session)
+            self.peer, expiry = self._credentials.identify_peer(self._session)
+            if self._server_identity is None and self.peer.site == self._credentials.identity.site:
+                self._tracked_expiry = expiry
+                self._credentials.expiry_tracker.add_use(expiry)
         self.transport.write(self._outgoing.read())
 
     def _decrypt_records(self) -> list[bytes]:

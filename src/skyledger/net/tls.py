@@ -1,10 +1,12 @@
 """Loads a process's certificates, and maps a peer's certificate to its identity."""
 
+import functools
 import ssl
 from pathlib import Path
 from typing import Any
 
 from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.expiry import Expiry, ExpiryTracker, describe_certificate
 from skyledger.net.rpc import Identity
 from skyledger.system.errors import InputError
 
@@ -46,7 +48,12 @@ class Credentials:
     def __init__(self, cluster: ClusterConfig, directory: Path, identity: Identity) -> None:
         self.identity = identity
         authority_paths = {site: get_certificate_path(directory, site, AUTHORITY) for site in cluster.sites}
-        self._issuers = {site: _read_authority_subject(path) for site, path in authority_paths.items()}
+        authorities = {site: _read_authority(path) for site, path in authority_paths.items()}
+        self._issuers = {site: authority["subject"] for site, authority in authorities.items()}
+        self.expiry_tracker = ExpiryTracker(describe_certificate(identity.site, identity.role))
+        self.expiry_tracker.in_use[
+            _parse_expiry(identity.site, AUTHORITY, authorities[identity.site]["notAfter"])
+        ] = 1
         identities = [Identity(site, role) for site in cluster.sites for role in Role]
         self._identities = {format_dns_name(each): each for each in identities}
         self.client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, directory, identity)
@@ -56,8 +63,8 @@ class Credentials:
             self.client_context.load_verify_locations(path)
             self.server_context.load_verify_locations(path)
 
-    def identify_peer(self, session: ssl.SSLObject) -> Identity:
-        """Return the identity in the verified certificate of `session`, or raise `ssl.SSLError`."""
+    def identify_peer(self, session: ssl.SSLObject) -> tuple[Identity, Expiry]:
+        """Return the identity and the expiry in the peer's verified certificate, or raise `ssl.SSLError`."""
         certificate: dict[str, Any] = session.getpeercert() or {}
         names = [value for kind, value in certificate.get("subjectAltName", ()) if kind == "DNS"]
         identity = self._identities.get(names[0]) if len(names) == 1 else None
@@ -66,10 +73,15 @@ class Credentials:
         # A CA that a site supplies itself may lack the name constraint of a generated one.
         if certificate["issuer"] != self._issuers[identity.site]:
             raise ssl.SSLError(ssl.SSL_ERROR_SSL, f"{names[0]} was not issued by the CA of {identity.site}")
-        return identity
+        return identity, _parse_expiry(identity.site, identity.role, certificate["notAfter"])
 
 
-def _read_authority_subject(path: Path) -> object:
+@functools.lru_cache
+def _parse_expiry(site: str, stem: str, not_after: str) -> Expiry:
+    return Expiry(describe_certificate(site, stem), ssl.cert_time_to_seconds(not_after))
+
+
+def _read_authority(path: Path) -> dict[str, Any]:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     try:
         context.load_verify_locations(path)
@@ -80,7 +92,7 @@ def _read_authority_subject(path: Path) -> object:
     authorities = context.get_ca_certs()
     if len(authorities) != 1:
         raise InputError(f"{path}: expected 1 CA certificate, got {len(authorities)}")
-    return authorities[0]["subject"]
+    return authorities[0]
 
 
 def _create_context(protocol: int, directory: Path, identity: Identity) -> ssl.SSLContext:

@@ -53,6 +53,7 @@ class TlsNetwork:
         self, cluster: ClusterConfig, credentials: Credentials, admission: Admission, name: str
     ) -> None:
         self.admission = admission
+        self.expiry_tracker = credentials.expiry_tracker
         self.identity = credentials.identity
         self._loop = asyncio.get_running_loop()
         self._cluster = cluster

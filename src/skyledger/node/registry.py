@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from random import Random
 from typing import Any
 
@@ -16,10 +17,12 @@ from skyledger.registry.compaction import run_compaction
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.server import RegistryServer
 from skyledger.system.disk import Disk
+from skyledger.system.disk_monitor import DiskMonitor
 
 logger = logging.getLogger(__name__)
 
 REGISTRY_GROUP, LEDGER_GROUP = "registry", "ledger"
+PROBE_PATH = "probe"
 REGISTRY_TIMING = Timing(heartbeat_s=0.1, election_timeout_s=0.5)
 LEDGER_TIMING = Timing(heartbeat_s=0.2, election_timeout_s=1.0)
 
@@ -30,11 +33,17 @@ def initialize_registry(disk: Disk) -> None:
 
 
 async def run_registry(
-    name: str, cluster: ClusterConfig, network: Network, disk: Disk, runtime_disk: Disk, random: Random
+    name: str,
+    cluster: ClusterConfig,
+    network: Network,
+    disk: Disk,
+    runtime_disk: Disk,
+    random: Random,
+    report_disk_failure: Callable[[str | None], None] = lambda _: None,
 ) -> None:
     while True:
         try:
-            await RegistryNode(name, cluster, network, disk, runtime_disk, random).run()
+            await RegistryNode(name, cluster, network, disk, runtime_disk, random).run(report_disk_failure)
         except* RestartRequiredError as errors:
             logger.error("restarting to repair the log from peers: %s", errors.exceptions[0])
 
@@ -51,9 +60,10 @@ class RegistryNode:
     ) -> None:
         site = cluster.nodes[name].site
         members = {each: cluster.list_nodes(each, Role.REGISTRY) for each in cluster.sites}
+        self._disk_monitor = DiskMonitor(disk, PROBE_PATH)
         host: dict[str, Any] = {
             "network": network,
-            "disk": disk,
+            "disk": self._disk_monitor.disk,
             "runtime_disk": runtime_disk,
             "random": random,
             "incarnation": cluster.get_incarnation(name),
@@ -82,14 +92,26 @@ class RegistryNode:
         network.register_handler(GET_NODE_STATUS, self._get_status)
         network.register_handler(GET_INCARNATION, self._get_incarnation)
 
-    async def run(self) -> None:
+    async def run(self, report_disk_failure: Callable[[str | None], None]) -> None:
+        def propagate_failure() -> None:
+            for group in (self.registry_group, self.ledger_group):
+                group.set_disk_failure(self._disk_monitor.failure)
+            report_disk_failure(self._disk_monitor.failure)
+
+        propagate_failure()
+        self._disk_monitor.listeners.append(propagate_failure)
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._disk_monitor.run())
             for part in (self.registry_group, self.ledger_group, self._registry_server, self._ledger_server):
                 tasks.create_task(part.run())
             tasks.create_task(run_compaction(self.registry_group, self.registry))
 
     async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:
-        return NodeStatus(_describe_group(self.registry_group), _describe_group(self.ledger_group))
+        return NodeStatus(
+            _describe_group(self.registry_group),
+            _describe_group(self.ledger_group),
+            disk_failure=self._disk_monitor.failure,
+        )
 
     async def _get_incarnation(self, _caller: Identity, node: str) -> int:
         return max(group.get_known_incarnation(node) for group in (self.registry_group, self.ledger_group))

@@ -121,6 +121,7 @@ class GroupStatus(msgspec.Struct):
 class NodeStatus(msgspec.Struct):
     registry: GroupStatus
     ledger: GroupStatus
+    disk_failure: str | None = None
 
 
 class CampaignOutline(Message, frozen=True):
@@ -172,5 +173,11 @@ PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERA
 PREVIEW_FENCE = Method("site.preview_fence", FenceSite, FenceCost, _OPERATOR)
 # Every registry node answers this one, leader or not.
 GET_NODE_STATUS = Method(
-    "node.status", type(None), NodeStatus, _OPERATOR, _OPERATOR, is_diagnostic=True, allows_readers=True
+    "node.status",
+    type(None),
+    NodeStatus,
+    (Role.OPERATOR, Role.REGISTRY),
+    _OPERATOR,
+    is_diagnostic=True,
+    allows_readers=True,
 )

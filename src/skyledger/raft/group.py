@@ -55,6 +55,7 @@ class RaftGroup(Generic[ResultT]):
     ) -> None:
         """`random` draws the nonce of R12, so it must not repeat its sequence after a restart."""
         self.applied_index = 0
+        self.disk_failure: str | None = None
         self._name = name
         self._node = node
         self._state_machine = state_machine
@@ -103,6 +104,13 @@ class RaftGroup(Generic[ResultT]):
 
     def get_known_incarnation(self, node: str) -> int:
         return self._driver.core.state.get_known_incarnation(node)
+
+    def set_disk_failure(self, failure: str | None) -> None:
+        """A leader steps down only if its followers outpace its own write, so an idle one starts a write."""
+        self.disk_failure = failure
+        if failure and (role := self._driver.core.leader):
+            role.append_empty_entry()
+            self._driver.notify_change()
 
     async def wait_for_leadership(self) -> int:
         await self._driver.wait_until(lambda: self.is_leader)

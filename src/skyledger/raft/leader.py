@@ -44,6 +44,9 @@ class Leader:
     def append_data(self, data: bytes) -> int:
         return self._state.log.append_entry(Entry(self._state.term, Payload(data)))
 
+    def append_empty_entry(self) -> None:
+        self._append_nonces({})
+
     def start_read(self) -> tuple[int, int]:
         """Return a sequence for `is_read_confirmed`, and the index to apply before serving the read."""
         self._read_sequence += 1

@@ -26,17 +26,16 @@ from skyledger.system.errors import InputError
 
 SCRUB_BATCH_BYTES = 16 << 20
 SCRUB_MIN_FRAME_BYTES = 64 << 10  # Charged for a smaller frame, which bounds the frames per batch.
+INITIAL_RECORD = LogRecord(0, 0, HardState(), 0, 0, 0, 0, [])
 
 
-def initialize_group(disk: Disk, name: str) -> None:
+def initialize_group(disk: Disk, name: str, record: LogRecord = INITIAL_RECORD) -> None:
     """R12.6: create the non-blank directory of a node in a new cluster."""
     directory = GroupDirectory(disk, name)
     directory.create_directory()
     if disk.list_directory(name):
         raise InputError(f"cannot initialize Raft group {name!r}: its directory is not empty")
-    _store_frame(
-        directory, directory.get_path(SEGMENT, 0), 0, LogRecord(0, 0, HardState(), 0, 0, 0, 0, []), []
-    )
+    _store_frame(directory, directory.get_path(SEGMENT, 0), 0, record, [Payload(b"")] * len(record.entries))
     directory.clear_blank()
 
 

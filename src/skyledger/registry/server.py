@@ -109,6 +109,8 @@ class RegistryServer:
     async def _read_rows(self, _caller: Identity, request: storage.RowsRequest) -> storage.RowsReply:
         if not request.log_indexes:
             raise RpcError(ErrorCode.INVALID, "log_indexes is empty")
+        if failure := self._group.disk_failure:
+            raise RpcError(ErrorCode.UNAVAILABLE, failure)
         if not self._group.is_voter:
             raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} is recovering")
         try:

@@ -27,6 +27,7 @@ class StoreNetwork:
         self._running_calls: dict[asyncio.Future[Any], None] = {}
         monitor.listeners.append(self._fail_running_calls)
         self.identity = network.identity
+        self.expiry_tracker = network.expiry_tracker
         self.admission = network.admission
         self.send = network.send
         self.register_receiver = network.register_receiver

@@ -53,7 +53,9 @@ class Reporter:
     def collect_reports(self) -> dict[str, AgedReport]:
         campaign = self._context.machine.latest_campaign
         has_new_owners = campaign and campaign.ledger.ownership_sequence > self._report.ledger_sequence
-        if has_new_owners or get_time() - self._built_at > MAX_REPORT_AGE_S:
+        # An operator's certificate is in use only while the command runs.
+        has_new_warning = self._context.network.expiry_tracker.warned_at >= self._built_at
+        if has_new_owners or has_new_warning or get_time() - self._built_at > MAX_REPORT_AGE_S:
             self.refresh_report()
         reports = self._peers.get_reports() | {self._context.site: AgedReport(self._report, 0.0)}
         return {site: reports[site] for site in self._context.cluster.sites}

@@ -12,6 +12,7 @@ from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.documents import DocumentFetcher
 from skyledger.registry.leader.explaining import JobExplainer
 from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.outcomes import OutcomeRecorder
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.publishing import Publisher
@@ -48,6 +49,7 @@ class LeaderServices:
         self.publisher = Publisher(context, link, peers, replicator, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)
         Sealer(context)
+        NodeHealthMonitor(context)
         SchemaProposer(context, link)
         self.row_router = RowRouter(context, peers)
         BorderPusher(context, peers)

@@ -1,0 +1,24 @@
+"""Distant sites stay fresh."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.cluster import SimulatedCluster, run_cluster
+from tests.simulation.settings import Settings
+
+
+@pytest.mark.parametrize("round_trip_s", [0.9, 1.4])
+def test_no_view_is_stale_on_a_long_round_trip(monkeypatch, round_trip_s):
+    async def run_script(cluster: SimulatedCluster) -> None:
+        await asyncio.sleep(30)
+        for _ in range(50):
+            await asyncio.sleep(0.13)
+            for operator in cluster.operators.values():
+                status = await operator.get_status()
+                assert not any(each.stale for each in (status, *status.sites.values()))
+        await cluster.submit_campaign()
+        await cluster.finish_campaign()
+
+    monkeypatch.setattr("tests.simulation.links.REMOTE_DELAY_S", round_trip_s / 2)
+    run_cluster(run_script, Settings())
