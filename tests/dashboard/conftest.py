@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.dashboard.poller import Poller
@@ -20,7 +21,10 @@ def snapshots():
     snapshots = {}
 
     async def run_script(cluster):
-        lyra, northmoor = (Poller(cluster.operators[site]) for site in ("lyra", "northmoor"))
+        lyra, northmoor = (
+            Poller(OperatorClient(cluster.connect_client(site, Role.READER), cluster.config))
+            for site in ("lyra", "northmoor")
+        )
         tasks = [asyncio.create_task(poller.run()) for poller in (lyra, northmoor)]
 
         async def take_snapshot(name, poller, predicate):
@@ -30,7 +34,11 @@ def snapshots():
         await take_snapshot("idle", lyra, lambda view: not view.status.stale)
         await start_campaign(cluster, done_job_count=24)
         cluster.isolate_site("northmoor")
-        await take_snapshot("stale", lyra, lambda view: view.status.sites["northmoor"].stale and lyra.sky_map)
+        await take_snapshot(
+            "stale",
+            lyra,
+            lambda view: not view.status.stale and view.status.sites["northmoor"].stale and lyra.sky_map,
+        )
         await take_snapshot(
             "cut off", northmoor, lambda view: view.status.stale and view.status.sites["lyra"].stale
         )
