@@ -4,7 +4,10 @@ import json
 
 import pytest
 
+from skyledger.config.campaign import load_campaign
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.net.frames import FrameDecoder, FrameError
+from skyledger.pipeline.versions import InstalledCode, is_same_pipeline
 from skyledger.plan.plan import decode_plan
 from skyledger.raft.directory import GroupDirectory
 from skyledger.raft.recovery import recover_log
@@ -42,9 +45,18 @@ def test_store_files_have_their_digests(directory):
 
 
 def test_plan_has_its_exposures_and_pipeline(directory):
-    plan = decode_plan(next(directory.glob("export/plan*")).read_bytes())
+    plan = decode_plan((directory / "export/plan.bin").read_bytes())
     assert (plan.exposure_count, plan.graph.image_job_count, plan.patch_order) == (4, 4 * 189, 6)
     assert (plan.pipeline.patch.inputs, plan.pipeline.patch.publish) == (("image",), ("catalog",))
+
+
+def test_installed_code_still_has_the_released_digest(directory):
+    """Otherwise an upgrade stops running campaigns. This also pins the synthetic pipeline's source."""
+    pipeline = decode_plan((directory / "export/plan.bin").read_bytes()).pipeline
+    assert pipeline.code_digest
+    InstalledCode(pipeline, directory).verify_digest()
+    config = load_campaign(directory / "dr1.toml")
+    assert is_same_pipeline(resolve_pipeline(config.pipeline), directory, pipeline)
 
 
 def test_export_verifies(directory, run_command):

@@ -27,10 +27,12 @@ def delay_ledger_copy(site: str, delay_s: float) -> AbstractContextManager[objec
     """Delay each `LedgerDelta` entry of `site`, as a congested link would."""
     commit_entry = LeaderContext.commit_entry
 
-    async def commit_delayed_entry(context: LeaderContext, entry: Entry) -> object:
+    async def commit_delayed_entry(
+        context: LeaderContext, entry: Entry, version: int | None = None
+    ) -> object:
         if context.site == site and isinstance(entry, LedgerDelta):
             await asyncio.sleep(delay_s)
-        return await commit_entry(context, entry)
+        return await commit_entry(context, entry, version)
 
     return mock.patch.object(LeaderContext, "commit_entry", commit_delayed_entry)
 

@@ -29,16 +29,19 @@ from skyledger.net.tls import Credentials
 from skyledger.system.errors import SkyledgerError
 from skyledger.system.logs import configure_logging
 
+HostsOption = Annotated[
+    list[str] | None,
+    typer.Option("--host", help="This machine in the cluster file; repeatable. Default: by name or IP."),
+]
+DataDirectoryOption = Annotated[
+    Path | None, typer.Option(help="Has a subdirectory per node. Default: data/ beside the cluster file.")
+]
+
 
 def start_machine(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
-    requested_hosts: Annotated[
-        list[str] | None,
-        typer.Option("--host", help="This machine in the cluster file; repeatable. Default: by name or IP."),
-    ] = None,
-    data_directory: Annotated[
-        Path | None, typer.Option(help="Has a subdirectory per node. Default: data/ beside the cluster file.")
-    ] = None,
+    requested_hosts: HostsOption = None,
+    data_directory: DataDirectoryOption = None,
     log_directory: Annotated[Path | None, typer.Option(help="Default: logs/ in the data directory.")] = None,
     foreground: Annotated[
         bool, typer.Option("--foreground", help="Supervise in this process, as under systemd.")

@@ -47,6 +47,7 @@ COMMANDS = {
     "cluster init": "cluster_init:run_init",
     "cluster up": "cluster_up:start_machine",
     "cluster down": "cluster_up:stop_machine",
+    "cluster upgrade": "cluster_upgrade:upgrade_cluster",
     "cluster check": "cluster_check:run_check",
     "cluster replace-node": "cluster_replace:replace_node",
     "node registry": "node:serve_registry",
@@ -60,7 +61,7 @@ GROUP_DESCRIPTIONS = {
     "pipeline": "Change a running campaign's pipeline.",
     "site": "Take a site out of service, or return it.",
     "release": "Check, publish, verify, export and serve a release.",
-    "cluster": "Initialize, start, stop and check a deployment.",
+    "cluster": "Initialize, start, stop, check and upgrade a deployment.",
     "node": "Run one node of a cluster.",
     "pilots": "Run workers in a batch system.",
 }

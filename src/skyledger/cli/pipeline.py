@@ -18,7 +18,7 @@ from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.pipeline.versions import pin_pipeline
+from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
 from skyledger.system.errors import InputError
 
 
@@ -36,22 +36,28 @@ def update_pipeline(
     config = load_campaign(campaign_path)
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
-    async def commit_update(client: OperatorClient) -> str:
+    async def commit_update(client: OperatorClient) -> tuple[str, str]:
         if not is_pipeline_only and (sections := await list_changed_sections(client, config)):
             raise InputError(
                 f"{campaign_path} differs from campaign {config.name} in [{'], ['.join(sections)}], and only "
                 "[pipeline] can change; pass --pipeline-only to update just that, or submit a new campaign"
             )
-        return await client.update_pipeline(config.name, pipeline, reason)
+        update, spec = pipeline, resolve_pipeline(config.pipeline)
+        for stored in (await client.get_outline(config.name)).pipelines:
+            # An earlier release may have pinned this version under other digest rules.
+            if stored.version == spec.version and is_same_pipeline(spec, campaign_path.parent, stored):
+                update = stored
+        return await client.update_pipeline(config.name, update, reason), update.code_digest
 
-    previous_version, version = run_as_operator(cluster_path, site, commit_update), pipeline.version
+    previous_version, code_digest = run_as_operator(cluster_path, site, commit_update)
+    version = pipeline.version
     if as_json:
         print_json(
             {
                 "campaign": config.name,
                 "previous_version": previous_version,
                 "version": version,
-                "code_digest": pipeline.code_digest,
+                "code_digest": code_digest,
             }
         )
     elif previous_version == version:

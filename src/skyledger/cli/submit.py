@@ -1,6 +1,7 @@
 """`skyledger submit`."""
 
 import asyncio
+import contextlib
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
@@ -15,11 +16,13 @@ from skyledger.cli.common import (
     print_json,
     run_as_operator,
 )
-from skyledger.client.operator import OperatorClient
-from skyledger.config.campaign import load_campaign
+from skyledger.client.changes import list_changed_sections
+from skyledger.client.operator import OperatorClient, UnknownCampaignError
+from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.pipeline.versions import pin_pipeline
+from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
 from skyledger.plan.builder import build_plan
+from skyledger.system.errors import InputError
 
 
 def submit_campaign(
@@ -34,7 +37,14 @@ def submit_campaign(
 
     async def submit_plan(client: OperatorClient) -> int:
         plan = await asyncio.to_thread(build_plan, config)
-        await client.submit_campaign(config, replace(plan, pipeline=pipeline))
+        try:
+            await client.submit_campaign(config, replace(plan, pipeline=pipeline))
+        except InputError:
+            with contextlib.suppress(UnknownCampaignError):
+                if (status := await client.get_status(config.name)).state != "cancelled":
+                    await _check_same_campaign(client, config, campaign_path)
+                    return status.total_job_count
+            raise
         return sum(plan.graph.job_counts)
 
     job_count = run_as_operator(cluster_path, site, submit_plan)
@@ -42,3 +52,16 @@ def submit_campaign(
         print_json({"campaign": config.name, "total_job_count": job_count})
     else:
         print(f"submitted campaign {config.name} with {job_count:,} jobs")
+
+
+async def _check_same_campaign(client: OperatorClient, config: CampaignConfig, campaign_path: Path) -> None:
+    """The ledger compares plans by digest, which differs if an earlier release planned the same file."""
+    sections = await list_changed_sections(client, config)
+    submitted = (await client.get_outline(config.name)).pipelines[0]
+    if not is_same_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent, submitted):
+        sections.append("pipeline")
+    if sections:
+        raise InputError(
+            f"name: {config.name!r} exists with another plan or policy: {campaign_path} differs from "
+            f"campaign {config.name} in [{'], ['.join(sections)}], which cannot change; use another name"
+        )

@@ -27,6 +27,9 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
 def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
     """Compare values, because the digest of an earlier format version would always differ."""
     plan = decode_plan(encode_plan(build_plan(config)))
+    # The planner chooses this, and the campaign file does not.
+    camera = dataclasses.replace(plan.camera, max_aspect_ratio=submitted.camera.max_aspect_ratio)
+    plan = dataclasses.replace(plan, camera=camera)
 
     def is_changed(*names: str) -> bool:
         return not all(_is_equal(getattr(plan, name), getattr(submitted, name)) for name in names)

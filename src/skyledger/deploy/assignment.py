@@ -52,13 +52,17 @@ def select_hosts(cluster: ClusterConfig, requested_hosts: Sequence[str]) -> list
         if host not in hosts:
             raise InputError(f"--host: the cluster file has no host {host!r}; its first is {hosts[0]!r}")
     hostname = socket.gethostname()
-    selected_hosts = list(requested_hosts) or [host for host in hosts if _is_local_host(host, hostname)]
+    selected_hosts = list(requested_hosts) or list_local_hosts(cluster)
     if not selected_hosts:
         raise InputError(f"the cluster file assigns nothing to this machine, {hostname!r}; pass --host")
     domain_names = [host for host in selected_hosts if host.lower().startswith(f"{hostname.lower()}.")]
     if not requested_hosts and len(domain_names) > 1:
         raise InputError(f"the host name {hostname!r} matches {' and '.join(domain_names)}; pass --host")
     return selected_hosts
+
+
+def list_local_hosts(cluster: ClusterConfig) -> list[str]:
+    return [host for host in cluster.list_hosts() if _is_local_host(host, socket.gethostname())]
 
 
 def list_commands(

@@ -22,7 +22,7 @@ def stamp_directories(
     """Stamp the unstamped directories of the stopped nodes of `hosts`, and return those nodes' names."""
     names = [name for name, node in cluster.nodes.items() if node.host in hosts]
     try:
-        names = [name for name in names if _needs_stamp(data_directory / name)]
+        names = [name for name in names if needs_stamp(data_directory / name)]
         markers = {name: data_directory / f"{name}.upgraded" for name in names}
         with contextlib.ExitStack() as locks:
             for name, marker in markers.items():
@@ -43,7 +43,7 @@ def stamp_directories(
     return names
 
 
-def _needs_stamp(directory: Path) -> bool:
+def needs_stamp(directory: Path) -> bool:
     has_stamp = any((directory / path).exists() for path in (STAMP_FILE, PREPARED_FILE))
     return directory.is_dir() and not has_stamp and has_data(LocalDisk(directory))
 

@@ -45,10 +45,11 @@ class LedgerMachine:
         self.ledger = Ledger()
         self.cluster_version = INITIAL_CLUSTER_VERSION  # The latest version of any entry.
         self.on_change: Callable[[], None] = lambda: None
+        self.on_upgrade: Callable[[int], None] = lambda _: None
 
     def apply(self, index: int, data: bytes) -> Decision:
         proposal = PROPOSAL_CODEC.decode(data)
-        self.cluster_version = max(self.cluster_version, read_version(data))
+        self._raise_version(read_version(data))
         self.ledger.sequence = index
         try:
             self._execute_proposal(proposal)
@@ -64,10 +65,15 @@ class LedgerMachine:
         return SNAPSHOT_CODEC.encode(self.ledger.build_delta(0), self.cluster_version)
 
     def restore(self, snapshot: bytes) -> None:
-        self.cluster_version = max(INITIAL_CLUSTER_VERSION, read_version(snapshot))
         self.ledger = Ledger()
         self.ledger.apply_delta(SNAPSHOT_CODEC.decode(snapshot))
+        self._raise_version(read_version(snapshot))
         self.on_change()
+
+    def _raise_version(self, version: int) -> None:
+        if version > self.cluster_version:
+            self.cluster_version = version
+            self.on_upgrade(version)
 
     def _execute_proposal(self, proposal: Proposal) -> None:
         match command := proposal.command:

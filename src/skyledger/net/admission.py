@@ -1,4 +1,4 @@
-"""R13: a process serves only callers of its own cluster. This module does no I/O."""
+"""R13, R14: a process serves only callers of its own cluster and version. This module does no I/O."""
 
 import asyncio
 from typing import TYPE_CHECKING, Any
@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from skyledger.config.cluster import Role
+from skyledger.system.version import INITIAL_CLUSTER_VERSION, describe_old_build, get_max_cluster_version
 
 if TYPE_CHECKING:
     from skyledger.net.rpc import Method
@@ -16,6 +17,8 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
 
     cluster_id: str | None = None  # None until the process has read or learned it.
     site_incarnation: int = 0
+    cluster_version: int = INITIAL_CLUSTER_VERSION  # Registry nodes state that of their ledger replica.
+    max_cluster_version: int = INITIAL_CLUSTER_VERSION  # Of the process's build.
 
 
 INITIAL_HELLO = Hello()
@@ -25,7 +28,7 @@ class Admission:
     """The `hello` of one process, and the rules that compare it with a peer's."""
 
     def __init__(self, site: str, role: Role) -> None:
-        self.hello = INITIAL_HELLO
+        self.hello = Hello(max_cluster_version=get_max_cluster_version())
         self.mismatch_seen = asyncio.Event()  # Either this process or a peer is in the wrong cluster.
         self._site = site
         self._has_directory = role in (Role.REGISTRY, Role.STORE)
@@ -36,6 +39,11 @@ class Admission:
     def find_mismatch(self, peer_site: str, peer: Hello) -> str | None:
         """Return why this process and the peer must not work together, in words for the peer."""
         own = self.hello
+        version = max(own.cluster_version, peer.cluster_version)
+        if version > peer.max_cluster_version:
+            return describe_old_build("the cluster", version, "the caller's build", peer.max_cluster_version)
+        if version > own.max_cluster_version:
+            return describe_old_build("the cluster", version, "its own build", own.max_cluster_version)
         if own.cluster_id is None or peer.cluster_id is None:
             return None
         if own.cluster_id != peer.cluster_id:

@@ -84,7 +84,7 @@ class FrameStream(asyncio.Protocol, abc.ABC):
 
     def _write_changed_hello(self) -> None:
         """Call before a request, a message or a response. The hello shares that frame's TLS record."""
-        if (hello := self._admission.hello) is not self._sent_hello:
+        if (hello := self._admission.hello) != self._sent_hello:
             self._sent_hello = hello
             self.write_frame(FrameKind.HELLO, body=msgspec.msgpack.encode(hello))
 

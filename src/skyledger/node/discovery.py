@@ -13,6 +13,7 @@ from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport,
 from skyledger.system.backoff import Backoff
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import SkyledgerError
+from skyledger.system.version import check_cluster_version
 
 logger = logging.getLogger(__name__)
 
@@ -64,9 +65,15 @@ async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
     """Raise `ForeignClusterError` if f+1 registry nodes at each of two sites have one other id.
 
     Less evidence would let foreign directories at one site stop healthy processes.
+    Raise `NodeRefusedError` if this build lacks the version of its own cluster (R14).
     """
     own_id, site_count = network.admission.hello.cluster_id, len(cluster.sites)
-    stamps = await Discovery(cluster, network).poll_sites(cluster.sites, site_count)
+    discovery = Discovery(cluster, network)
+    stamps = await discovery.poll_sites(cluster.sites, site_count)
+    running_ids = {own_id} if own_id else {stamp.cluster_id for stamp in stamps}
+    for report in discovery.reports.values():
+        if report.stamp.cluster_id in running_ids:
+            check_cluster_version("the cluster", report.cluster_version)
     for cluster_id, count in Counter(stamp.cluster_id for stamp in stamps).items():
         if own_id not in (None, cluster_id) and 2 * count > site_count:
             raise ForeignClusterError(

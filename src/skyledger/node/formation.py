@@ -189,7 +189,7 @@ class Formation:
         await asyncio.sleep(max(POLL_INTERVAL_S, peer_count / MAX_POLLS_PER_S))
 
     async def _get_report(self, _caller: Identity, _request: None) -> FormationReport:
-        return FormationReport(self._state, self._stamp)
+        return FormationReport(self._state, self._stamp, self._network.admission.hello.cluster_version)
 
     async def _maintain_stamp(self) -> None:
         while True:

@@ -40,6 +40,14 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
     return replace(spec, code_digest=_hash_files(find_code_files(spec, directory)))
 
 
+def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
+    """Whether `stored` is the unpinned `spec` with its code, under the digest rules that `stored` has."""
+    if stored.code_digest_version == CODE_DIGEST_VERSION:
+        return pin_pipeline(spec, directory) == stored
+    spec = replace(spec, code_digest_version=stored.code_digest_version)
+    return replace(spec, code_digest=_hash_files(find_code_files(spec, directory.resolve()))) == stored
+
+
 class InstalledCode:
     """A worker's copy of a version's code. A version without a `code_digest` matches any code."""
 

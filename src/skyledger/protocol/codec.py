@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from skyledger.plan.graph import BlockGraph
 from skyledger.specs.stored import remove_later_fields
 from skyledger.system.errors import NodeRefusedError
-from skyledger.system.version import INITIAL_CLUSTER_VERSION, get_max_cluster_version
+from skyledger.system.version import INITIAL_CLUSTER_VERSION, check_cluster_version, get_max_cluster_version
 
 ValueT = TypeVar("ValueT")
 
@@ -36,11 +36,7 @@ class Codec(Generic[ValueT]):
 
     def decode(self, data: bytes) -> ValueT:
         version, body = read_version(data), memoryview(data)[2:]
-        if version > (max_version := get_max_cluster_version()):
-            raise NodeRefusedError(
-                f"a {self._name} has cluster version {version}, but this build supports versions up to "
-                f"{max_version}; install a later skyledger"
-            )
+        check_cluster_version(self._name, version)
         for source_version, migrate_value in self._migrations:
             if version <= source_version:
                 body = memoryview(self._encoder.encode(migrate_value(msgspec.msgpack.decode(body))))
@@ -48,7 +44,7 @@ class Codec(Generic[ValueT]):
             value: ValueT = self._decoder.decode(body)
         except msgspec.ValidationError as error:
             raise NodeRefusedError(
-                f"a {self._name} of cluster version {version} does not have this build's layout: {error}; "
+                f"{self._name} of version {version} does not have this build's layout: {error}; "
                 "install the skyledger that the other registry nodes run"
             ) from error
         return value

@@ -27,6 +27,7 @@ class Stamp(msgspec.Struct, frozen=True):
 class FormationReport(msgspec.Struct, frozen=True):
     state: FormationState
     stamp: Stamp  # Its cluster id is a proposal until the node has started.
+    cluster_version: int
 
 
 class NodeDescription(msgspec.Struct, frozen=True):

@@ -100,8 +100,8 @@ class RegistryMachine:
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
     def restore(self, snapshot: bytes) -> None:
-        self.cluster_version = max(INITIAL_CLUSTER_VERSION, read_version(snapshot))
         state = _SNAPSHOT_CODEC.decode(snapshot)
+        self.cluster_version = max(INITIAL_CLUSTER_VERSION, read_version(snapshot))
         self.ledger = Ledger()
         self.ledger.apply_delta(state.ledger)
         self.campaigns = {

@@ -3,6 +3,8 @@
 import hashlib
 from pathlib import Path
 
+from skyledger.system.errors import NodeRefusedError
+
 VERSION = "0.1.0"
 # A cluster has this version until its ledger commits a later one. Version 1 is read, and never written.
 INITIAL_CLUSTER_VERSION = 2
@@ -11,6 +13,18 @@ INITIAL_CLUSTER_VERSION = 2
 def get_max_cluster_version() -> int:
     """Return the latest version of the entries and snapshots that this build can apply (R14)."""
     return 2
+
+
+def check_cluster_version(subject: str, version: int) -> None:
+    if version > (max_version := get_max_cluster_version()):
+        raise NodeRefusedError(describe_old_build(subject, version, "this build", max_version))
+
+
+def describe_old_build(subject: str, version: int, build: str, max_version: int) -> str:
+    return (
+        f"{subject} has version {version}, but {build} supports versions up to {max_version}; "
+        "install a later skyledger"
+    )
 
 
 def compute_build_id() -> str:

@@ -1,0 +1,28 @@
+"""Asks the ledger's leader to commit this build's cluster version (R14)."""
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import Network
+from skyledger.protocol.upgrade import UPGRADE_CLUSTER
+from skyledger.system.errors import SkyledgerError
+from skyledger.system.version import get_max_cluster_version
+
+UPGRADE_TIMEOUT_S = 30.0
+
+
+async def commit_cluster_version(network: Network, cluster: ClusterConfig) -> int:
+    """Return the cluster's version. Safe to repeat."""
+    version = get_max_cluster_version()
+    sites = sorted(cluster.sites, key=lambda site: site != network.identity.site)
+    ledger = LeaderClient(
+        network, [node for site in sites for node in cluster.list_nodes(site, Role.REGISTRY)]
+    )
+    result = await ledger.call(
+        UPGRADE_CLUSTER, version, timeout_s=UPGRADE_TIMEOUT_S, call_timeout_s=UPGRADE_TIMEOUT_S
+    )
+    if result.blockers:
+        raise SkyledgerError(
+            f"the cluster keeps version {result.cluster_version} instead of {version}: "
+            f"{'; '.join(result.blockers)}. Start this build on those nodes, or fence their site"
+        )
+    return result.cluster_version

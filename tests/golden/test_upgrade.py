@@ -1,0 +1,96 @@
+"""A cluster that a release stopped in mid-campaign continues on this build's real processes."""
+
+import contextlib
+import json
+
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+from skyledger.config.cluster import load_cluster, write_cluster
+from skyledger.net.certificates import create_certificates
+from skyledger.system.version import get_max_cluster_version
+from skyledger.testbed.ports import reserve_address
+from tests.end_to_end.commands import runs_cluster
+from tests.golden.files import RELEASE_DIRECTORIES, extract_cluster, format_test_id
+
+
+@pytest.fixture
+def run_json(run_command):
+    def run_and_decode(*arguments, expected_exit_code=0):
+        result = run_command(*arguments, "--json")
+        assert result.exit_code == expected_exit_code, result
+        return json.loads(result.stdout)
+
+    return run_and_decode
+
+
+@pytest.fixture(params=[each / "function.tar.xz" for each in RELEASE_DIRECTORIES], ids=format_test_id)
+def directory(request, tmp_path, monkeypatch, run_json):
+    monkeypatch.chdir(extract_cluster(request.param, tmp_path))
+    cluster = load_cluster(tmp_path / "cluster.toml")
+    with contextlib.ExitStack() as stack:
+
+        def replace_addresses(addresses):
+            return tuple(stack.enter_context(reserve_address()) for _ in addresses)
+
+        sites = {
+            name: replace(
+                site,
+                registry=replace_addresses(site.registry),
+                stores=replace_addresses(site.stores),
+                workers=(replace(site.workers[0], slots=4),),
+            )
+            for name, site in cluster.sites.items()
+        }
+        write_cluster(replace(cluster, sites=sites), tmp_path / "cluster.toml")
+        create_certificates(cluster, tmp_path)
+        stack.callback(run_json, "cluster", "down", "--timeout=0")
+        yield tmp_path
+
+
+@runs_cluster
+def test_stopped_cluster_upgrades_and_loses_nothing(directory, run_json):
+    error = run_json("cluster", "upgrade", "--data-directory=elsewhere", expected_exit_code=2)["error"]
+    assert "pass --data-directory" in error
+    assert len(run_json("cluster", "upgrade")["stamped"]) == 15
+    assert run_json("cluster", "upgrade") == {"stamped": [], "cluster_version": None}
+    run_json("cluster", "up")
+    run_json("cluster", "check", "--wait-seconds=120", "--samples=0")
+    assert run_json("cluster", "upgrade") == {"stamped": [], "cluster_version": get_max_cluster_version()}
+
+    check_release_is_unchanged(directory, run_json)
+    # The built-in camera has been corrected since, so the same file now describes another campaign.
+    assert (
+        "differs from campaign dr2 in [camera],"
+        in run_json("submit", "dr2.toml", expected_exit_code=2)["error"]
+    )
+    assert run_json("pipeline", "update", "dr2.toml", "--pipeline-only")["version"] == "1"
+    check_campaign_keeps_its_done_jobs(directory, run_json)
+
+
+def check_release_is_unchanged(directory, run_json):
+    root_digest = json.loads((directory / "export/release.json").read_text())["root_digest"]
+    assert run_json("release", "publish", "--campaign=dr1")["root_digest"] == root_digest
+    run_json("release", "verify", "--campaign=dr1", f"--root-digest={root_digest}")
+    run_json("release", "export", "--campaign=dr1", "--output=dr1")
+    assert read_files(directory / "dr1") == read_files(directory / "export")
+
+
+def check_campaign_keeps_its_done_jobs(directory, run_json):
+    for site in run_json("status")["sites"]:
+        run_json("resume", "--local", f"--site={site}")
+    run_json("release", "publish", "--wait")
+    run_json("release", "export", "--output=dr2")
+    run_json("verify", "dr2", "--processes=1")
+    finish_times = {
+        int(path.stem.removeprefix("block-")): pq.read_table(path)["finished_at"].to_pylist()
+        for path in directory.glob("dr2/provenance/*/*.parquet")
+    }
+    done_jobs = json.loads((directory / "done-jobs.json").read_text())
+    assert not all(job["is_accepted"] for job in done_jobs)
+    assert [job for job in done_jobs if finish_times[job["block"]][job["job"]] != job["finished_at"]] == []
+
+
+def read_files(directory):
+    return {path.relative_to(directory): path.read_bytes() for path in directory.rglob("*") if path.is_file()}
