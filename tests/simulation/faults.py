@@ -9,6 +9,7 @@ from random import Random
 
 from skyledger.config.cluster import Role
 from skyledger.protocol import ledger, sites, store, work
+from skyledger.testbed.foreign import write_foreign_directory
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.hosts import Host
@@ -43,7 +44,7 @@ class DamageBudget:
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.undetected_hosts: list[Host] = []  # Registry nodes that still run on a corrupt disk.
-        self.replaced_hosts: set[Host] = set()  # A replacement's fault swaps their disks until it ends.
+        self.replaced_hosts: set[Host] = set()  # A fault swaps their disks until it ends.
         self._cluster = cluster
         self._damaged_hosts: set[Host] = set()
 
@@ -85,6 +86,7 @@ class FaultInjector:
             self.wipe_disk: 3,
             self.roll_back_disk: 3,
             self.replace_machine: 2,
+            self.install_foreign_disk: 2,
             self.corrupt_disk: 3,
             self.fill_disk: 2,
             self.fill_site_disks: 1,
@@ -205,6 +207,21 @@ class FaultInjector:
         new_disk = swap_machine(old_disk, is_replaced=True)
         await asyncio.sleep(duration_s / 2)
         swap_machine(new_disk, is_replaced=False)
+        self._budget.replaced_hosts.remove(host)
+
+    async def install_foreign_disk(self, host: Host, duration_s: float) -> None:
+        """The node starts on another cluster's directory, until an operator empties that."""
+        if host.role == Role.WORKER or host.is_destroyed or not self._budget.reserve_damage(host):
+            return
+        self._budget.replaced_hosts.add(host)
+        host.wipe_disk()
+        write_foreign_directory(host.disk, self._cluster.config, host.name)
+        host.has_foreign_disk = True
+        host.start()
+        await asyncio.sleep(duration_s)
+        host.wipe_disk()
+        host.has_foreign_disk = False
+        host.start()
         self._budget.replaced_hosts.remove(host)
 
     async def corrupt_disk(self, host: Host, duration_s: float) -> None:

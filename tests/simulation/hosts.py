@@ -38,6 +38,7 @@ class Host:
         self.is_destroyed = False
         self.disk_hang_count = 0
         self.is_replaced_machine = False  # The machine that a replacement has shut out is at the address.
+        self.has_foreign_disk = False
         self._fabric = fabric
         self._random = random
         if name in fabric.cluster.nodes:
@@ -100,7 +101,9 @@ class Host:
         if process.is_killed:
             return
         error = None if task.cancelled() else task.exception()
-        if self.is_replaced_machine and "was replaced by incarnation" in str(find_first_error(error)):
+        if (self.is_replaced_machine and "was replaced by incarnation" in str(find_first_error(error))) or (
+            self.has_foreign_disk and "has a foreign data directory" in str(error)
+        ):
             self.kill()
         else:
             task.get_loop().call_exception_handler({"message": f"{self.name} exited", "exception": error})
