@@ -102,6 +102,11 @@ async def test_object_id_refers_to_the_only_release(cluster: SimulatedCluster) -
     await cluster.finish_campaign()
     await cluster.submit_campaign("dr2")
     assert await find_object_campaign(operator) == "dr1"
+    cluster.isolate_site(NORTHMOOR)
+    await asyncio.sleep(5)
+    with pytest.raises(InputError, match="may not know every release"):
+        await find_object_campaign(cluster.operators[NORTHMOOR])
+    cluster.heal_site(NORTHMOOR)
     await cluster.finish_campaign()
     with pytest.raises(InputError, match="--campaign with one of dr1, dr2"):
         await find_object_campaign(operator)

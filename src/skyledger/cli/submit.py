@@ -13,6 +13,7 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     SiteOption,
+    print_diagnostic,
     print_json,
     run_as_operator,
 )
@@ -22,6 +23,7 @@ from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
 from skyledger.plan.builder import build_plan
+from skyledger.plan.plan import Plan
 from skyledger.system.errors import InputError
 
 
@@ -37,14 +39,13 @@ def submit_campaign(
 
     async def submit_plan(client: OperatorClient) -> int:
         plan = await asyncio.to_thread(build_plan, config)
-        try:
-            await client.submit_campaign(config, replace(plan, pipeline=pipeline))
-        except InputError:
-            with contextlib.suppress(UnknownCampaignError):
-                if (status := await client.get_status(config.name)).state != "cancelled":
-                    await _check_same_campaign(client, config, campaign_path)
-                    return status.total_job_count
-            raise
+        await _submit_once(client, config, replace(plan, pipeline=pipeline), campaign_path)
+        outline = await client.get_outline(config.name)
+        if outline.pipeline.version != outline.pipelines[0].version:
+            print_diagnostic(
+                f"warning: campaign {config.name} was already submitted, and keeps its updated pipeline "
+                f"version {outline.pipeline.version}; `skyledger pipeline update` changes that"
+            )
         return sum(plan.graph.job_counts)
 
     job_count = run_as_operator(cluster_path, site, submit_plan)
@@ -52,6 +53,19 @@ def submit_campaign(
         print_json({"campaign": config.name, "total_job_count": job_count})
     else:
         print(f"submitted campaign {config.name} with {job_count:,} jobs")
+
+
+async def _submit_once(
+    client: OperatorClient, config: CampaignConfig, plan: Plan, campaign_path: Path
+) -> None:
+    try:
+        await client.submit_campaign(config, plan)
+    except InputError:
+        with contextlib.suppress(UnknownCampaignError):
+            if (await client.get_status(config.name)).state != "cancelled":
+                await _check_same_campaign(client, config, campaign_path)
+                return
+        raise
 
 
 async def _check_same_campaign(client: OperatorClient, config: CampaignConfig, campaign_path: Path) -> None:

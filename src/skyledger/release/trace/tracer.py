@@ -24,7 +24,7 @@ from skyledger.release.trace.geometry import iterate_patch_inputs, list_overlapp
 from skyledger.release.trace.model import Impact, Trace, TracedImage, TracedPatch, describe_record
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.concurrency import split_batches
-from skyledger.system.concurrency import run_pipelined
+from skyledger.system.concurrency import gather_pair, run_pipelined
 from skyledger.system.errors import InputError
 
 ItemT = TypeVar("ItemT")
@@ -150,7 +150,11 @@ class Tracer:
 
 async def find_object_campaign(client: OperatorClient) -> str:
     """Return the campaign whose catalog an `object_id` is from. Each release numbers its objects anew."""
-    latest = await client.get_outline()
+    status, latest = await gather_pair(client.get_status(), client.get_outline())
+    if status.stale:
+        raise InputError(
+            f"{client.site} has no ledger quorum, and may not know every release; pass --campaign"
+        )
     names = latest.published_campaigns or [latest.name]
     if len(names) > 1:
         raise InputError(
