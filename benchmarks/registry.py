@@ -25,7 +25,7 @@ from benchmarks.campaigns import open_ready_testbed, restrict_to_first_site
 from benchmarks.harness import Metrics, compare_contenders, create_parser, load_scaled_scenario
 from skyledger.config.cluster import Role, load_cluster
 from skyledger.config.scenario import Scenario
-from skyledger.formats.rows_header import DIGEST_BYTES, Rows, encode_rows, get_record_dtype
+from skyledger.formats.rows_header import DIGEST_BYTES, USAGE_DTYPE, Rows, encode_rows, get_record_dtype
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Identity
 from skyledger.net.transport import open_network
@@ -128,7 +128,10 @@ def draw_completion(scenario: Scenario, epoch: int, batch: Batch, random: np.ran
         FileRef(campaign.name, batch.block, epoch, kind, random.bytes(DIGEST_BYTES), size)
         for kind, size in ((FileKind.INPUT, input_bytes), (FileKind.INTERMEDIATE, sum(other_bytes)))
     ]
-    rows = encode_rows(Rows("generator", campaign.pipeline.version, [], {}, records.view(np.uint8).data))
+    usage = np.ones(len(records), USAGE_DTYPE).tobytes()
+    rows = encode_rows(
+        Rows("generator", campaign.pipeline.version, [], {}, records.view(np.uint8).data, [], usage)
+    )
     jobs = BitMap(batch.jobs).serialize()
     return Completion(campaign.name, batch.block, epoch, jobs, hash_manifests([]), 0.0, packs, rows)
 

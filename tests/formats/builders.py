@@ -31,6 +31,8 @@ def make_outcomes(jobs: Sequence[int], worker: str = "a", **overrides) -> Outcom
         },
         "attempt": 1 + job_array % 2,
         "finished_at": 1.8e9 + job_array,
+        "duration_s": job_array / 4,
+        "peak_memory_mib": job_array % 5,
     }
     return Outcomes(**fields | overrides)
 

@@ -54,6 +54,7 @@ def test_first_outcome_of_each_job_wins_and_is_located(batches):
         assert row["outcome"] == ("excluded" if reason else "succeeded")
         assert (row["exposure_id"], row["detector"]) == (1000 + job // 3, job % 3)
         assert (row["attempt"], row["finished_at"]) == (1 + job % 2, 1.8e9 + job)
+        assert (row["duration_s"], row["peak_memory_mib"]) == (job / 4 or None, job % 5 or None)
         assert (row["site"], row["epoch"], row["pipeline_version"]) == ("lyra", EPOCH, PIPELINE.version)
         assert locations.is_excluded[job] == bool(reason)
         for name in NAMES:

@@ -11,10 +11,10 @@ from pathlib import Path
 
 import pytest
 import uvloop
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig
-from skyledger.config.pipeline import PipelineConfig
+from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.rows_header import decode_rows
 from skyledger.plan.builder import build_plan
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
@@ -280,7 +280,7 @@ def test_job_reads_its_row_of_the_exposure_table(install_pipeline, tmp_path, key
     config = CampaignConfig(
         "test",
         ExposuresConfig(str(tmp_path / "table.csv")),
-        PipelineConfig(image=pipeline.image, patch=pipeline.patch),
+        PipelineConfig(**{name: StageConfig(**asdict(stage)) for name, stage in pipeline.stages.items()}),
         CameraConfig(detector_size_deg=(0.001, 0.001)),
     )
     site = FakeSite(build_plan(config), tmp_path)

@@ -31,7 +31,9 @@ def convert_to_numpy(column: pa.ChunkedArray, dtype: DTypeLike) -> NDArray[Any]:
     return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * values.type.byte_width)
 
 
-def build_binary_array(data: bytes | bytearray | mmap.mmap, offsets: IntArray) -> pa.LargeBinaryArray:
+def build_binary_array(
+    data: bytes | bytearray | memoryview | mmap.mmap, offsets: IntArray
+) -> pa.LargeBinaryArray:
     """Return the values `data[offsets[i] : offsets[i + 1]]`, without a copy."""
     buffers = [None, pa.py_buffer(np.ascontiguousarray(offsets, np.int64)), pa.py_buffer(data)]
     return pa.Array.from_buffers(pa.large_binary(), len(offsets) - 1, buffers)

@@ -24,7 +24,7 @@ from skyledger.specs.stored import StoredMap
 from skyledger.system.disk import Buffer
 
 HEADER_KEY = b"skyledger.manifest.v2"
-_VERSION_1_HEADER_KEY = b"skyledger.manifest.v1"  # It has no column dropped_row_count.
+_VERSION_1_HEADER_KEY = b"skyledger.manifest.v1"  # It lacks dropped_row_count and the usage columns.
 OUTCOMES = ("succeeded", "excluded")
 # Reading one job's row decodes its whole row group (journal/trace.md).
 ROW_GROUP_JOBS = 16_384
@@ -253,6 +253,10 @@ def _build_outcome_columns(
         "attempt": convert_to_arrow(merged.records["attempt"].astype(np.int32)),
         "finished_at": convert_to_arrow(merged.records["finished_at"]),
         "pipeline_version": encode_strings(merged.source_index, versions),
+        **{
+            name: convert_to_arrow(merged.usage[name], merged.usage[name] == 0)
+            for name in ("duration_s", "peak_memory_mib")
+        },
     }
 
 
@@ -279,7 +283,7 @@ def _write_parquet(table: pa.Table, header: ManifestHeader) -> bytes:
         table.schema,
         use_dictionary=strings,
         column_encoding=encodings,
-        compression={"finished_at": "zstd"},
+        compression={"finished_at": "zstd", "duration_s": "zstd"},
         write_statistics=False,
         store_schema=False,
     ) as writer:

@@ -7,7 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from skyledger.formats.rows_header import Records, Rows, decode_rows, get_output_kinds, get_record_dtype
+from skyledger.formats.rows_header import (
+    USAGE_DTYPE,
+    Records,
+    Rows,
+    decode_rows,
+    get_output_kinds,
+    get_record_dtype,
+)
 from skyledger.protocol.files import FileKind, FileRef, hash_manifests
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
@@ -28,6 +35,7 @@ class MergedRows:
     pack_index: dict[FileKind, NDArray[np.int32]]  # NO_PACK if the job has no bytes of that kind.
     offsets: dict[str, NDArray[np.int64]]  # In the pack, by output name.
     dropped_row_counts: NDArray[np.int64]  # UNKNOWN_COUNT for rows of version 1. Empty for an image block.
+    usage: Records
 
 
 def merge_completions(request: SealRequest, completions: Sequence[Completion]) -> MergedRows:
@@ -72,8 +80,13 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         ]
         dropped_row_counts = np.concatenate(counts)[winners]
         dropped_row_counts[list(exclusions)] = 0
+    usages = [
+        rows.usage or bytes(job_count * USAGE_DTYPE.itemsize)
+        for rows, job_count in zip(sources, job_counts, strict=True)
+    ]
+    usage = np.frombuffer(b"".join(usages), USAGE_DTYPE).take(winners)
     return MergedRows(
-        sources, source_index, records, exclusions, packs, pack_index, offsets, dropped_row_counts
+        sources, source_index, records, exclusions, packs, pack_index, offsets, dropped_row_counts, usage
     )
 
 

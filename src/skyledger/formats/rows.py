@@ -15,6 +15,7 @@ from skyledger.formats.digests import Digests, hash_ranges
 from skyledger.formats.rows_header import (
     MAX_OUTPUT_BYTES,
     MAX_REASON_LENGTH,
+    USAGE_DTYPE,
     Records,
     Rows,
     encode_rows,
@@ -54,6 +55,8 @@ class Outcomes:
     attempt: ArrayLike
     finished_at: ArrayLike  # Unix seconds.
     exclusions: Mapping[int, str] = field(default_factory=dict)  # Reasons by job number, not by index.
+    duration_s: ArrayLike = 0.0  # 0 if it was not measured, like the next.
+    peak_memory_mib: ArrayLike = 0
 
 
 def build_completion(
@@ -76,9 +79,8 @@ def build_completion(
 
     records = np.empty(len(jobs), get_record_dtype(len(kinds), is_patch_block))
     string_ids = _fill_provenance(records, outcomes)
-    selection = None
+    order, selection = jobs.argsort(kind="stable"), None
     if outcomes.exclusions or (jobs[1:] < jobs[:-1]).any():
-        order = jobs.argsort()
         records = records.take(order)
         # A null index selects a null, which has no bytes.
         selection = convert_to_arrow(order, np.isin(jobs[order], list(outcomes.exclusions)))
@@ -107,9 +109,17 @@ def build_completion(
     }
     dropped_row_counts = []
     if isinstance(provenance := outcomes.provenance, PatchProvenance):
-        dropped_row_counts = np.broadcast_to(provenance.dropped_row_count, len(jobs))[jobs.argsort()].tolist()
+        dropped_row_counts = np.broadcast_to(provenance.dropped_row_count, len(jobs))[order].tolist()
+    usage = np.empty(len(jobs), USAGE_DTYPE)
+    usage["duration_s"], usage["peak_memory_mib"] = outcomes.duration_s, outcomes.peak_memory_mib
     rows = Rows(
-        worker, pipeline.version, string_ids, exclusions, records.view(np.uint8).data, dropped_row_counts
+        worker,
+        pipeline.version,
+        string_ids,
+        exclusions,
+        records.view(np.uint8).data,
+        dropped_row_counts,
+        usage.take(order).tobytes(),
     )
     files = [file for file, _ in packs]
     completion = Completion(

@@ -25,6 +25,7 @@ MAX_OUTPUT_BYTES = 2**32 - 1
 MAX_REASON_LENGTH = 500
 
 Records = NDArray[np.void]
+USAGE_DTYPE = np.dtype([("duration_s", "<f4"), ("peak_memory_mib", "<i4")])  # 0 means not measured.
 
 _IMAGE_FIELDS = (("exposure_id", "<i8"), ("detector", "<i2"))
 _PATCH_FIELDS = (
@@ -44,6 +45,7 @@ class Rows(Message, frozen=True):
     records: memoryview  # One `get_record_dtype` item for each job, in ascending job order.
     # Parallel to `records`. Empty for image jobs, and in version 1, which did not count them.
     dropped_row_counts: Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], AddedIn(2)] = []
+    usage: Annotated[bytes, AddedIn(2)] = b""  # One `USAGE_DTYPE` item for each record. Empty in version 1.
 
 
 _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
@@ -103,6 +105,8 @@ def validate_completion(
         raise ValueError("excluded_jobs names a job that the rows do not exclude")
     if len(rows.dropped_row_counts) not in (0, len(jobs)):
         raise ValueError(f"dropped_row_counts has {len(rows.dropped_row_counts)} items; expected {len(jobs)}")
+    if len(rows.usage) not in (0, len(jobs) * USAGE_DTYPE.itemsize):
+        raise ValueError(f"usage has {len(rows.usage)} bytes; expected {len(jobs)} x {USAGE_DTYPE.itemsize}")
     records = np.frombuffer(rows.records, dtype)
     if rows.string_ids and (
         is_patch_block or records["exposure_id"].view("<u8").max() >= len(rows.string_ids)

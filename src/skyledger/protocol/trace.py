@@ -44,10 +44,12 @@ class JobRecord(Message, frozen=True):
     finished_at: float
     pipeline_version: str
     outputs: dict[str, OutputRecord]  # Empty for an excluded job.
-    input_count: int | None = None  # This field and those below are set for a patch job.
+    input_count: int | None = None  # This field and the next three are set for a patch job.
     input_digest: bytes | None = None
     catalog_row_count: int | None = None
     dropped_row_count: int | None = None  # Also None if it was not counted.
+    duration_s: float | None = None  # None if it was not measured, like the next.
+    peak_memory_mib: int | None = None
 
 
 class SelectedRows(Message, frozen=True):

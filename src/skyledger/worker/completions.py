@@ -102,6 +102,9 @@ class CompletionBuffer:
         columns = self._gather_lease_columns()
         row_counts = [len(part.results.indexes) for part in parts]
         columns["finished_at"] = np.repeat([part.finished_at for part in parts], row_counts)
+        durations_s = [part.results.duration_s or part.job_seconds for part in parts]
+        columns["duration_s"] = np.repeat(durations_s, row_counts)
+        columns["peak_memory_mib"] = np.repeat([part.results.peak_memory_mib for part in parts], row_counts)
         merged = _concatenate_results([part.results for part in parts], columns["job"])
         if "patch" in columns:
             leaves = np.array([merged.leaves.get(row, LeafSummary()) for row in range(self.row_count)])
@@ -113,12 +116,14 @@ class CompletionBuffer:
         jobs, first_indexes = np.unique(columns.pop("job")[rows], return_index=True)
         rows = rows[first_indexes]
         columns = {name: column[rows] for name, column in columns.items()}
-        attempt, finished_at = columns.pop("attempt"), columns.pop("finished_at")
+        attempts = {
+            name: columns.pop(name) for name in ("attempt", "finished_at", "duration_s", "peak_memory_mib")
+        }
         provenance = PatchProvenance(**columns) if "patch" in columns else ImageProvenance(**columns)
         outputs = {name: _select_values(column, rows) for name, column in merged.outputs.items()}
         excluded = np.flatnonzero(np.isin(rows, list(merged.exclusions)))
         exclusions = {jobs.item(index): merged.exclusions[rows.item(index)] for index in excluded}
-        return Outcomes(jobs, provenance, outputs, attempt, finished_at, exclusions)
+        return Outcomes(jobs, provenance, outputs, exclusions=exclusions, **attempts)
 
     def _gather_lease_columns(self) -> dict[str, NDArray[Any]]:
         pieces = defaultdict(list)
@@ -175,7 +180,8 @@ def _select_outcomes(results: Results) -> IntArray:
 def _concatenate_results(parts: list[Results], indexes: IntArray) -> Results:
     merged = Results(indexes)
     for name in parts[0].outputs:
-        data = b"".join([part.outputs[name].data for part in parts])
+        pieces = [part.outputs[name].data for part in parts]
+        data = pieces[0] if len(pieces) == 1 else b"".join(pieces)
         merged.outputs[name] = ByteColumn(data, b"".join([part.outputs[name].sizes for part in parts]))
     start = 0
     for part in parts:

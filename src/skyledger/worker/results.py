@@ -3,6 +3,7 @@
 from array import array
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from pickle import PickleBuffer
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,8 +23,12 @@ from skyledger.worker.failures import OutputError, ProcessError, format_failure
 class ByteColumn(NamedTuple):
     """Cheaper than an Arrow array to create and to concatenate, which matters for results of one job."""
 
-    data: bytes  # The concatenated values.
+    data: bytes | memoryview  # The concatenated values.
     sizes: bytes  # One native int64 per value.
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Let a child process send `data` without a copy."""
+        return ByteColumn, (PickleBuffer(self.data), self.sizes)
 
 
 class LeafSummary(NamedTuple):
@@ -44,6 +49,8 @@ class Results:
     exclusions: dict[int, str] = field(default_factory=dict)
     leaves: dict[int, LeafSummary] = field(default_factory=dict)
     log: str = ""  # The child process's stdout and stderr, if there are `failures`.
+    duration_s: float = 0.0  # Of each job, if a child process measured it. Otherwise its slot time is used.
+    peak_memory_mib: int = 0
 
     def add_error(self, row: int, error: object) -> None:
         if isinstance(error, ExcludeJob):

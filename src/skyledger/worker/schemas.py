@@ -68,7 +68,9 @@ def _select_candidate(parts: Sequence[Results], schema_ids: Sequence[int]) -> Ca
 
 def _remove_failures(results: Results) -> Results:
     rows = [row for row in range(len(results.indexes)) if row not in results.failures]
-    selected = Results(results.indexes[rows])
+    selected = Results(
+        results.indexes[rows], duration_s=results.duration_s, peak_memory_mib=results.peak_memory_mib
+    )
     for name, column in results.outputs.items():
         values = _split_values(column)
         selected.outputs[name] = join_values([values[row] for row in rows])
@@ -82,4 +84,4 @@ def _remove_failures(results: Results) -> Results:
 
 def _split_values(column: ByteColumn) -> list[bytes]:
     offsets = [0, *np.frombuffer(column.sizes, np.int64).cumsum().tolist()]
-    return [column.data[start:end] for start, end in itertools.pairwise(offsets)]
+    return [bytes(column.data[start:end]) for start, end in itertools.pairwise(offsets)]
