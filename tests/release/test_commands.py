@@ -10,7 +10,7 @@ from skyledger.cli.main import main
 
 @pytest.fixture
 def run_command(campaign, monkeypatch, capsys):
-    monkeypatch.setattr(common, "open_operator", lambda cluster_path, site: contextlib.nullcontext(campaign))
+    monkeypatch.setattr(common, "open_operator", lambda *_: contextlib.nullcontext(campaign))
 
     def run_main(*arguments):
         with pytest.raises(SystemExit) as raised:
