@@ -43,7 +43,7 @@ def check_fenced_page(page):
     expect(page.locator("#sites .site-2.stale")).to_contain_text("fenced")
     expect(page.locator("#moves")).to_contain_text("fence")
     expect(page.locator("#stale-shards")).to_be_hidden()
-    expect(page.locator("#checklist tr", has_text="No failed jobs").locator(".warning")).to_have_text("no")
+    expect(page.locator("#checklist tr", has_text="No problems").locator(".warning")).to_have_text("no")
     expect(page.locator("#failures")).to_contain_text(FAILURE_CAUSE)
     expect(page.locator("img")).to_have_count(0)
 

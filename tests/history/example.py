@@ -103,6 +103,7 @@ class Example:
         accepted, done = map(sum, zip(*counts.values(), strict=True))
         status = {"stale": is_cut and site == "lyra", "accepted_job_count": accepted, "done_job_count": done}
         status |= {"total_job_count": 3, "local_done_job_count": counts[site][1]}
+        status |= {"state": "running", "problem_count": 0}
         status |= {"campaign": "second", "store_count": 3, "received_bytes": dict.fromkeys(counts, 0)}
         self.add_call(name, site, "campaign.status", {}, sites=sites, release=None, **status)
 

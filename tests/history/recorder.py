@@ -193,6 +193,7 @@ def _describe_status(status: operator.Status) -> dict[str, Any]:
             for name, site in status.sites.items()
         },
         "shows_shortage": any(f"{status.campaign} is short of copies" in item for item in status.problems),
+        "problem_count": len(status.problems),
         "store_count": own_site.store_count,
         "received_bytes": {
             source: sum(

@@ -67,6 +67,12 @@ def reassign_excluded_job(example: Example) -> None:
     example.release.reassignments.append({"reason": "rebalance", "previous_owner": "lyra", "blocks": blocks})
 
 
+def add_stall(example: Example, problem_count: int) -> None:
+    example.time_s += 130
+    example.add_status("stalled status", "westhaven", lyra=(0, 0), westhaven=(3, 3))
+    example.replies["stalled status"]["problem_count"] = problem_count
+
+
 def append_action(entry: str) -> Callable[[Example], object]:
     return lambda example: example.replies["last records"]["actions"].append(entry)
 
@@ -269,6 +275,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "owner after a fence": lambda example: example.settings["readable_sites"]["7"].remove("westhaven"),
     },
     "check_reported_shortages": {"destroyed holder": hide_shortage_of_copies},
+    "check_silent_stalls": {"no problem": lambda example: add_stall(example, problem_count=0)},
     "check_link_caps": {"twice the cap": edit_reply("complete status", received_bytes={"lyra": 6_000_000})},
 }
 
@@ -288,6 +295,12 @@ def test_planted_violation_is_rejected(check: str, name: str) -> None:
 
 def test_every_check_has_a_planted_violation() -> None:
     assert {check.__name__ for checks in CHECKS.values() for check in checks} == VIOLATIONS.keys()
+
+
+def test_stall_with_a_problem_is_accepted() -> None:
+    example = Example()
+    add_stall(example, problem_count=1)
+    assert example.list_failed_checks() == set()
 
 
 def test_majority_crash_is_a_cause_for_fencing() -> None:

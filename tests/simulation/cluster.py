@@ -14,6 +14,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import Role
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.operator import GET_STATUS
 from skyledger.protocol.records import MoveReason, Release
 from skyledger.raft.group import RaftGroup
 from skyledger.release.publish import publish_release
@@ -25,6 +26,7 @@ from tests.simulation.invariants.ledger import CampaignFacts
 from tests.simulation.invariants.monitor import Monitor
 from tests.simulation.invariants.outcome import check_accepted_manifests, iterate_pending_repairs
 from tests.simulation.invariants.replicas import ReplicaChecker
+from tests.simulation.invariants.stalls import StallChecker
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.loop import SimulatedProcess, run_simulation
 from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNetwork
@@ -64,6 +66,7 @@ class SimulatedCluster:
         self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
         self.trace = hashlib.sha256()  # Of the time, endpoints and method of every call.
         self._replica_checker = ReplicaChecker(self.monitor.ledger, self._list_serving_disks)
+        self._stalls = StallChecker()
         self._random = Random(f"hosts-{settings.seed}")
         self._event_waiters: dict[asyncio.Future[NetworkEvent], Callable[[NetworkEvent], object]] = {}
 
@@ -208,6 +211,8 @@ class SimulatedCluster:
         if event.kind != "message":
             self.trace.update(f"{get_time()} {event.source} {event.target} {event.method.name}".encode())
             self.monitor.observe_network_event(event)
+            if event.method is GET_STATUS and event.reply:
+                self._stalls.check_status(event.reply, self.hosts[event.target].node.registry_group.term)
             for future, predicate in self._event_waiters.items():
                 if not future.done() and predicate(event):
                     future.set_result(event)

@@ -150,6 +150,7 @@ MUTATIONS = {
         "skyledger.registry.invariants.InvariantChecker.check_entry": lambda *_: None,
         "skyledger.registry.campaign.SiteCampaign.record_pending_moves": _donate_unconditionally,
     },
+    "silent_stall": {"skyledger.registry.stalls.StallDetector.update_problems": lambda *_: []},
     "drain_waits_for_nothing": {"skyledger.ledger.outages.describe_drain_blockers": lambda *_: ()},
     "idle_takeover": {
         "skyledger.registry.scheduling.balancing.Balancer.plan_demand": _take_over_only_when_all_is_sealed

@@ -42,6 +42,7 @@ class PipelineBehavior:
     crash_hooks: list[Callable[[JobKey], None]] = field(default_factory=list)  # Each may kill the worker.
     build_columns: Callable[[PatchJob], dict[str, object]] = lambda job: {}  # Added to each catalog.
     start_counts: Counter[JobKey] = field(default_factory=Counter)
+    running_job_count: int = 0
 
     async def run_attempt(self, key: JobKey, attempt: int) -> bytes:
         """Return 16 bytes that differ between attempts, unless `is_deterministic`."""
@@ -49,7 +50,11 @@ class PipelineBehavior:
         for hook in (self.on_start, *self.crash_hooks):
             hook(key)
         slowdown = 12 if self.random.random() < self.straggler_rate else self.random.uniform(0.8, 1.2)
-        await asyncio.sleep(self.job_seconds * slowdown + self.first_start_delays_s.pop(key, 0.0))
+        self.running_job_count += 1
+        try:
+            await asyncio.sleep(self.job_seconds * slowdown + self.first_start_delays_s.pop(key, 0.0))
+        finally:
+            self.running_job_count -= 1
         if key in self.failing_jobs:
             raise RuntimeError(self.failing_jobs[key])
         if attempt <= MAX_FAILING_ATTEMPT and self.random.random() < self.failure_rate:

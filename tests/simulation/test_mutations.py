@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from tests.simulation import test_operations, test_outages, test_publication, test_recovery
+from tests.simulation import test_operations, test_outages, test_publication, test_recovery, test_stalls
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.mutations import apply_mutations
 
@@ -23,6 +23,7 @@ CASES = [
     ("no_repair", "liveness", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("drain_moves_started_blocks", "P1", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),
     ("drain_waits_for_nothing", "drain", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),
+    ("silent_stall", "stall", test_stalls.test_missing_workers_and_stores_are_problems),
     ("idle_takeover", "liveness", test_outages.test_sites_that_wait_for_a_silent_site_take_its_blocks),
 ]
 

@@ -62,7 +62,7 @@ def _add_campaign_metrics(create_gauge: Callable[..., Gauge], view: View, status
     gauge.labels(status.campaign or "", status.state).set(1)
     for name, field, description in _CAMPAIGN_METRICS:
         create_gauge(name, description).set(getattr(status, field))
-    create_gauge("problems", "Problems that prevent the release").set(len(status.problems))
+    create_gauge("problems", "Problems that need an operator's attention").set(len(status.problems))
     if (remaining_s := view.throughput.remaining_s) is not None:
         create_gauge("remaining_seconds", "Estimated time until every job is done").set(remaining_s)
 

@@ -114,7 +114,7 @@ def build_checklist(status: Status) -> list[Check]:
     return [
         check_jobs("Every job is done", status.done_job_count),
         check_jobs("Every job is accepted", status.accepted_job_count),
-        Check("No failed jobs or lost files", not status.problems, f"{len(status.problems)} problem(s)"),
+        Check("No problems", not status.problems, f"{len(status.problems)} problem(s)"),
         Check("The ledger has a quorum", not status.stale, ""),
         Check("Two sites are reachable", len(live_sites) >= 2, ", ".join(live_sites)),
         Check("The release is published", status.release is not None, (status.release or "")[:16]),

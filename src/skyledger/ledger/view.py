@@ -82,8 +82,9 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
 def _find_problems(
     ledger: Ledger, campaign: Campaign | None, reports: Mapping[str, AgedReport], sites: outages.Sites
 ) -> Iterator[Problem]:
-    for aged in reports.values():
-        yield from aged.report.problems
+    for name, aged in reports.items():
+        if not (sites[name].stale and sites[name].fenced):  # Such a site may never replace its last report.
+            yield from aged.report.problems
     for each in ledger.campaigns.values():
         yield from replicas.describe_shortage(each, reports, sites)
     if campaign and not campaign.is_closed:

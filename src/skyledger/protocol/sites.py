@@ -26,6 +26,28 @@ class Capacity(Message, frozen=True):
     has_silent_workers: bool = False  # `slot_count` omits many slots that timed out recently and may return.
 
 
+class RunningLease(Message, frozen=True):
+    worker: str
+    block: int
+    age_s: float
+    expected_s: float  # The stage's timeout, or else its 90th percentile; 0 if neither is known.
+    has_unreported_jobs: bool
+
+
+class PendingBlock(Message, frozen=True):
+    block: int
+    detail: str
+
+
+class Activity(Message, frozen=True):
+    """A site's oldest unfinished work of each kind, from which any site can explain a stall."""
+
+    has_plan: bool = True
+    lease: RunningLease | None = None
+    seal: PendingBlock | None = None
+    checkpoint: PendingBlock | None = None
+
+
 class SiteReport(Message, frozen=True):
     """What a site says about itself. It is a hint: only the ledger decides."""
 
@@ -37,6 +59,7 @@ class SiteReport(Message, frozen=True):
     capacity: Capacity = Capacity()
     is_quiescent: bool = False  # Nothing is running or can be started, sealed, fetched or proposed.
     problems: tuple[Problem, ...] = ()
+    activity: Activity = Activity()
     refused_workers: tuple[RefusedWorkers, ...] = ()
     refused_job_count: int = 0
     refused_file_count: int = 0

@@ -22,10 +22,10 @@ def check_readable_sites(history: History, release: Release) -> Iterator[str]:
 
 
 def find_readable_sites(history: History, release: Release) -> dict[int, set[str]]:
-    """Return the sites that can read all raw images of each block."""
+    """Return the sites that can read all raw images of each block. An excluded job reads none."""
     by_block: dict[int, set[str]] = {}
-    for (block, _), (exposure, _) in release.image_keys.items():
-        if sites := history.readable_sites.get(exposure):
+    for (block, job), (exposure, _) in release.image_keys.items():
+        if (sites := history.readable_sites.get(exposure)) and (block, job) not in release.exclusion_reasons:
             by_block.setdefault(block, set(sites)).intersection_update(sites)
     return by_block
 

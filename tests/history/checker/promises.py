@@ -16,6 +16,7 @@ from tests.history.checker import (
     limits,
     publication,
     replicas,
+    stalls,
     versions,
 )
 from tests.history.checker.actions import ActionLog
@@ -88,6 +89,7 @@ CHECKS = {
         cancellation.check_cancelled_files,
     ),
     "commands": (commands.check_command_outputs, commands.check_exit_codes, commands.check_command_requests),
+    "stalls": (stalls.check_silent_stalls,),
     "limits": (limits.check_readable_sites, limits.check_link_caps),
 }
 

@@ -5,7 +5,7 @@ import logging
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import AddHolder, Checkpoint, LedgerDelta, Receipt
-from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S
+from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S, PendingBlock
 from skyledger.protocol.storage import Availability
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.checkpoints import CheckpointPlanner
@@ -41,6 +41,12 @@ class Checkpointer:
         context.start_task(repeat_step, self._start_handoffs, self._can_offer, POLL_INTERVAL_S)
         context.start_task(repeat_step, self._propose_checkpoint, self._can_propose)
         context.start_task(repeat_step, self._declare_holdings, None, HOLDINGS_INTERVAL_S)
+
+    def find_waiting_block(self, campaign: SiteCampaign) -> PendingBlock | None:
+        sealed_blocks = filter(campaign.get_local_seal, campaign.progress)
+        if (block := next(filter(campaign.awaits_checkpoint, sealed_blocks), None)) is None:
+            return None
+        return PendingBlock(block, self.describe_sealed_block(campaign, block))
 
     def describe_sealed_block(self, campaign: SiteCampaign, block: int) -> str:
         """Return what the acceptance of `block` waits for."""

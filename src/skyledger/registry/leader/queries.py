@@ -16,6 +16,8 @@ from skyledger.registry.leader.context import LeaderContext, repeat_step
 from skyledger.registry.leader.freezing import ViewFreezer
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.reporting import Reporter
+from skyledger.registry.stalls import StallDetector
+from skyledger.system.clock import get_time
 
 
 class QueryHandler:
@@ -24,6 +26,8 @@ class QueryHandler:
         self._link = link
         self._reporter = reporter
         self._freezer = ViewFreezer(context)
+        cluster = context.cluster
+        self._stalls = StallDetector({site: cluster.get_pack_copies(site) for site in cluster.sites})
         self._status_lock = asyncio.Lock()  # Keeps the logged views in the order of the replies.
         context.start_task(repeat_step, lambda: self.build_status(context.machine.latest_campaign))
 
@@ -75,6 +79,9 @@ class QueryHandler:
                 self._freezer.record_fresh_status(campaign, status)
             else:
                 await self._freezer.freeze_status(campaign, status)
+            if campaign is self._context.machine.latest_campaign:
+                activities = {site: aged.report.activity for site, aged in reports.items()}
+                status.problems += map(str, self._stalls.update_problems(status, activities, get_time()))
             return status
 
 

@@ -7,15 +7,17 @@ from msgspec.structs import replace
 
 from skyledger.net.rpc import Identity
 from skyledger.protocol.problems import Problem
-from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
+from skyledger.protocol.sites import Activity, AgedReport, Capacity, RunningLease, SiteReport
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import describe_failed_jobs
+from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.replication import BlockReplicator, describe_loss
+from skyledger.registry.leader.sealing import Sealer
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.system.clock import get_time
 
@@ -33,6 +35,8 @@ class Reporter:
         replicator: BlockReplicator,
         dispatcher: Dispatcher,
         receiver: Receiver,
+        sealer: Sealer,
+        checkpointer: Checkpointer,
     ) -> None:
         self._context = context
         self._peers = peers
@@ -41,6 +45,8 @@ class Reporter:
         self._replicator = replicator
         self._dispatcher = dispatcher
         self._receiver = receiver
+        self._sealer = sealer
+        self._checkpointer = checkpointer
         self._versions = itertools.count(1)
         self._report = SiteReport(context.site)
         self._built_at = float("-inf")
@@ -95,10 +101,30 @@ class Reporter:
                 if item.excluded
             ),
             is_quiescent=self._is_quiescent(campaign),
+            activity=Activity(
+                has_plan=campaign.state.has_plan,
+                lease=self._describe_oldest_lease(),
+                seal=self._sealer.get_oldest_block(),
+                checkpoint=self._checkpointer.find_waiting_block(campaign),
+            ),
             refused_workers=scheduler.list_refused_workers() if scheduler else (),
             refused_job_count=campaign.state.refused_job_count,
             failed_job_count=failed_job_count,
             slot_seconds=replace(campaign.state.slot_seconds),
+        )
+
+    def _describe_oldest_lease(self) -> RunningLease | None:
+        scheduler, lease = self._dispatcher.scheduler, self._dispatcher.leases.find_oldest_lease()
+        if scheduler is None or lease is None:
+            return None
+        pipeline, estimate = scheduler.campaign.ledger.pipeline, scheduler.estimate_duration(lease.block)
+        stage = pipeline.patch if scheduler.campaign.graph.is_patch_block(lease.block) else pipeline.image
+        return RunningLease(
+            worker=lease.worker,
+            block=lease.block,
+            age_s=get_time() - lease.granted_at,
+            expected_s=stage.timeout_s or (estimate.p90_s if estimate else 0.0),
+            has_unreported_jobs=len(lease.unfinished) < len(lease.jobs),
         )
 
     def _find_lost_inputs(self) -> Iterator[Problem]:

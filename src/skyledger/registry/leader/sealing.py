@@ -3,12 +3,14 @@
 import asyncio
 
 from skyledger.config.cluster import Role
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.sites import PendingBlock
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
 from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry
-from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, attempt_step
+from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
 
 SEALS_PER_STORE = 16
 
@@ -16,7 +18,7 @@ SEALS_PER_STORE = 16
 class Sealer:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
-        self._homes: dict[tuple[str, int, int], int | None] = {}  # Of the manifests that are being built.
+        self._pending: dict[tuple[str, int, int], PendingBlock] = {}  # By campaign, block and epoch.
         self._limit = asyncio.Semaphore(SEALS_PER_STORE * len(context.cluster.sites[context.site].stores))
         nodes = context.cluster.list_nodes(context.site, Role.REGISTRY)
         self._followers = [node for node in nodes if node != context.node]
@@ -24,6 +26,9 @@ class Sealer:
         if campaign := context.machine.latest_campaign:
             for block in campaign.progress:
                 self._start_if_ready(campaign, block, None)
+
+    def get_oldest_block(self) -> PendingBlock | None:
+        return next(iter(self._pending.values()), None)
 
     def _observe_entry(self, entry: Entry) -> None:
         if isinstance(entry, Completion) and self._context.is_current:
@@ -33,28 +38,35 @@ class Sealer:
     def _start_if_ready(self, campaign: SiteCampaign, block: int, home: int | None) -> None:
         epoch = campaign.ledger.records[block].epoch
         is_done = campaign.get_block_state(block) is BlockState.DONE
-        if is_done and (campaign.name, block, epoch) not in self._homes:
-            self._homes[campaign.name, block, epoch] = home
-            self._context.start_task(self._seal_until_done, campaign, block, epoch)
+        if is_done and (campaign.name, block, epoch) not in self._pending:
+            self._pending[campaign.name, block, epoch] = PendingBlock(block, "no store has answered")
+            self._context.start_task(self._seal_until_done, campaign, block, epoch, home)
 
-    async def _seal_until_done(self, campaign: SiteCampaign, block: int, epoch: int) -> None:
-        while not await attempt_step(self._seal_block, campaign, block, epoch):
-            await asyncio.sleep(RETRY_INTERVAL_S)
-        del self._homes[campaign.name, block, epoch]
+    async def _seal_until_done(
+        self, campaign: SiteCampaign, block: int, epoch: int, home: int | None
+    ) -> None:
+        key = campaign.name, block, epoch
+        while key in self._pending:
+            try:
+                await self._seal_block(campaign, block, epoch, home)
+                del self._pending[key]
+            except RpcError as error:
+                log_failed_step(error)
+                self._pending[key] = PendingBlock(block, str(error))
+                await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _seal_block(self, campaign: SiteCampaign, block: int, epoch: int) -> bool:
+    async def _seal_block(self, campaign: SiteCampaign, block: int, epoch: int, home: int | None) -> None:
         async with self._limit:
             if not campaign.is_assigned(block, epoch):
-                return True
-            seal = await self._context.stores.seal_block(self._build_request(campaign, block, epoch))
+                return
+            seal = await self._context.stores.seal_block(self._build_request(campaign, block, home))
         await self._context.commit_entry(BlockSealed(seal))
-        return True
 
-    def _build_request(self, campaign: SiteCampaign, block: int, epoch: int) -> SealRequest:
+    def _build_request(self, campaign: SiteCampaign, block: int, home: int | None) -> SealRequest:
         # Followers take turns to serve rows, because the leader's network already carries them three times.
         self._followers = self._followers[1:] + self._followers[:1]
         nodes = [*self._followers, self._context.node]
-        return build_seal_request(campaign, block, nodes, self._homes[campaign.name, block, epoch])
+        return build_seal_request(campaign, block, nodes, home)
 
 
 def build_seal_request(

@@ -42,18 +42,26 @@ class LeaderServices:
         self.recorder = OutcomeRecorder(context)
         DocumentFetcher(context, replicator)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
+        sealer = Sealer(context)
+        checkpointer = Checkpointer(context, link, peers)
         self.reporter = Reporter(
-            context, peers, self.monitor, repairer, replicator, self.dispatcher, self.receiver
+            context,
+            peers,
+            self.monitor,
+            repairer,
+            replicator,
+            self.dispatcher,
+            self.receiver,
+            sealer,
+            checkpointer,
         )
         self.queries = QueryHandler(context, link, self.reporter)
         self.publisher = Publisher(context, link, peers, replicator, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)
-        Sealer(context)
         NodeHealthMonitor(context)
         SchemaProposer(context, link)
         self.row_router = RowRouter(context, peers)
         BorderPusher(context, peers)
-        checkpointer = Checkpointer(context, link, peers)
         explainer = JobExplainer(self.dispatcher, self.reporter, self.receiver, checkpointer)
         self.triage = TriageHandler(context, peers, explainer)
         Reassigner(context, link, peers, self.dispatcher, self.reporter)

@@ -1,0 +1,163 @@
+"""Names the cause and the remedy when a running campaign, or one site's part of it, makes no progress."""
+
+from collections.abc import Hashable, Iterator, Mapping
+from typing import NamedTuple
+
+from skyledger.protocol.operator import SiteStatus, Status
+from skyledger.protocol.problems import Problem
+from skyledger.protocol.sites import Activity, RunningLease
+
+OUTAGE_TIMEOUT_S = 10.0  # A failover or a restart is shorter.
+STALL_TIMEOUT_S = 60.0
+MIN_LONG_JOB_S = 30.0  # Above the worker timeout, so that a lease of a dead worker is never this old.
+# No observation distinguishes a hung job from a long one, and a healthy patch job can take three hours.
+MIN_HUNG_JOB_S = 6 * 3600.0
+HUNG_JOB_RATIO = 2  # To `RunningLease.expected_s`.
+
+
+class _Condition(NamedTuple):
+    """`problem` is reported once each update for `timeout_s` has had a condition with this `key`.
+
+    A key contains the counters that measure progress, so progress restarts the timeout.
+    """
+
+    key: Hashable
+    timeout_s: float
+    problem: Problem
+
+
+class StallDetector:
+    def __init__(self, pack_copies: Mapping[str, int]) -> None:
+        self._pack_copies = pack_copies  # By site.
+        self._first_seen_at: dict[Hashable, float] = {}
+        self._leased_progress: Hashable = None  # The counters at the latest update that had a lease.
+
+    def update_problems(
+        self, status: Status, activities: Mapping[str, Activity], now: float
+    ) -> list[Problem]:
+        """Call for the latest campaign, several times per OUTAGE_TIMEOUT_S."""
+        previous, self._first_seen_at = self._first_seen_at, {}
+        if status.state != "running":
+            return []
+
+        def select_problems(conditions: Iterator[_Condition]) -> list[Problem]:
+            problems = []
+            for key, timeout_s, problem in conditions:
+                self._first_seen_at[key] = previous.get(key, now)
+                if now - self._first_seen_at[key] >= timeout_s:
+                    problems.append(problem)
+            return problems
+
+        live_activities = {name: item for name, item in activities.items() if not status.sites[name].stale}
+        problems = select_problems(self._find_causes(status, live_activities))
+        return problems or select_problems(self._find_idleness(status, live_activities))[:1]
+
+    def _find_causes(self, status: Status, activities: Mapping[str, Activity]) -> Iterator[_Condition]:
+        if status.stale:
+            cause = f"{status.observer} has no ledger quorum, so none of its results can be accepted"
+            remedy = f"restore the registry of another site, and its link to {status.observer}"
+            yield _Condition("quorum", OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+        for name, site in status.sites.items():
+            if site.stale and not (status.stale or site.fenced) and _has_unaccepted_jobs(site):
+                cause = f"{name} has been silent for {site.age_s:.0f} s, and owns unaccepted jobs"
+                remedy = f"restore it, run `skyledger site fence {name}`, or wait for policy.fence_after_s"
+                yield _Condition(("silence", name), OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+            elif not (site.stale or site.fenced):
+                yield from self._find_missing_nodes(name, site)
+                yield from _find_stalled_blocks(status, name, activities[name])
+
+    def _find_missing_nodes(self, name: str, site: SiteStatus) -> Iterator[_Condition]:
+        if site.store_count < (copy_count := self._pack_copies[name]) and site.drain != "drained":
+            cause = f"{name} has {site.store_count} writable store(s), and needs {copy_count}"
+            remedy = "start its stores, or free space on their disks"
+            yield _Condition(("stores", name), OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+        job_count = site.owned_job_count - site.done_job_count
+        if site.paused or not job_count:
+            return
+        refused = site.refused_workers
+        if refused and (
+            not site.slot_count or sum(item.worker_count for item in refused) >= site.worker_count
+        ):
+            cause = f"no worker at {name} can run jobs; {refused[0].workers[0]}: {refused[0].problem}"
+            remedy = "correct that on the workers' machines, or run `skyledger pipeline update`"
+        elif not site.slot_count:
+            cause = f"{name} has no workers for its {job_count:,} remaining job(s)"
+            remedy = f"start workers at {name}, or run `skyledger site fence {name}`"
+        else:
+            return
+        yield _Condition(("workers", name), OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+
+    def _find_idleness(self, status: Status, activities: Mapping[str, Activity]) -> Iterator[_Condition]:
+        """Cover every other cause: no job is done or accepted, no byte arrives, and no long job runs."""
+        received_bytes = sum(map(_sum_received_bytes, status.sites.values()))
+        progress = status.campaign, status.done_job_count, status.accepted_job_count, received_bytes
+        leases = [activity.lease for activity in activities.values() if activity.lease]
+        if leases:  # Only the first lease restarts the timeout, or a livelock would look like progress.
+            self._leased_progress = progress
+        problem = _explain_idleness(status, activities)
+        if not any(map(_is_long_job, leases)):
+            yield _Condition(("idle", progress, self._leased_progress == progress), STALL_TIMEOUT_S, problem)
+        # Long jobs that are always interrupted never become hung ones.
+        timeout_s = max(map(_compute_max_age, leases), default=MIN_HUNG_JOB_S)
+        yield _Condition(("interrupted", progress), timeout_s, problem)
+
+
+def _find_stalled_blocks(status: Status, name: str, activity: Activity) -> Iterator[_Condition]:
+    site = status.sites[name]
+    if seal := activity.seal:
+        cause = f"{name} cannot seal block {seal.block}: {seal.detail}"
+        remedy = f"check the logs and disks of the stores at {name}"
+        yield _Condition(("seal", name, seal.block), STALL_TIMEOUT_S, Problem(cause, remedy))
+    remedy = "see `skyledger transfers`, and run `skyledger cluster check` for the stores and the link"
+    if transfer := max(site.slow_transfers, default=None):
+        cause = f"the transfer of block {transfer.block} from {transfer.source} to {name} receives no data"
+        key = "transfer", name, _sum_received_bytes(site)
+        yield _Condition(key, STALL_TIMEOUT_S, Problem(cause, remedy))
+    if checkpoint := activity.checkpoint:
+        cause = f"{name} cannot complete a checkpoint: block {checkpoint.block} {checkpoint.detail}"
+        sent_bytes = sum(_sum_received_bytes(other, name) for other in status.sites.values())
+        progress = site.accepted_job_count, sent_bytes
+        yield _Condition(("checkpoint", name, progress), STALL_TIMEOUT_S, Problem(cause, remedy))
+
+
+def _explain_idleness(status: Status, activities: Mapping[str, Activity]) -> Problem:
+    owners = [name for name, site in status.sites.items() if _has_unaccepted_jobs(site)]
+    for name in filter(activities.__contains__, owners):
+        lease = activities[name].lease
+        if status.sites[name].paused:
+            return Problem(
+                f"the campaign waits for {name}, which is paused", f"run `skyledger resume --local` at {name}"
+            )
+        if not activities[name].has_plan:
+            return Problem(f"{name} cannot fetch the plan", "run `skyledger cluster check`")
+        if lease and lease.has_unreported_jobs:
+            cause = f"{lease.worker} at {name} cannot deliver its results for block {lease.block}"
+            return Problem(cause, "read that worker's log, and check its connections to the stores")
+        if lease and lease.age_s >= _compute_max_age(lease):
+            cause = f"a job of block {lease.block} has run for {lease.age_s / 3600:.1f} h on {lease.worker}"
+            return Problem(cause, "if it hangs, set the stage's timeout_s with `skyledger pipeline update`")
+    return Problem(
+        f"the campaign makes no progress, with unaccepted jobs at {', '.join(owners)}",
+        "run `skyledger jobs why` for an unfinished patch, and read the workers' logs",
+    )
+
+
+def _has_unaccepted_jobs(site: SiteStatus) -> bool:
+    return site.accepted_job_count < site.owned_job_count
+
+
+def _is_long_job(lease: RunningLease) -> bool:
+    return MIN_LONG_JOB_S <= lease.age_s < _compute_max_age(lease) and not lease.has_unreported_jobs
+
+
+def _compute_max_age(lease: RunningLease) -> float:
+    return max(MIN_HUNG_JOB_S, HUNG_JOB_RATIO * lease.expected_s)
+
+
+def _sum_received_bytes(site: SiteStatus, source: str | None = None) -> int:
+    return sum(
+        byte_count
+        for name, counters in site.inbound_links.items()
+        for kind, byte_count in counters.items()
+        if source in (None, name) and kind not in ("backlog_bytes", "repeated_bytes")
+    )
