@@ -181,3 +181,24 @@ async def test_sites_that_wait_for_a_silent_site_take_its_blocks(cluster: Simula
     cluster.destroy_site(border.owner)
     await cluster.finish_campaign()
     assert cluster.campaign.records[border.block].epoch > border.epoch
+
+
+@pytest.mark.parametrize("has_failovers", [False, True])
+def test_silence_adds_up_across_faults_of_the_other_sites(has_failovers: bool) -> None:
+    async def run_script(cluster: SimulatedCluster) -> None:
+        await cluster.submit_campaign()
+        cluster.destroy_site(NORTHMOOR)
+        for period_index in range(5):
+            await asyncio.sleep(5)
+            if MoveReason.FENCE in list_move_reasons(cluster):
+                assert period_index > 0
+                return
+            cluster.isolate_site(WESTHAVEN)
+            for leader in map(cluster.find_leader, (LYRA, WESTHAVEN) if has_failovers else ()):
+                leader.kill()
+                leader.start()
+            await asyncio.sleep(3)
+            cluster.heal_site(WESTHAVEN)
+        pytest.fail("northmoor was not fenced")
+
+    simulate_cluster(policy=Policy(fence_after_s=9), worker_count=0)(run_script)()

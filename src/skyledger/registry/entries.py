@@ -63,6 +63,12 @@ class Relocation(Message, frozen=True, tag="relocation"):
     completion: Completion
 
 
+class SilenceObserved(Message, frozen=True, tag="silence"):
+    """Lets the next leader continue to count other sites' silence towards `fence_after_s`."""
+
+    silent_seconds: dict[str, int]
+
+
 Entry = (
     Completion
     | Failure
@@ -78,6 +84,7 @@ Entry = (
     | ViewUnfrozen
     | Relocation
     | SitePause
+    | SilenceObserved
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, {1: migrate_version_1_entry})
 

@@ -1,6 +1,7 @@
 """A site's replicated state machine: its copy of the ledger, and the work done under that copy."""
 
 from collections.abc import Callable, Iterator
+from typing import Annotated
 
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.codec import Codec, read_version
@@ -12,7 +13,7 @@ from skyledger.registry.campaign import SiteCampaign, SiteCampaignState
 from skyledger.registry.entries import ENTRY_CODEC, Entry
 from skyledger.registry.migrations import migrate_version_1_snapshot
 from skyledger.registry.progress import RowsLocation
-from skyledger.specs.stored import StoredArray
+from skyledger.specs.stored import AddedIn, StoredArray
 from skyledger.system.version import INITIAL_CLUSTER_VERSION
 
 
@@ -22,6 +23,7 @@ class _Snapshot(StoredArray):
     workers: list[str]
     audited_tokens: dict[str, int]
     is_paused: bool
+    silent_seconds: Annotated[dict[str, int], AddedIn(2)] = {}
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -36,6 +38,7 @@ class RegistryMachine:
         self.workers: set[str] = set()
         self.audited_tokens: dict[str, int] = {}
         self.is_paused = False  # By the site's own operator, for every campaign.
+        self.silent_seconds: dict[str, int] = {}  # By silent site.
         self.observers: list[Callable[[Entry], None]] = []
 
     @property
@@ -77,6 +80,8 @@ class RegistryMachine:
                 self.workers.discard(worker)
             case entries.StoresAudited(tokens):
                 self.audited_tokens = tokens
+            case entries.SilenceObserved(silent_seconds):
+                self.silent_seconds = silent_seconds
             case entries.ViewFrozen():
                 self.campaigns[entry.campaign].state.frozen_view = entry
             case entries.ViewUnfrozen(campaign):
@@ -95,7 +100,12 @@ class RegistryMachine:
     def take_snapshot(self) -> bytes:
         states = {name: campaign.state for name, campaign in self.campaigns.items()}
         snapshot = _Snapshot(
-            self.ledger.build_delta(0), states, sorted(self.workers), self.audited_tokens, self.is_paused
+            self.ledger.build_delta(0),
+            states,
+            sorted(self.workers),
+            self.audited_tokens,
+            self.is_paused,
+            self.silent_seconds,
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -111,6 +121,7 @@ class RegistryMachine:
         self.workers = set(state.workers)
         self.audited_tokens = state.audited_tokens
         self.is_paused = state.is_paused
+        self.silent_seconds = state.silent_seconds
 
     def _copy_ledger(self, delta: LedgerDelta) -> None:
         for change in delta.campaigns:

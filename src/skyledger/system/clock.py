@@ -9,7 +9,7 @@ def get_time() -> float:
     return asyncio.get_running_loop().time()
 
 
-async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
+async def wait_for_event(event: asyncio.Event, timeout_s: float | None) -> None:
     """Wait until `event` is set or `timeout_s` has passed, then clear it."""
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):

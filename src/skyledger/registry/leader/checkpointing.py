@@ -4,15 +4,15 @@ import asyncio
 import logging
 
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.ledger import AddHolder, Checkpoint, LedgerDelta, Receipt
+from skyledger.protocol.ledger import AddHolder, Checkpoint, Receipt
 from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S, PendingBlock
 from skyledger.protocol.storage import Availability
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.checkpoints import CheckpointPlanner
 from skyledger.registry.entries import BlockSealed
-from skyledger.registry.leader.context import LeaderContext, log_failed_step, repeat_step
+from skyledger.registry.leader.context import LeaderContext, log_failed_step
 from skyledger.registry.leader.ledger_link import LedgerLink
-from skyledger.registry.leader.peers import POLL_INTERVAL_S, Peers
+from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.replication import FAILURE_CAUSES
 from skyledger.registry.outbound import Handoff
 from skyledger.system.clock import get_time
@@ -36,11 +36,23 @@ class Checkpointer:
         self._peers = peers
         self.block_unreadable: EventSource[str, int] = EventSource()  # With the campaign's name.
         self._planner: CheckpointPlanner | None = None
-        self._can_offer = context.watch_entries(BlockSealed, LedgerDelta)
-        self._can_propose = context.watch_entries(LedgerDelta)
-        context.start_task(repeat_step, self._start_handoffs, self._can_offer, POLL_INTERVAL_S)
-        context.start_task(repeat_step, self._propose_checkpoint, self._can_propose)
-        context.start_task(repeat_step, self._declare_holdings, None, HOLDINGS_INTERVAL_S)
+        self._handoff_ended: EventSource[()] = EventSource()
+
+    def start(self) -> None:
+        context, ledger_changed = self._context, self._link.changed
+        block_sealed, receipt_added = context.watch_entries(BlockSealed), context.watch_entries(Receipt)
+        # Reports show which sites are live, and which offers are overdue.
+        context.run_on_events(
+            self._start_handoffs,
+            block_sealed,
+            self._handoff_ended,
+            ledger_changed,
+            self._peers.reports_received,
+        )
+        context.run_on_events(self._propose_checkpoint, self._handoff_ended, ledger_changed)
+        context.run_on_events(
+            self._declare_holdings, receipt_added, ledger_changed, min_interval_s=HOLDINGS_INTERVAL_S
+        )
 
     def find_waiting_block(self, campaign: SiteCampaign) -> PendingBlock | None:
         sealed_blocks = filter(campaign.get_local_seal, campaign.progress)
@@ -86,8 +98,7 @@ class Checkpointer:
             planner.fail_handoff(handoff, str(error), get_time())
         else:
             planner.finish_handoff(handoff, receipt, get_time())
-        self._can_offer.set()
-        self._can_propose.set()
+        self._handoff_ended.emit()
 
     async def _request_receipt(self, handoff: Handoff) -> Receipt:
         while self._peers.is_live(handoff.site):

@@ -18,11 +18,14 @@ from skyledger.registry.leader.errors import ErrorReporter
 from skyledger.registry.machine import RegistryMachine
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import wait_for_event
+from skyledger.system.events import EventSource
 
 logger = logging.getLogger(__name__)
 
 ArgumentsT = TypeVarTuple("ArgumentsT")
 ResultT = TypeVar("ResultT")
+
+Step = Callable[[], Awaitable[float | None]]
 
 RETRY_INTERVAL_S = 0.5
 
@@ -68,18 +71,36 @@ class LeaderContext:
 
         self.machine.observers.append(call_observer)
 
-    def watch_entries(self, *entry_types: type[Entry]) -> asyncio.Event:
-        """Return an event that is set whenever an entry of one of these types has been applied."""
-        event = asyncio.Event()
-        self.observe_entries(lambda entry: event.set() if isinstance(entry, entry_types) else None)
-        return event
+    def watch_entries(self, *entry_types: type[Entry]) -> EventSource[()]:
+        """Return a source that emits whenever an entry of one of these types has been applied."""
+        source: EventSource[()] = EventSource()
+        self.observe_entries(lambda entry: source.emit() if isinstance(entry, entry_types) else None)
+        return source
+
+    def run_on_events(self, step: Step, *sources: EventSource[()], min_interval_s: float = 0.0) -> None:
+        """Run `step` now, after each event of `sources`, and after the delay that it returns, if any.
+
+        Runs never overlap: the events during one, or within `min_interval_s` after it, cause one more.
+        """
+        is_due = asyncio.Event()
+        for source in sources:
+            source.add_callback(is_due.set)
+
+        async def run_steps() -> None:
+            while True:
+                delay_s: float | None = await self._run_isolated(step, RETRY_INTERVAL_S)
+                if min_interval_s:
+                    await asyncio.sleep(min_interval_s)
+                await wait_for_event(is_due, None if delay_s is None else delay_s - min_interval_s)
+
+        self.start_task(run_steps)
 
     def start_task(
         self, function: Callable[[*ArgumentsT], Awaitable[ResultT]], *arguments: *ArgumentsT
     ) -> asyncio.Task[ResultT | None]:
         """Run `function` until the term ends. The task's result is None if a call in it failed."""
         self._check_term()
-        return self.tasks.create_task(attempt_step(function, *arguments))
+        return self.tasks.create_task(self._run_isolated(function, None, *arguments))
 
     def get_campaign(self, name: str | None) -> SiteCampaign:
         """Return the campaign called `name`, or the latest."""
@@ -98,6 +119,20 @@ class LeaderContext:
         if block not in campaign.ledger.records:
             raise RpcError(ErrorCode.INVALID, f"campaign {name} has no block {block}")
         return campaign
+
+    async def _run_isolated(
+        self,
+        function: Callable[[*ArgumentsT], Awaitable[ResultT]],
+        error_result: ResultT | None,
+        *arguments: *ArgumentsT,
+    ) -> ResultT | None:
+        try:
+            return await function(*arguments)
+        except RpcError as error:
+            log_failed_step(error)
+        except Exception as error:
+            self.errors.report_error(getattr(function, "__qualname__", "a task"), error)
+        return error_result
 
     def _check_term(self) -> None:
         if not self.is_current:

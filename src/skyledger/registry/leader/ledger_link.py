@@ -9,8 +9,9 @@ from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import PROPOSE_COMMAND, READ_SEQUENCE, Command, Decision, LedgerDelta, Proposal
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.system.clock import get_time, wait_for_event
+from skyledger.system.events import EventSource
 
 CONFIRM_INTERVAL_S = 0.25
 MAX_COPY_AGE_S = 2.0  # With an older confirmation, the site freezes its view and proposes nothing.
@@ -33,11 +34,17 @@ class LedgerLink:
         )
         self._confirmed_at = float("-inf")
         self._read_durations_s: deque[float] = deque([0.0], maxlen=READ_SAMPLE_COUNT)
-        self._copied = context.watch_entries(LedgerDelta)
-        replica_changed = asyncio.Event()
-        replica.on_change = replica_changed.set
-        context.start_task(repeat_step, self._copy_decisions, replica_changed)
-        context.start_task(repeat_step, self.confirm_copy, None, CONFIRM_INTERVAL_S)
+        self._copied = asyncio.Event()
+        self.changed: EventSource[()] = EventSource()  # The site's copy has changed, or has become fresh.
+
+    def start(self) -> None:
+        delta_applied = self._context.watch_entries(LedgerDelta)
+        delta_applied.add_callback(self._copied.set)
+        delta_applied.add_callback(self.changed.emit)
+        replica_changed: EventSource[()] = EventSource()
+        self._replica.on_change = replica_changed.emit
+        self._context.run_on_events(self._copy_decisions, replica_changed)
+        self._context.run_on_events(self._renew_confirmation)
 
     @property
     def is_fresh(self) -> bool:
@@ -69,9 +76,18 @@ class LedgerLink:
         started_at = get_time()
         timeout_s = self._max_age_s if self.is_fresh else MAX_READ_S
         sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=timeout_s)
-        self._read_durations_s.append(get_time() - started_at)
-        if await self._wait_for_copy(sequence):
+        duration_s = get_time() - started_at
+        is_confirmed = await self._wait_for_copy(sequence)
+        was_fresh = self.is_fresh
+        self._read_durations_s.append(duration_s)
+        if is_confirmed:
             self._confirmed_at = max(self._confirmed_at, started_at)
+        if self.is_fresh and not was_fresh:
+            self.changed.emit()
+
+    async def _renew_confirmation(self) -> float:
+        await attempt_step(self.confirm_copy)
+        return CONFIRM_INTERVAL_S
 
     async def _copy_decisions(self) -> None:
         base_sequence = self._context.machine.ledger.sequence

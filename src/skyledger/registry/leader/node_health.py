@@ -7,7 +7,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.protocol.operator import GET_NODE_STATUS
 from skyledger.protocol.problems import Problem
-from skyledger.registry.leader.context import LeaderContext, attempt_step, repeat_step
+from skyledger.registry.leader.context import LeaderContext, attempt_step
 
 POLL_INTERVAL_S = 2.0
 POLL_TIMEOUT_S = 4.0
@@ -15,17 +15,21 @@ POLL_TIMEOUT_S = 4.0
 
 class NodeHealthMonitor:
     def __init__(self, context: LeaderContext) -> None:
+        self._context = context
         self._network = context.network
         self._disk_failures: dict[str, str | None] = {}  # By node.
         context.problem_sources.append(self._find_problems)
-        for node in context.cluster.list_nodes(context.site, Role.REGISTRY):
-            context.start_task(repeat_step, partial(self._poll_node, node), None, POLL_INTERVAL_S)
 
-    async def _poll_node(self, node: str) -> None:
+    def start(self) -> None:
+        for node in self._context.cluster.list_nodes(self._context.site, Role.REGISTRY):
+            self._context.run_on_events(partial(self._poll_node, node))
+
+    async def _poll_node(self, node: str) -> float:
         status = await attempt_step(
             lambda: self._network.call(node, GET_NODE_STATUS, None, timeout_s=POLL_TIMEOUT_S)
         )
         self._disk_failures[node] = status.disk_failure if status else None
+        return POLL_INTERVAL_S
 
     def _find_problems(self) -> Iterator[Problem]:
         for node, failure in sorted(self._disk_failures.items()):

@@ -5,8 +5,11 @@ import asyncio
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.sites import GET_REPORTS, AgedReport, SiteReport
+from skyledger.registry.entries import SilenceObserved
+from skyledger.registry.fence_timer import FenceTimer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
+from skyledger.system.events import EventSource
 
 POLL_INTERVAL_S = 0.4
 RETRY_DELAY_S = 0.25
@@ -18,17 +21,22 @@ class Peers:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
         self._reports = {site: SiteReport(site) for site in context.other_sites}
-        self._heard_at = dict.fromkeys(context.other_sites, get_time())
-        self._live_since: dict[str, float] = {}
-        self._leaders: dict[str, str] = {}
+        logged_s = context.machine.silent_seconds
+        self._fence_timers = {site: FenceTimer(logged_s.get(site, 0)) for site in context.other_sites}
+        self._heard_at = {site: get_time() - timer.silent_s for site, timer in self._fence_timers.items()}
+        self._leaders = {site: context.cluster.list_nodes(site, Role.REGISTRY)[0] for site in self._reports}
+        self.reports_received: EventSource[()] = EventSource()
+
+    def start(self) -> None:
         # Polling every node finds a new leader at once, so that a failover is never taken for silence.
-        for site in context.other_sites:
-            for node in context.cluster.list_nodes(site, Role.REGISTRY):
-                self._leaders.setdefault(site, node)
-                context.start_task(self._run_polls, site, node)
+        for site in self._reports:
+            for node in self._context.cluster.list_nodes(site, Role.REGISTRY):
+                self._context.start_task(self._run_polls, site, node)
+        self._context.run_on_events(self._commit_silence, self.reports_received)
 
     def is_live(self, site: str) -> bool:
-        return site in self._live_since and get_time() - self._heard_at[site] <= PEER_TIMEOUT_S
+        has_report = site in self._reports and self._reports[site].version != (0, 0)
+        return has_report and get_time() - self._heard_at[site] <= PEER_TIMEOUT_S
 
     def list_live_sites(self) -> list[str]:
         return list(filter(self.is_live, self._reports))
@@ -39,12 +47,9 @@ class Peers:
             site: AgedReport(report, now - self._heard_at[site]) for site, report in self._reports.items()
         }
 
-    def measure_silence(self, site: str) -> float:
-        """Return for how long this site has heard the third site while neither has heard `site`."""
-        witnesses = [other for other in self.list_live_sites() if other != site]
-        if self.is_live(site) or not witnesses:
-            return 0.0
-        return get_time() - max(self._heard_at[site], *(self._live_since[other] for other in witnesses))
+    def measure_silence(self) -> dict[str, float]:
+        """Return, by site that is not live, for how long the other two have heard only each other."""
+        return {site: timer.silent_s for site, timer in self._fence_timers.items() if not self.is_live(site)}
 
     async def call_leader(
         self, site: str, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float
@@ -71,9 +76,23 @@ class Peers:
         aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
         self._leaders[site] = node
         for aged in aged_reports:
-            subject = aged.report.site
-            if subject in self._reports and self._is_newer(aged.report, sent_at - aged.age_s):
-                self._record_report(aged.report, sent_at - aged.age_s)
+            subject, heard_at = aged.report.site, sent_at - aged.age_s
+            if subject in self._reports and self._is_newer(aged.report, heard_at):
+                self._record_report(aged.report, heard_at)
+            if subject in self._reports and subject != site:
+                self._fence_timers[subject].record_observation(get_time() - heard_at, get_time())
+        self.reports_received.emit()
+
+    async def _commit_silence(self) -> None:
+        """Commit one entry per second of silence, until the site can be fenced."""
+        machine = self._context.machine
+        if campaign := machine.latest_campaign:
+            max_s = campaign.policy.fence_after_s + 1
+            silent_seconds = {
+                site: int(min(value, max_s)) for site, value in self.measure_silence().items() if value
+            }
+            if silent_seconds != machine.silent_seconds:
+                await self._context.commit_entry(SilenceObserved(silent_seconds))
 
     def _is_newer(self, report: SiteReport, heard_at: float) -> bool:
         """Versions order only concurrent reports, because a site that is restored reuses its terms."""
@@ -84,8 +103,7 @@ class Peers:
 
     def _record_report(self, report: SiteReport, heard_at: float) -> None:
         site = report.site
-        if site in self._live_since:
+        if self._reports[site].version != (0, 0):
             heard_at = max(heard_at, self._heard_at[site])
-        if not self.is_live(site):
-            self._live_since[site] = get_time()
+        self._fence_timers[site].record_report(get_time() - heard_at)
         self._reports[site], self._heard_at[site] = report, heard_at

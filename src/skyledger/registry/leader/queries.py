@@ -12,12 +12,14 @@ from skyledger.protocol.ledger import LedgerDelta
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, FenceCost, Status
 from skyledger.protocol.sites import AgedReport
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.freezing import ViewFreezer
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.stalls import StallDetector
 from skyledger.system.clock import get_time
+
+SAMPLE_INTERVAL_S = 0.5
 
 
 class QueryHandler:
@@ -29,7 +31,14 @@ class QueryHandler:
         cluster = context.cluster
         self._stalls = StallDetector({site: cluster.get_pack_copies(site) for site in cluster.sites})
         self._status_lock = asyncio.Lock()  # Keeps the logged views in the order of the replies.
-        context.start_task(repeat_step, lambda: self.build_status(context.machine.latest_campaign))
+
+    def start(self) -> None:
+        self._context.run_on_events(self._sample_status)
+
+    async def _sample_status(self) -> float:
+        """The frozen view and the stall detector need a recent status even if no operator asks for one."""
+        await self.build_status(self._context.machine.latest_campaign)
+        return SAMPLE_INTERVAL_S
 
     async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
         context = self._context

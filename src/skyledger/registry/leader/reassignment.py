@@ -4,10 +4,10 @@ import logging
 
 from skyledger.protocol.ledger import Reassign, Rejoin
 from skyledger.registry.entries import PendingReassignment
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
-from skyledger.registry.leader.peers import POLL_INTERVAL_S, Peers
+from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.scheduling.reassignment import (
     Event,
@@ -19,6 +19,8 @@ from skyledger.registry.scheduling.reassignment import (
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
+
+REVIEW_INTERVAL_S = 0.25
 
 
 class Reassigner:
@@ -36,17 +38,21 @@ class Reassigner:
         self._dispatcher = dispatcher
         self._reporter = reporter
         self._machine = ReassignmentMachine(context.machine)
-        context.start_task(repeat_step, self._review_ownership, None, POLL_INTERVAL_S)
 
-    async def _review_ownership(self) -> None:
+    def start(self) -> None:
+        sources = self._peers.reports_received, self._link.changed
+        self._context.run_on_events(self._review_ownership, *sources, min_interval_s=REVIEW_INTERVAL_S)
+
+    async def _review_ownership(self) -> float | None:
         aged_reports, live_sites = self._reporter.collect_reports(), self._peers.list_live_sites()
         event = SitesObserved(
             reports={site: aged_reports[site].report for site in (self._context.site, *live_sites)},
-            silent_seconds={site: self._peers.measure_silence(site) for site in self._context.other_sites},
+            silent_seconds=self._peers.measure_silence(),
             is_ledger_fresh=self._link.is_fresh,
             scheduler=self._dispatcher.scheduler,
         )
         await self._handle_event(event)
+        return REVIEW_INTERVAL_S if self._machine.tracks_own_site else None
 
     async def _handle_event(self, event: Event) -> None:
         for instruction in self._machine.handle_event(event, get_time()):

@@ -17,11 +17,12 @@ from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.sites import OFFER_HOLD_S, Offer, OfferReply
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext
 from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.replication import FAILURE_CAUSES, BlockReplicator
 from skyledger.store.placement import SMALL_FILE_BYTES
 from skyledger.system.clock import get_time
+from skyledger.system.events import EventSource
 
 MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 32}
 MAX_PREFETCHES = 1024
@@ -58,8 +59,11 @@ class Receiver:
         )  # By campaign, at the last scan.
         self._prefetch_count = 0
         self.refused_file_count = 0
-        self._changed = context.watch_entries(LedgerDelta, Receipt)
-        context.start_task(repeat_step, self._fetch_missing_blocks, self._changed)
+
+    def start(self, reports_received: EventSource[()]) -> None:
+        """Another site's report can show that it has lost its copy of a block."""
+        entry_applied = self._context.watch_entries(LedgerDelta, Receipt)
+        self._context.run_on_events(self._fetch_missing_blocks, entry_applied, reports_received)
 
     def list_missing_inputs(self) -> list[FileRef]:
         """Return the accepted blocks that this site's patch jobs wait for."""
@@ -159,13 +163,14 @@ class Receiver:
             started_at = previous.started_at if previous else self._started_at[purpose, offer]
             self._failed_inputs[offer] = FailedTransfer(started_at, cause)
 
-    async def _fetch_missing_blocks(self) -> None:
+    async def _fetch_missing_blocks(self) -> float | None:
         self._scan_ledger()
         for purpose, limit in MAX_FETCHES.items():
             for (name, _), offer in self._missing[purpose].items():
                 if len(self._transfers[purpose]) >= limit:
                     break
                 self._start_transfer(self._context.get_campaign(name), offer, purpose)
+        return RETRY_INTERVAL_S if any(self._missing.values()) else None
 
     def _scan_ledger(self) -> None:
         for campaign in self._context.machine.campaigns.values():

@@ -1,12 +1,20 @@
 """Moves the rows of slow blocks to the end of the log, so that the log before them can be compacted."""
 
-from skyledger.registry.entries import Relocation, decode_completion
+from functools import partial
+from typing import get_args
+
+from skyledger.registry.entries import Entry, Relocation, decode_completion
 from skyledger.registry.leader.context import LeaderContext
 
 INTERVAL_S = 5.0
 MAX_BYTES_PER_ROUND = 64 << 20
 MIN_GARBAGE_BYTES = 1 << 30
 MAX_LOG_TO_ROWS_RATIO = 2
+
+
+def start_relocation(context: LeaderContext) -> None:
+    log_grew = context.watch_entries(*get_args(Entry))
+    context.run_on_events(partial(relocate_old_rows, context), log_grew, min_interval_s=INTERVAL_S)
 
 
 async def relocate_old_rows(context: LeaderContext) -> None:

@@ -17,7 +17,7 @@ from skyledger.protocol.store import PACK_KINDS
 from skyledger.registry.block_states import STATES_WITH_RESULTS
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry, StoresAudited, decode_completion
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.replication import BlockReplicator, describe_loss
@@ -63,18 +63,26 @@ class Repairer:
         self._has_store_changed = bool(context.machine.audited_tokens)
         self._unreadable_blocks: set[tuple[str, int]] = set()  # With the campaign's name.
         self.readability_changed: EventSource[str, int, bool] = EventSource()  # Campaign, block, is_readable.
-        context.start_task(repeat_step, self._check_replicas, None, AUDIT_INTERVAL_S)
-        context.start_task(repeat_step, self.repair_unreadable_blocks)
+        self._repair_requested: EventSource[()] = EventSource()
+        self._audit_requested: EventSource[()] = EventSource()
         context.problem_sources += [self._describe_lost_documents, self._describe_pending_audit]
+
+    def start(self) -> None:
+        context, audit_events = self._context, (self._audit_requested, self._monitor.contents_changed)
         context.observe_entries(self._observe_entry)
         # The previous leader's list of unaudited blocks is lost.
         if campaign := context.machine.latest_campaign:
             self._schedule_audit(campaign, campaign.ledger.records)
+        context.run_on_events(self._run_audit, *audit_events, min_interval_s=AUDIT_INTERVAL_S)
+        context.run_on_events(
+            self.repair_unreadable_blocks, self._repair_requested, min_interval_s=RETRY_INTERVAL_S
+        )
 
     def request_repair(self, campaign: str, block: int) -> None:
         """Call after a read or a handoff of `block` has failed."""
         self._unreadable_blocks.add((campaign, block))
         self.readability_changed.emit(campaign, block, False)
+        self._repair_requested.emit()
 
     def find_blocks_to_copy(self, campaign: SiteCampaign) -> BitMap:
         """Return the accepted blocks that every site which does not hold them should fetch."""
@@ -117,11 +125,12 @@ class Repairer:
         if self._has_store_changed and isinstance(entry, BlockSealed | Receipt):
             manifest = entry.seal.manifest
             self._schedule_audit(self._context.get_campaign(manifest.campaign), [manifest.block])
+            self._audit_requested.emit()
 
     def _schedule_audit(self, campaign: SiteCampaign, blocks: Iterable[int]) -> None:
         self._unaudited |= {(campaign, block): self._context.group.applied_index for block in blocks}
 
-    async def repair_unreadable_blocks(self) -> None:
+    async def repair_unreadable_blocks(self) -> float | None:
         for name, block in sorted(self._unreadable_blocks):
             campaign = self._context.get_campaign(name)
             if (
@@ -130,6 +139,16 @@ class Repairer:
             ):
                 self._unreadable_blocks.remove((name, block))
                 self.readability_changed.emit(name, block, True)
+        return RETRY_INTERVAL_S if self._unreadable_blocks else None
+
+    async def _run_audit(self) -> float | None:
+        await self._check_replicas()
+        is_current = self._is_settled and self._audit_tokens == self._monitor.get_contents_tokens()
+        return (
+            self._monitor.compute_expiry_delay()
+            if is_current and not self._has_losses()
+            else AUDIT_INTERVAL_S
+        )
 
     async def _check_replicas(self) -> None:
         machine, tokens = self._context.machine, self._monitor.get_contents_tokens()

@@ -1,12 +1,11 @@
 """Proposes the campaign's catalog schema, and has the blocks that were started with another one redone."""
 
-import asyncio
 import logging
 
 from skyledger.protocol.ledger import FixCatalogSchema, Reassign
 from skyledger.protocol.records import MoveReason
-from skyledger.registry.entries import BlockSealed, Entry
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.entries import BlockSealed
+from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
 
 logger = logging.getLogger(__name__)
@@ -16,16 +15,11 @@ class SchemaProposer:
     def __init__(self, context: LeaderContext, link: LedgerLink) -> None:
         self._context = context
         self._link = link
-        self._has_candidate = asyncio.Event()
-        context.observe_entries(self._observe_entry)
-        context.start_task(repeat_step, self._review_schemas, self._has_candidate)
 
-    def _observe_entry(self, entry: Entry) -> None:
-        """The proposal overlaps the block's handoff, so that its checkpoint does not wait for the schema."""
-        if isinstance(entry, BlockSealed):
-            manifest = entry.seal.manifest
-            if manifest.block in self._context.get_campaign(manifest.campaign).state.schemas.blocks:
-                self._has_candidate.set()
+    def start(self) -> None:
+        # The proposal overlaps a block's handoff, so that its checkpoint does not wait for the schema.
+        block_sealed = self._context.watch_entries(BlockSealed)
+        self._context.run_on_events(self._review_schemas, block_sealed, self._link.changed)
 
     async def _review_schemas(self) -> None:
         campaign = self._context.machine.latest_campaign

@@ -22,8 +22,10 @@ class Sealer:
         self._limit = asyncio.Semaphore(SEALS_PER_STORE * len(context.cluster.sites[context.site].stores))
         nodes = context.cluster.list_nodes(context.site, Role.REGISTRY)
         self._followers = [node for node in nodes if node != context.node]
-        context.observe_entries(self._observe_entry)
-        if campaign := context.machine.latest_campaign:
+
+    def start(self) -> None:
+        self._context.observe_entries(self._observe_entry)
+        if campaign := self._context.machine.latest_campaign:
             for block in campaign.progress:
                 self._start_if_ready(campaign, block, None)
 

@@ -1,12 +1,10 @@
 """Starts the services of one term. They end with the context's task group."""
 
-from functools import partial
-
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.registry.invariants import InvariantChecker
 from skyledger.registry.leader import relocation
 from skyledger.registry.leader.checkpointing import Checkpointer
-from skyledger.registry.leader.context import LeaderContext, repeat_step
+from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.control import Controller
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.documents import DocumentFetcher
@@ -40,7 +38,6 @@ class LeaderServices:
         repairer = Repairer(context, link, peers, replicator, self.monitor)
         self.dispatcher = Dispatcher(context, link)
         self.recorder = OutcomeRecorder(context)
-        DocumentFetcher(context, replicator)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context)
         checkpointer = Checkpointer(context, link, peers)
@@ -58,17 +55,25 @@ class LeaderServices:
         self.queries = QueryHandler(context, link, self.reporter)
         self.publisher = Publisher(context, link, peers, replicator, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)
-        NodeHealthMonitor(context)
-        SchemaProposer(context, link)
         self.row_router = RowRouter(context, peers)
-        BorderPusher(context, peers)
         explainer = JobExplainer(self.dispatcher, self.reporter, self.receiver, checkpointer)
         self.triage = TriageHandler(context, peers, explainer)
-        Reassigner(context, link, peers, self.dispatcher, self.reporter)
-        context.start_task(
-            repeat_step, partial(relocation.relocate_old_rows, context), None, relocation.INTERVAL_S
-        )
+
         context.observe_entries(InvariantChecker(context.machine).check_entry)
         self.dispatcher.block_unreadable.add_callback(repairer.request_repair)
         checkpointer.block_unreadable.add_callback(repairer.request_repair)
         repairer.readability_changed.add_callback(self.dispatcher.set_readability)
+
+        link.start()
+        peers.start()
+        repairer.start()
+        sealer.start()
+        checkpointer.start()
+        self.receiver.start(peers.reports_received)
+        self.queries.start()
+        DocumentFetcher(context, replicator).start()
+        NodeHealthMonitor(context).start()
+        SchemaProposer(context, link).start()
+        BorderPusher(context, peers).start()
+        Reassigner(context, link, peers, self.dispatcher, self.reporter).start()
+        relocation.start_relocation(context)

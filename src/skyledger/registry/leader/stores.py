@@ -22,6 +22,7 @@ from skyledger.protocol.storage import (
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
 from skyledger.system.errors import NodeReplacedError
+from skyledger.system.events import EventSource
 
 MAX_HEARTBEAT_DELAY_S = 2.5
 # A store that restarts within this time costs no extra copies.
@@ -44,6 +45,7 @@ class StoreMonitor:
         self._predecessor_tokens: dict[str, int] = {}  # Of replaced machines that were still serving.
         # Most stores ask for the same few ranges of the ledger.
         self._get_update = lru_cache(MAX_CACHED_UPDATES)(self._build_update)
+        self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
         context.problem_sources.append(self._find_disk_problems)
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
@@ -56,7 +58,11 @@ class StoreMonitor:
             # An audit may have counted its copies, so another must follow, but not after each restart.
             if heartbeat.ledger_sequence:
                 self._predecessor_tokens[heartbeat.store] = heartbeat.contents_token
+                self.contents_changed.emit()
             raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, previous.incarnation)))
+        was_expired = get_time() - self._heard_at[heartbeat.store] >= REPLACE_COPIES_AFTER_S
+        if was_expired or previous is heartbeat or previous.contents_token != heartbeat.contents_token:
+            self.contents_changed.emit()
         if heartbeat.disk_failure is None:
             self._heard_at[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
@@ -128,3 +134,8 @@ class StoreMonitor:
         }
         oldest = get_time() - REPLACE_COPIES_AFTER_S
         return {store: token for store, token in tokens.items() if self._heard_at.get(store, oldest) > oldest}
+
+    def compute_expiry_delay(self) -> float | None:
+        """Return the time until the next store's copies stop counting, unless it sends a heartbeat."""
+        delays_s = (heard_at + REPLACE_COPIES_AFTER_S - get_time() for heard_at in self._heard_at.values())
+        return min((delay_s for delay_s in delays_s if delay_s >= 0), default=None)

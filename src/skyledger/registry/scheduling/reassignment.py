@@ -62,6 +62,11 @@ class ReassignmentMachine:
         self._recipient: str | None = None
         self._recipient_since = 0.0
 
+    @property
+    def tracks_own_site(self) -> bool:
+        """Whether it needs `SitesObserved` events even while no other site's report arrives."""
+        return self._stalled_since is not None or self._registry.ledger.site_modes.is_disabled(self._site)
+
     def handle_event(self, event: Event, now: float) -> list[Instruction]:
         """The instructions must be finished, in order, or have failed before the next event."""
         if isinstance(event, MovesCommitted):
