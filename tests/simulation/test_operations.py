@@ -50,12 +50,15 @@ async def test_an_operators_fence_lasts_until_the_site_is_resumed(cluster: Simul
     operator = cluster.operators[LYRA]
     await start_campaign(cluster)
     cluster.isolate_site(NORTHMOOR)
+    before = await operator.get_status()
     cost = await operator.call_leader(PREVIEW_FENCE, FenceSite(NORTHMOOR))
     await operator.commit_action(None, FenceSite(NORTHMOOR))
     await asyncio.sleep(2)
     cluster.heal_site(NORTHMOOR)
     status = await operator.get_status()
-    assert status.reassigned_job_count >= cost.moved_job_count > 0
+    # A rebalancing that northmoor proposed before its isolation can commit after the preview.
+    rebalanced_job_count = status.rebalanced_job_count - before.rebalanced_job_count
+    assert status.reassigned_job_count >= cost.moved_job_count - rebalanced_job_count > 0
     (problem,) = [item for item in status.problems if "short of copies" not in item]
     assert "wait for northmoor: no site in service can read their raw images" in problem
     await asyncio.sleep(4)
