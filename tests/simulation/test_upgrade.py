@@ -119,6 +119,9 @@ def test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced(build
         await cluster.operators[LYRA].commit_action(None, FenceSite(NORTHMOOR))
         for site in (LYRA, WESTHAVEN):
             await builds.install_build(cluster.list_hosts(site))
+        cluster.isolate_site(NORTHMOOR)  # An old build cannot commit the new version as the ledger's leader.
+        await asyncio.sleep(5)
+        cluster.heal_site(NORTHMOOR)
         assert await upgrade_cluster(cluster) == NEW_VERSION
         await wait_for_new_version(cluster, (LYRA, WESTHAVEN))
 
