@@ -24,7 +24,7 @@ from skyledger.plan.plan import Plan
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.release import AcceptedBlock, ExpectedBlock, ShardAudit
 from skyledger.protocol.storage import SealRequest
-from skyledger.release.audit.shard import audit_shard
+from skyledger.release.audit.shard import verify_shard
 from skyledger.release.sources import StoreSource
 from skyledger.system.process import tune_process
 
@@ -119,7 +119,7 @@ def measure_shards(plan: Plan, sample_size: int) -> None:
         }
         audit = ShardAudit(CAMPAIGN, PLAN_DIGEST, shard, expected, [plan.pipeline.version], files.schema)
         started_at = time.process_time()
-        result = asyncio.run(audit_shard(StoreSource(files, files.blocks.values()), expander, audit))
+        result = asyncio.run(verify_shard(StoreSource(files, files.blocks.values()), expander, audit))
         assert not result.problems, result.problems
         counts = (result.catalog_row_count, result.image_job_count, result.patch_input_count)
         rows.append((time.process_time() - started_at, *counts, result.read_bytes / 1e6))

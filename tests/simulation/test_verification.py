@@ -8,7 +8,7 @@ from skyledger.config.cluster import Role
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileKind
-from skyledger.protocol.release import AUDIT_SHARD
+from skyledger.protocol.release import VERIFY_SHARD
 from skyledger.release.publish import publish_release
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.release.waiting import publish_when_complete
@@ -40,7 +40,7 @@ async def test_verification_tells_failed_stores_from_damaged_files(cluster: Simu
     client, graph = cluster.operators[LYRA], cluster.plan.graph
 
     verification = asyncio.create_task(verify_stored_release(client, root_digest=release.root_digest.hex()))
-    event = await cluster.wait_for_event(lambda event: event.method is AUDIT_SHARD)
+    event = await cluster.wait_for_event(lambda event: event.method is VERIFY_SHARD)
     cluster.hosts[event.target].kill()
     cluster.isolate_site(NORTHMOOR)
     report, progress = await verification

@@ -78,4 +78,4 @@ class AuditResult(msgspec.Struct, array_like=True):
 _OPERATOR = (Role.OPERATOR,)
 BUILD_RELEASE = Method("release.build", BuildRequest, PublishReply, (Role.REGISTRY,))
 INDEX_LEAVES = Method("release.index_leaves", list[AcceptedBlock], LeafIndex, (Role.STORE,), (Role.STORE,))
-AUDIT_SHARD = Method("release.audit_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR)
+VERIFY_SHARD = Method("release.verify_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR)

@@ -10,16 +10,16 @@ from skyledger.plan.plan import decode_plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import (
-    AUDIT_SHARD,
     BUILD_RELEASE,
     INDEX_LEAVES,
+    VERIFY_SHARD,
     AcceptedBlock,
     AuditRequest,
     AuditResult,
     BuildRequest,
     LeafIndex,
 )
-from skyledger.release.audit.shard import audit_shard
+from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
 from skyledger.release.leaf_index import index_leaves
 from skyledger.release.sources import StoreSource
@@ -42,7 +42,7 @@ class ReleaseService:
     def register_handlers(self, network: Network) -> None:
         network.register_handler(BUILD_RELEASE, self._build_release)
         network.register_handler(INDEX_LEAVES, self._index_leaves)
-        network.register_handler(AUDIT_SHARD, self._audit_shard)
+        network.register_handler(VERIFY_SHARD, self._verify_shard)
 
     async def evict_idle_plans(self) -> None:
         while True:
@@ -57,10 +57,10 @@ class ReleaseService:
         async with self._task_slots:
             return await index_leaves(self._stores, blocks)
 
-    async def _audit_shard(self, _caller: Identity, request: AuditRequest) -> AuditResult:
+    async def _verify_shard(self, _caller: Identity, request: AuditRequest) -> AuditResult:
         async with self._task_slots:
             expander = await self._load_expander(request.plan)
-            return await audit_shard(StoreSource(self._stores, request.blocks), expander, request.audit)
+            return await verify_shard(StoreSource(self._stores, request.blocks), expander, request.audit)
 
     async def _load_expander(self, file: FileRef) -> PlanExpander:
         async with self._plan_lock:

@@ -25,7 +25,7 @@ from skyledger.release.audit.release import (
     decode_document,
     parse_root_digest,
 )
-from skyledger.release.audit.shard import audit_shard
+from skyledger.release.audit.shard import verify_shard
 from skyledger.release.checksums import compare_checksums, hash_files, list_files, read_checksums
 from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.layout import ReleaseSummary
@@ -90,7 +90,7 @@ def _audit_files(
     audits = [auditor.describe_shard(shard) for shard in range(graph.shard_count)]
     costs = [sum(graph.job_counts[block] for block in audit.blocks) for audit in audits]
     batches = split_batches(audits, sum(costs) // task_count, lambda audit: costs[audit.shard])
-    for results, output_checksums in executor.map(functools.partial(_audit_shards, directory), batches):
+    for results, output_checksums in executor.map(functools.partial(_verify_shards, directory), batches):
         expected |= output_checksums
         for result in results:
             auditor.add_result(result)
@@ -100,13 +100,13 @@ def _audit_files(
     raise_problems(compare_checksums(checksums, expected, "the provenance"))
 
 
-def _audit_shards(directory: Path, audits: list[ShardAudit]) -> tuple[list[AuditResult], dict[str, bytes]]:
+def _verify_shards(directory: Path, audits: list[ShardAudit]) -> tuple[list[AuditResult], dict[str, bytes]]:
     """Return the results, and the digests that the manifests give for the published outputs."""
     expander = PlanExpander(decode_plan((directory / layout.PLAN_PATH).read_bytes()))
     source = DirectorySource(directory, expander.plan.graph)
     with asyncio.Runner() as runner:
         return [
-            runner.run(audit_shard(source, expander, audit)) for audit in audits
+            runner.run(verify_shard(source, expander, audit)) for audit in audits
         ], source.expected_checksums
 
 

@@ -6,7 +6,7 @@ import msgspec
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
-from skyledger.protocol.release import AUDIT_SHARD, AcceptedBlock, AuditRequest, AuditResult
+from skyledger.protocol.release import VERIFY_SHARD, AcceptedBlock, AuditRequest, AuditResult
 from skyledger.release.accepted import (
     build_summary,
     get_release,
@@ -86,7 +86,7 @@ async def verify_stored_release(
         tasks = map(build_task, range(progress.shard_count))
         await run_store_tasks(
             client.stores.peers,
-            AUDIT_SHARD,
+            VERIFY_SHARD,
             tasks,
             add_result,
             stale_sites=stale_sites,

@@ -28,7 +28,7 @@ MAX_SHARD_PROBLEMS = 20
 MAX_CONCURRENT_READS = 3
 
 
-async def audit_shard(source: ReleaseSource, expander: PlanExpander, audit: ShardAudit) -> AuditResult:
+async def verify_shard(source: ReleaseSource, expander: PlanExpander, audit: ShardAudit) -> AuditResult:
     """Raises `RpcError` if a file is unreachable. A file that no store has is one of the problems."""
     return await _ShardAuditor(source, expander, audit).check_files()
 
