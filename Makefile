@@ -5,10 +5,15 @@ TEST_PROCESSES ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) + 1)
 # An end-to-end test starts about 25 processes, so more pytest workers only add contention.
 MAX_TEST_PROCESSES ?= 8
 
-.PHONY: demo test test-examples lint
+.PHONY: demo demo-lowest test test-examples lint
 
 demo: .venv/installed
 	$(BIN)/skyledger demo
+
+# Proves the lower bounds in pyproject.toml. Indirect dependencies get their latest versions, as they do for users.
+demo-lowest: .venv-lowest/installed
+	.venv-lowest/bin/skyledger --help >/dev/null
+	.venv-lowest/bin/skyledger demo --no-dashboard --output output/demo-lowest
 
 test: .venv/installed-test
 	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --maxprocesses $(MAX_TEST_PROCESSES) --dist loadgroup
@@ -21,6 +26,13 @@ lint: .venv/installed-lint
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+.venv-lowest/installed: pyproject.toml
+	$(PYTHON) -m venv --clear $(@D)
+	sed -n '/^dependencies/,/^]/s/^ *"\([^>]*\)>=\([0-9.]*\).*/\1==\2/p' $< >$(@D)/constraints.txt
+	$(@D)/bin/pip install --quiet --constraint $(@D)/constraints.txt --editable .
+	$(@D)/bin/python -m compileall -q src
+	touch $@
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

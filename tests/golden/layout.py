@@ -10,6 +10,7 @@ import msgspec
 from skyledger.formats.manifest import ManifestHeader
 from skyledger.formats.rows_header import Rows
 from skyledger.plan.plan import _StoredPlan
+from skyledger.protocol.deployment import Stamp
 from skyledger.protocol.ledger import LedgerDelta, Proposal
 from skyledger.raft.directory import LogRecord, RuntimeRecord, SnapshotRecord
 from skyledger.raft.frames import Metadata
@@ -26,6 +27,7 @@ FORMATS = {
     "registry snapshot": _Snapshot,
     "plan": _StoredPlan,
     "rows": Rows,
+    "stamp": Stamp,
     "manifest header": ManifestHeader,
     "raft frame": Metadata | LogRecord | SnapshotRecord | RuntimeRecord,
 }

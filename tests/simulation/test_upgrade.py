@@ -77,6 +77,17 @@ async def wait_for_new_version(cluster, sites=SITES):
     await cluster.wait_until(lambda: collect_versions(cluster, sites) == expected, "every log has switched")
 
 
+async def move_ledger_leader(cluster, site):
+    while True:
+        for host in cluster.list_hosts(role=Role.REGISTRY):
+            if host.node and host.node.ledger_group.is_leader:
+                if host.site == site:
+                    return
+                host.kill()
+                host.start()
+        await asyncio.sleep(1)
+
+
 async def check_hosts_refuse_to_run(cluster, builds, hosts):
     await cluster.wait_until(lambda: not any(host.process for host in hosts), "the old builds have exited")
     for host in hosts:
@@ -119,9 +130,7 @@ def test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced(build
         await cluster.operators[LYRA].commit_action(None, FenceSite(NORTHMOOR))
         for site in (LYRA, WESTHAVEN):
             await builds.install_build(cluster.list_hosts(site))
-        cluster.isolate_site(NORTHMOOR)  # An old build cannot commit the new version as the ledger's leader.
-        await asyncio.sleep(5)
-        cluster.heal_site(NORTHMOOR)
+        await move_ledger_leader(cluster, NORTHMOOR)
         assert await upgrade_cluster(cluster) == NEW_VERSION
         await wait_for_new_version(cluster, (LYRA, WESTHAVEN))
 

@@ -43,9 +43,7 @@ class ClusterUpgrader:
         results = await asyncio.gather(*(self._find_blocker(node, version) for node in nodes))
         if blockers := list(filter(None, results)):
             return UpgradeResult(self._machine.cluster_version, blockers)
-        if version > get_max_cluster_version():
-            blocker = f"the ledger's leader, at the fenced site {self._network.identity.site}, lacks it"
-            return UpgradeResult(self._machine.cluster_version, [blocker])
+        # A fenced leader may lack the version. It exits on applying this entry, and the next leader answers.
         proposal = Proposal(caller.site, time.time(), UpgradeCluster())
         await self._group.propose(PROPOSAL_CODEC.encode(proposal, version))
         logger.info("an operator of %s committed cluster version %d", caller.site, version)

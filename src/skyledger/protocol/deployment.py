@@ -7,6 +7,7 @@ import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
+from skyledger.specs.stored import StoredMap
 
 
 class FormationState(enum.StrEnum):
@@ -15,7 +16,7 @@ class FormationState(enum.StrEnum):
     STARTED = "started"  # The node may have taken part in Raft.
 
 
-class Stamp(msgspec.Struct, frozen=True):
+class Stamp(StoredMap, frozen=True):
     """The identity of a data directory (R13). A change raises `node.stamp.FORMAT_VERSION`."""
 
     cluster_id: str

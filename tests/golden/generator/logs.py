@@ -14,9 +14,10 @@ import msgspec
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.protocol.control import Action, CommitAction
 from skyledger.protocol.ledger import Command, Reassign
-from skyledger.protocol.work import Verdict
+from skyledger.protocol.work import CompletionResult, CompletionStatus
 from skyledger.registry.entries import ENTRY_CODEC, Entry
 from skyledger.registry.machine import RegistryMachine
+from tests.golden.test_logs import convert_result
 from tests.simulation import test_catalog_schemas, test_operations, test_outages, test_triage
 from tests.simulation.invariants.monitor import Monitor
 from tests.simulation.seeds import run_seed
@@ -44,6 +45,7 @@ def write_logs(path):
     kinds = {kind for log in logs for kind in log.pop("kinds")}
     print("entry kinds:", ", ".join(sorted(kinds)))
     required_kinds = {kind.__name__ for kind in typing.get_args(Entry | Command | Action)}
+    required_kinds.remove("UpgradeCluster")  # Only a later build can write it.
     assert kinds >= required_kinds, f"no simulation wrote {required_kinds - kinds}"
     path.write_bytes(lzma.compress(msgspec.msgpack.encode(logs)))
 
@@ -79,13 +81,13 @@ def replay_log(site, entries):
     for count, (index, data) in enumerate(entries, 1):
         result = machine.apply(index, data)
         has_snapshot = count % ENTRIES_PER_SNAPSHOT == 0 or count == len(entries)
-        steps.append((index, data, result, machine.take_snapshot() if has_snapshot else None))
+        steps.append((index, data, convert_result(result), machine.take_snapshot() if has_snapshot else None))
         entry = ENTRY_CODEC.decode(data) if site else PROPOSAL_CODEC.decode(data).command
         kinds.add(type(entry).__name__)
         if isinstance(entry, CommitAction):
             kinds.add(type(entry.record.action).__name__)
         elif isinstance(entry, Reassign):
             kinds.add(f"{entry.reason} move")
-        if isinstance(result, Verdict) and result.has_schema_conflict:
+        if isinstance(result, CompletionResult) and result.status == CompletionStatus.SCHEMA_CONFLICT:
             kinds.add("schema conflict")
     return {"site": site, "steps": steps, "kinds": kinds}
