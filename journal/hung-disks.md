@@ -23,3 +23,10 @@ makes the registry check the whole site. The store keeps the range that failed, 
 
 **In the simulation** a hung disk defers all of a host's executor calls, since a simulated disk call cannot block. That is the worst real
 case, in which every thread of the pool waits. Disk calls made directly on the event loop block only in the testbed.
+
+**Cost.** Reading a cached 20 kB file takes five disk calls. Each figure is the best of five timings, from three alternating runs on a heavily loaded machine.
+
+| Tracking | Without the monitor, µs | With it, µs |
+| --- | --- | --- |
+| A generic proxy, and one record for each call | 20.7, 21.2, 22.3 | 39.0, 38.5, 42.0 |
+| **Bound file methods, and records only for calls that a check finds running** | 22.0, 46.3, 19.8 | 32.7, 28.6, 25.4 |

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import posixpath
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
 
-from skyledger.system.disk import Disk, is_disk_full
+from skyledger.system.disk import Disk, File, is_disk_full
 
 logger = logging.getLogger(__name__)
 
@@ -31,29 +31,44 @@ class _Call:
     stalled_s: float = 0.0
 
 
-class _TrackingProxy:
-    """Forwards the methods of a `Disk` or a `File` through `run_call`."""
+class _TrackedDisk:
+    """Forwards the methods of a `Disk` through `run_call`."""
 
-    def __init__(self, target: object, run_call: Callable[..., Any]) -> None:
-        self._target = target
+    def __init__(self, disk: Disk, run_call: Callable[..., Any]) -> None:
+        self._disk = disk
         self._run_call = run_call
 
+    def open_file(self, path: str, *, create: bool = False) -> "_TrackedFile":
+        file = self._run_call("open_file", lambda: self._disk.open_file(path, create=create))
+        return _TrackedFile(file, self._run_call)
+
     def __getattr__(self, method: str) -> Callable[..., Any]:
-        return partial(self._run_call, self._target, method)
+        return partial(self._run_call, method, getattr(self._disk, method))
+
+
+class _TrackedFile:
+    def __init__(self, file: File, run_call: Callable[..., Any]) -> None:
+        self.read = partial(run_call, "read", file.read)
+        self.write = partial(run_call, "write", file.write)
+        self.truncate = partial(run_call, "truncate", file.truncate)
+        self.get_size = partial(run_call, "get_size", file.get_size)
+        self.sync = partial(run_call, "sync", file.sync)
+        self.close = partial(run_call, "close", file.close)
 
 
 class DiskMonitor:
     """Make all calls through `disk`. A disk that is full, or busy but progressing, has not failed."""
 
     def __init__(self, disk: Disk, probe_path: str) -> None:
-        self.disk = cast(Disk, _TrackingProxy(disk, self._run_call))
+        self.disk = cast(Disk, _TrackedDisk(disk, self._run_call))
         self.failure: str | None = None  # The cause, for as long as the disk is unusable.
         self.listeners: list[Callable[[], None]] = []  # Called after each change of `failure`.
         self._probe_path = probe_path
         self._probe_error: str | None = None
-        self._calls: dict[int, _Call] = {}
+        self._running_methods: dict[int, str] = {}  # By call id.
+        self._timed_calls: dict[int, _Call] = {}  # Those that were running at the last check.
         self._call_ids = itertools.count()
-        self._return_counts: Counter[str] = Counter()
+        self._return_counts: defaultdict[str, int] = defaultdict(int)
 
     async def run(self) -> None:
         """Keep one probe in flight, so that an idle disk's failure and recovery are detected too."""
@@ -61,11 +76,12 @@ class DiskMonitor:
         try:
             while True:
                 # The whole probe counts as an fsync, so it is also timed while it waits for its thread.
-                call_id = self._start_call("sync")
+                call_id = next(self._call_ids)
+                self._running_methods[call_id] = "sync"
                 probe = asyncio.get_running_loop().run_in_executor(executor, self._probe_disk)
                 while not (await asyncio.wait([probe], timeout=CHECK_INTERVAL_S))[0]:
                     self._check_calls(CHECK_INTERVAL_S)
-                del self._calls[call_id]
+                del self._running_methods[call_id]
                 self._probe_error = probe.result()
                 self._check_calls(0.0)
                 await asyncio.sleep(CHECK_INTERVAL_S)
@@ -87,27 +103,26 @@ class DiskMonitor:
                 return f"the disk fails: {error}"
         return None
 
-    def _start_call(self, method: str) -> int:
-        call_id = next(self._call_ids)
-        self._calls[call_id] = _Call(method, self._get_progress(method))
-        return call_id
-
     def _get_progress(self, method: str) -> int:
         """Most calls can return from a cache, so only an fsync shows progress, or a read for other reads."""
         return self._return_counts["read" if method == "read" else "sync"]
 
-    def _run_call(self, target: object, method: str, *arguments: Any, **options: Any) -> Any:
-        call_id = self._start_call(method)
+    def _run_call(self, method: str, function: Callable[..., object], *arguments: object) -> object:
+        call_id = next(self._call_ids)
+        self._running_methods[call_id] = method
         try:
-            result = getattr(target, method)(*arguments, **options)
+            return function(*arguments)
         finally:
-            del self._calls[call_id]
+            del self._running_methods[call_id]
             self._return_counts[method] += 1
-        return _TrackingProxy(result, self._run_call) if method == "open_file" else result
 
     def _check_calls(self, elapsed_s: float) -> None:
         failure = self._probe_error
-        for call in self._calls.copy().values():  # Threads modify the original.
+        self._timed_calls = {
+            call_id: self._timed_calls.get(call_id) or _Call(method, self._get_progress(method))
+            for call_id, method in self._running_methods.copy().items()  # Threads modify the original.
+        }
+        for call in self._timed_calls.values():
             progress = self._get_progress(call.method)
             call.stalled_s = call.stalled_s + elapsed_s if progress == call.progress else 0.0
             call.progress = progress
