@@ -215,7 +215,8 @@ class FaultInjector:
             return
         self._budget.replaced_hosts.add(host)
         host.wipe_disk()
-        write_foreign_directory(host.disk, self._cluster.config, host.name)
+        write_foreign_directory(disk := SimulatedDisk(), self._cluster.config, host.name)
+        host.disk.restore(disk)  # The host's own disk may be full.
         host.has_foreign_disk = True
         host.start()
         await asyncio.sleep(duration_s)
