@@ -63,7 +63,7 @@ def test_balanced_sites_move_nothing():
     assert balancer.find_recipient() is None
 
 
-def test_slow_site_donates_its_untouched_shards_next_to_the_recipient():
+def test_slow_site_gives_up_its_unstarted_shards_next_to_the_recipient():
     balancer, schedule = build_balancer(lyra=30, westhaven=35, northmoor=35)
     started_interior = 100 + 39
     moves = balancer.plan_rebalance(
@@ -72,7 +72,7 @@ def test_slow_site_donates_its_untouched_shards_next_to_the_recipient():
     assert list_shards(moves, NORTHMOOR) == list(range(29, 39))
 
 
-def test_nothing_is_donated_over_a_link_whose_backlog_exceeds_the_gain():
+def test_nothing_is_moved_over_a_link_whose_backlog_exceeds_the_gain():
     transfer = Transfer(100, age_s=3600.0, block=0, source=LYRA, target=NORTHMOOR, size=1)
     balancer, schedule = build_balancer(slow_transfers=(transfer,), lyra=30, westhaven=35, northmoor=35)
     assert balancer.plan_rebalance(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA) == []

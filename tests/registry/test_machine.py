@@ -49,7 +49,7 @@ def test_another_sites_block_is_readable_only_once_accepted_and_held():
     assert site.campaign.get_inputs(P0) == [interior.manifest, border.manifest]
 
 
-def test_donation_never_voids_a_done_job():
+def test_pending_reassignment_never_voids_a_done_job():
     site = SiteHarness()
     site.complete_jobs(I0, [0])
     site.apply_entry(PendingReassignment(CAMPAIGN, [Move(I0, 1, LYRA), Move(I1, 1, LYRA)]))

@@ -27,7 +27,7 @@ _plan_demand = Balancer.plan_demand
 _record_completion = BlockProgress.record_completion
 
 
-def _donate_unconditionally(campaign, moves):
+def _move_unconditionally(campaign, moves):
     for move in moves:
         campaign._open_block(move.block).pending_owner = move.owner
 
@@ -148,7 +148,7 @@ MUTATIONS = {
     "drain_moves_started_blocks": {
         "skyledger.registry.scheduling.scheduler.Scheduler.is_started": lambda *_: False,
         "skyledger.registry.invariants.InvariantChecker.check_entry": lambda *_: None,
-        "skyledger.registry.campaign.SiteCampaign.record_pending_moves": _donate_unconditionally,
+        "skyledger.registry.campaign.SiteCampaign.record_pending_moves": _move_unconditionally,
     },
     "silent_stall": {"skyledger.registry.stalls.StallDetector.update_problems": lambda *_: []},
     "drain_waits_for_nothing": {"skyledger.ledger.outages.describe_drain_blockers": lambda *_: ()},

@@ -55,7 +55,7 @@ class RegistryChecker:
         self.manifests: dict[VersionKey, FileRef] = {}
         self.entry_counts: Counter[str] = Counter()
         self.schemas = SchemaChecker()
-        self._donations: set[VersionKey] = set()
+        self._pending_moves: set[VersionKey] = set()
         self._files = files
         self._ledger = ledger
         self._pack_copies = pack_copies
@@ -72,7 +72,9 @@ class RegistryChecker:
         if isinstance(entry, Completion):
             self._check_completion(site, views[entry.campaign], entry, verdict)
         elif isinstance(entry, PendingReassignment):
-            self._donations.update((entry.campaign, move.block, move.expected_epoch) for move in entry.moves)
+            self._pending_moves.update(
+                (entry.campaign, move.block, move.expected_epoch) for move in entry.moves
+            )
         for name, view in views.items():
             for block, record in view.records.items():
                 if record.owner == site and record.seal is None:
@@ -109,7 +111,9 @@ class RegistryChecker:
         is_owned = (record.owner, record.epoch) == (site, completion.epoch)
         if verdict.status == CompletionStatus.REVOKED:
             self.entry_counts["revoked completion"] += 1
-            check_rule("P3", not is_owned or key in self._donations, "%s refused its own block %s", site, key)
+            check_rule(
+                "P3", not is_owned or key in self._pending_moves, "%s refused its own block %s", site, key
+            )
             return
         check_rule("P2", is_owned, "%s recorded %s under %s", site, key, record)
         self.schemas.check_verdict(view, completion, verdict)

@@ -31,5 +31,5 @@ def order_blocks(campaign: SiteCampaign) -> Generator[None, None, list[int]]:
     exports = [block for shard in foreign_shards for block in inputs[shard] if block in assigned]
     exports.sort(key=graph.readers.__getitem__)
     sweep = [block for shard in shards for block in (*inputs[shard], shard) if block in assigned]
-    # The sweep omits an image block whose readers are all donated, until the ledger has moved them.
+    # The sweep omits an image block whose readers are all MOVING, until the ledger has moved them.
     return list(dict.fromkeys([*exports, *sweep, *assigned]))

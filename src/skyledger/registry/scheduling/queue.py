@@ -65,7 +65,8 @@ class RunQueue:
         """Return whether `find_next_block` will refresh `block` later."""
         if not self._unopened or self._graph.is_patch_block(block) or block in self._campaign.progress:
             return False
-        return self.ranks.get(block, -1) >= self.ranks[self._unopened[0]] and block not in self.unleased
+        is_open = block in self.unleased or self._leases.is_leased(block)
+        return not is_open and self.ranks.get(block, -1) >= self.ranks[self._unopened[0]]
 
     def can_lease(self) -> bool:
         if self.is_rebuilding:
