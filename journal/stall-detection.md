@@ -24,6 +24,9 @@ The first version derived the age of a long job from the stall timeout. The simu
 fell below the 5 s worker timeout, and the leases of a worker in a crash loop counted as long jobs. The new invariant
 found this in an existing test on its first run. The age is now a constant of its own.
 
+The silent-site condition first had its own timeout, which each brief loss of the quorum restarted: the same mistake as in the
+[fence timer](fence-timer.md). A real cluster showed no problem after 50 s of silence. It now uses the report's age.
+
 ## Limits
 
 Timeouts restart at a site when its leader changes. Jobs that are done, revoked and done again count as progress.

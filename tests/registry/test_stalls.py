@@ -65,3 +65,14 @@ def test_slow_work_is_no_problem(describe_report, duration_s):
 def test_stall_is_reported_with_its_cause(describe_report, expected_s, expected_cause):
     time_s, cause = find_first_problem(describe_report, 7 * HOUR_S)
     assert time_s == expected_s and expected_cause in cause
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_new_leader_reports_a_long_silence_at_once(is_frozen):
+    ledger = LedgerHarness()
+    reports = {site: AgedReport(SiteReport(site, (1, 1)), 50.0 * (site == NORTHMOOR)) for site in SITES}
+    status = build_status(ledger.machine.ledger, ledger.campaign, reports, LYRA, 0)
+    status.stale = is_frozen
+    detector = StallDetector(dict.fromkeys(SITES, 2))
+    (problem,) = detector.update_problems(status, dict.fromkeys(SITES, Activity()), 0)
+    assert "northmoor has been silent for 50 s" in problem.cause

@@ -53,15 +53,21 @@ class StallDetector:
         return problems or select_problems(self._find_idleness(status, live_activities))[:1]
 
     def _find_causes(self, status: Status, activities: Mapping[str, Activity]) -> Iterator[_Condition]:
+        """`activities` has the live sites."""
         if status.stale:
             cause = f"{status.observer} has no ledger quorum, so none of its results can be accepted"
             remedy = f"restore the registry of another site, and its link to {status.observer}"
             yield _Condition("quorum", OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+        is_isolated = len(activities) == 1
         for name, site in status.sites.items():
-            if site.stale and not (status.stale or site.fenced) and _has_unaccepted_jobs(site):
+            if (
+                site.age_s >= OUTAGE_TIMEOUT_S
+                and not (is_isolated or site.fenced)
+                and _has_unaccepted_jobs(site)
+            ):
                 cause = f"{name} has been silent for {site.age_s:.0f} s, and owns unaccepted jobs"
                 remedy = f"restore it, run `skyledger site fence {name}`, or wait for policy.fence_after_s"
-                yield _Condition(("silence", name), OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+                yield _Condition(("silence", name), 0.0, Problem(cause, remedy))
             elif not (site.stale or site.fenced):
                 yield from self._find_missing_nodes(name, site)
                 yield from _find_stalled_blocks(status, name, activities[name])
