@@ -106,3 +106,8 @@ def test_variable_length_arrays_are_lists(tmp_path, file_format):
     arrays = np.array([np.array([1, 2]), np.array([3])], object)
     astropy.table.Table({"x": arrays}).write(tmp_path / "catalog", format=file_format)
     assert read_catalog(tmp_path / "catalog")["x"].to_pylist() == [[1, 2], [3]]
+
+
+def test_source_extractor_catalog_without_detections_is_empty(tmp_path):
+    (tmp_path / "catalog").write_text("#   1 ALPHA_J2000 RA [deg]\n#   2 DELTA_J2000 Dec [deg]\n")
+    assert read_catalog(tmp_path / "catalog").num_rows == 0

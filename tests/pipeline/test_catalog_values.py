@@ -62,6 +62,7 @@ def test_cast_that_changes_a_value_is_refused(value, target_type):
     ("values", "target_type", "expected"),
     [
         ([0.1, math.inf, math.nan, 0.0, None], pa.float32(), [0.1, math.inf, math.nan, 0, None]),
+        ([None], pa.list_(pa.bool_()), [None]),
         (["-inf", "0.0e12"], pa.float32(), [-math.inf, 0]),
         ([0.0, 1.0, None], pa.bool_(), [False, True, None]),
     ],

@@ -102,6 +102,17 @@ def test_ecsv_sky_coordinates_are_read(tmp_path):
     assert_expected_exposures(load_file(tmp_path / "visits.ecsv"))
 
 
+def test_declared_units_are_converted_or_refused(tmp_path):
+    scaled = {"ra": np.multiply(COLUMNS["ra"], 1000), "mjd": np.multiply(COLUMNS["mjd"], 24)}
+    table = astropy.table.Table(COLUMNS | scaled, units={"ra": "mdeg", "mjd": "h"})
+    table.write(tmp_path / "visits.parquet")
+    assert_expected_exposures(load_file(tmp_path / "visits.parquet"))
+    table["dec"].unit = "pix"
+    table.write(tmp_path / "pixels.parquet")
+    with pytest.raises(InputError, match="'dec' declares the unit 'pix'"):
+        load_file(tmp_path / "pixels.parquet")
+
+
 def test_parquet_is_read(tmp_path):
     pyarrow.parquet.write_table(pyarrow.table(COLUMNS), tmp_path / "visits")
     assert_expected_exposures(load_file(tmp_path / "visits"))

@@ -7,7 +7,6 @@ import re
 from collections.abc import Iterator, Mapping
 from functools import lru_cache
 from typing import Any
-from urllib.parse import unquote
 
 CREDENTIAL_REMEDY = (
     "a plan is published with its release, so give credentials to each site's workers instead, "
@@ -26,6 +25,7 @@ _ORDINARY_WORD = re.compile(
 _SIGNATURE_NAME = re.compile(r"sig|.*signature|.*accesskeyid|authz?|hmac|j?sessionid|phpsessid|pass|pwd")
 _SMALL_NUMBER = re.compile(r"\d{1,3}(\.\d*)?")
 _OPAQUE_VALUE = re.compile(r"(?=.*[0-9])[\w-]*[A-Za-z0-9]{16}[\w-]*")
+_OPAQUE_EXAMPLE = "0" * 16
 # These values say where a credential is, or that there is none.
 _REFERENCE = re.compile(
     r"\$[{(].*|\$[A-Za-z_]\w*|`.*|\{[\w.]+\}|<[\w/| -]*>|@?(~|\.{1,2}|\{\w+\}|\$\w+|/[a-z][a-z0-9_.-]*)/.*"
@@ -38,7 +38,6 @@ _USER_INFO = re.compile(
 )
 # A literal prefix lets `re` skip through a large column, so these are separate patterns.
 _CREDENTIAL_FORMATS = {
-    "a URL with user information": _USER_INFO,
     "a private key": re.compile(r"PRIVATE KEY-----"),
     "a JSON Web Token": re.compile(r"eyJ[\w-]{8,}\.eyJ"),
     "an AWS access key": re.compile(r"A[KS]IA[A-Z2-7]{16}\b"),
@@ -48,6 +47,7 @@ _CREDENTIAL_FORMATS = {
     "a Rubin Science Platform token": re.compile(r"gt-[\w-]{22}\.[\w-]{22}"),
     "an authorization header": re.compile(r"uthorization: *\w+ +[^\s$`{\"']"),
 }
+_REVERSED_NAME = re.compile(r"=([\w.-]+)")  # In reversed text, the pattern has a literal prefix.
 _ASSIGNMENT = re.compile(r"""(?:^|([?&;#])|[\s"',=])([\w.-]++)=(?=["']?([^\s&;"']*))""")
 # Options, HTTP headers and JSON members.
 _SETTING = re.compile(r"""(?<![\w./-])(?:(-[\w-]++) +(?!-)|([\w-]++)["']?: *(?=[^/]))(?=["']?([^\s"']+))""")
@@ -56,12 +56,24 @@ _USER_OPTION = re.compile(r"""curl\b.*?\s(?:-u *|--user[ =])["']?[^\s:]+:[^\s${"
 
 def find_credential(text: str) -> str | None:
     """Describe a credential in `text`, which may be many values on separate lines."""
-    if "%" in text:  # A URL may be the parameter of another one.
-        text = f"{text}\n{unquote(text)}"
+    # A URL may be a parameter of another one. Decoding only its delimiters is much faster than `unquote`.
+    decoded = text
+    for character in ":/?=&@ " if "%" in text else "":
+        escape = f"%{ord(character):X}"
+        decoded = decoded.replace(escape, character).replace(escape.lower(), character)
+    return _scan_text(text) or (_scan_text(decoded) if decoded != text else None)
+
+
+def _scan_text(text: str) -> str | None:
+    if "@" in text and _USER_INFO.search(text):
+        return "a URL with user information"
     for description, pattern in _CREDENTIAL_FORMATS.items():
         if pattern.search(text):
             return description
-    for separator, name, value in _ASSIGNMENT.findall(text) if "=" in text else ():
+    names = {name[::-1] for name in set(_REVERSED_NAME.findall(text[::-1]))} if "=" in text else set()
+    if not any(_is_secret(name, _OPAQUE_EXAMPLE) or _is_signature(name, _OPAQUE_EXAMPLE) for name in names):
+        return None
+    for separator, name, value in _ASSIGNMENT.findall(text):
         if _is_secret(name, value) or (separator and _is_signature(name, value)):
             return f"a value for {name!r}"
     return None

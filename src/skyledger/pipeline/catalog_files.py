@@ -45,8 +45,9 @@ def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None 
         types = text_types or {}
         columns = [
             replace(column, data=_parse_texts(column, types.get(column.name), table.delimiter))
-            for column in columns
-            if column.name  # pandas saves its row labels without a name.
+            for index, column in enumerate(columns)
+            # An unnamed first column holds pandas's row labels, and a trailing delimiter adds an empty one.
+            if column.name or (index and any(column.values))
         ]
     return build_arrow_table(columns)
 

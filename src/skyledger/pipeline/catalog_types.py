@@ -74,6 +74,8 @@ def check_cast(name: str, column: pa.ChunkedArray, result: pa.ChunkedArray) -> p
     import pyarrow.compute as pc
 
     source, target = _flatten_values(column), _flatten_values(result)
+    if pa.types.is_null(source.type):
+        return result
     prefix = f"catalog column {name!r} cannot be cast to {result.type}"
     is_text = source.type in _TEXT_TYPES
     if pa.types.is_temporal(source.type) and target.type != pa.string():

@@ -9,7 +9,7 @@ from typing import Any, BinaryIO
 import astropy.table
 import numpy as np
 from astropy.io import fits, votable
-from astropy.time import Time
+from astropy.time import Time, TimeDelta
 
 from skyledger.tables.columns import Column, Request, TableChoiceError, check_query_status
 from skyledger.tables.strict_warnings import raise_warnings
@@ -18,7 +18,7 @@ from skyledger.tables.strict_warnings import raise_warnings
 _HARMLESS_WARNINGS = "(?s).*({})".format(
     "|".join(
         (
-            r"\bW(0[1-9]|1[0-357]|2[0-26-9]|3[245]|4[0-57-9]|5[02-57]): ",  # VOTable ids and attributes.
+            r"\bW(0[1-9]|1[0-357]|2[0-26-9]|3[1245]|4[0-57-9]|5[02-57]): ",  # VOTable ids and attributes.
             r"\bE(0[89]|1[124568]|2[23]): ",  # VOTable display formats, parameters and reference systems.
             "did not parse as|contains multiple slashes|has been deprecated",  # Such a unit is kept as text.
             r"header keyword is invalid|non-ASCII characters are present in the FITS file header|\(TDISPn\)",
@@ -39,6 +39,8 @@ def read_columns(path: Path, file_format: str, request: Request) -> list[Column]
             table = _read_votable(path, request)
         else:
             lines = path.read_text(encoding="utf-8-sig").split("\n")
+            if file_format == "sextractor" and all(line.strip()[:1] in "#" for line in lines):
+                return []  # No source was detected. astropy cannot read such a file.
             table = astropy.table.Table.read(lines, format=f"ascii.{file_format}", guess=False)
             if file_format == "ipac":
                 _check_ipac_row_count(table)
@@ -201,12 +203,14 @@ def _convert_column(name: str, column: Any) -> Iterator[Column]:
         is_text = column.format in ("iso", "isot", "fits")
         values = np.ma.array(np.asarray(column.value if is_text else column.mjd), mask=column.mask)
         yield Column(name, values, "" if is_text else "d", description=f"Time scale: {column.scale.upper()}")
+    elif isinstance(column, TimeDelta):
+        yield from _convert_column(name, column.to("s"))
     elif hasattr(column, "frame"):  # A SkyCoord, whose module takes long to import.
         position = column.icrs
         position.representation_type = "spherical"
         components = ["ra", "dec", "distance"] if str(position.distance.unit) else ["ra", "dec"]
         if position.data.differentials:
-            components += position.get_representation_component_names("s")
+            raise ValueError(f"the SkyCoord {name!r} has velocities; store them as separate columns")
         for component in components:
             yield from _convert_column(f"{name}.{component}", getattr(position, component))
     else:

@@ -130,7 +130,9 @@ def read_kept_columns(table: Table, config: ExposuresConfig) -> list[Column]:
             f"{MAX_KEPT_VALUES:,} values; set exposures.keep_columns to the columns that jobs read"
         )
     if config.keep_columns is None and len(names) > len(table.columns):
-        table = read_table(table.path, _list_known_names(config), config.table, read_all=True)
+        columns = read_table(table.path, _list_known_names(config), config.table, read_all=True).columns
+        others = [column for column in columns if not table.find_columns([column.name])]
+        table = replace(table, columns=[*table.columns, *others])
     return [get_named_column(table, name, "keep_columns") for name in names]
 
 

@@ -25,6 +25,8 @@ _PLAIN_INTEGER = re.compile(r"[+-]?(?:0|[1-9][0-9]{0,18})")
 _PLAIN_NUMBER = re.compile(
     _PLAIN_INTEGER.pattern + r"(?:\.[0-9]*(?:[eE][+-]?[0-9]{1,2})?|[eE][+-][0-9]{1,2})?"
 )
+_ANGLE_LIMITS = {"ra": 360, "dec": 90, "rotation": 360}
+_MIN_MJD, _MAX_MJD = 1000, 200_000
 _MJD_EPOCH = datetime(1858, 11, 17, tzinfo=UTC)
 
 
@@ -43,8 +45,18 @@ def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[n
         scale = DEGREES_PER_UNIT.get(column.unit, 1)
     else:
         scale = table.get_unit_scale(column, "deg") or DEGREES_PER_UNIT[unit]
+    degrees = _parse_numbers(column) * scale
+    if (np.abs(degrees) <= _ANGLE_LIMITS[key]).all():
+        return degrees
     parse_value = partial(_parse_angle, key, scale)
     return np.array(table.parse_column(column, parse_value))
+
+
+def _parse_numbers(column: Column) -> NDArray[np.float64]:
+    """Parse a column of plain numbers at once. Any NaN means that its values must be parsed one by one."""
+    with suppress(TypeError, ValueError):
+        return np.fromiter(map(float, column.values), np.float64)
+    return np.array([math.nan])
 
 
 def _parse_angle(key: str, degrees_per_unit: float, value: Any) -> float:
@@ -56,8 +68,7 @@ def _parse_angle(key: str, degrees_per_unit: float, value: Any) -> float:
         degrees = -degrees if sign == "-" else degrees
     else:
         degrees = parse_number(value) * degrees_per_unit
-    limit = 90 if key == "dec" else 360
-    if abs(degrees) > limit:
+    if abs(degrees) > (limit := _ANGLE_LIMITS[key]):
         raise ValueError(f"is outside [-{limit}, {limit}] degrees")
     return degrees
 
@@ -66,6 +77,9 @@ def parse_times(table: Table, column: Column) -> NDArray[np.float64]:
     """Return modified Julian dates, with NaN for a missing value."""
     is_in_days = column.unit.lower() in ("", "d", "day", "days", "mjd")
     days_per_unit = 1 if is_in_days else table.get_unit_scale(column, "d") or 1
+    mjd = _parse_numbers(column) * days_per_unit
+    if ((mjd >= _MIN_MJD) & (mjd <= _MAX_MJD)).all():
+        return mjd
     return np.array(table.parse_column(column, partial(_parse_mjd, days_per_unit), math.nan))
 
 
@@ -76,7 +90,7 @@ def _parse_mjd(days_per_unit: float, value: Any) -> float:
     if isinstance(value, datetime):
         return (value.replace(tzinfo=value.tzinfo or UTC) - _MJD_EPOCH) / timedelta(days=1)
     with suppress(ValueError):
-        if 1000 <= (mjd := parse_number(value) * days_per_unit) <= 200_000:
+        if _MIN_MJD <= (mjd := parse_number(value) * days_per_unit) <= _MAX_MJD:
             return mjd
     raise ValueError("is neither an ISO 8601 date nor a plain modified Julian date from 1000 to 200000")
 
