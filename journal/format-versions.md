@@ -64,7 +64,7 @@ Each ran 18 processes of a5ad806 on one machine, published one campaign, and was
 | Declared | Failure | Now |
 | --- | --- | --- |
 | typer 0.15.0 | `--help` raises `TypeError` with click 8.5. 0.15.4 works by capping click; 0.16.0 passes `None` for a missing argument | 0.18 |
-| msgspec 0.19 | 10 of 213 configuration, format and command tests | 0.20 |
+| msgspec 0.19 | 10 of 213 configuration, format and command tests. 0.20 passed those and the demo, but nodes crashed with SIGSEGV in longer runs: up to 0.22, when two threads decode a type for the first time. A 7-line script reproduces it | 0.23 |
 | pyroaring 1.0.0 | Five tests of malformed bitmaps. Up to 1.0.4, a replayed and a restored state also serialize differently | 1.1 |
 | xxhash 3.4.0 | Yanked | 3.4.1 |
-| astropy 6.0 | Predates numpy 2; not tried | 6.1 |
+| astropy 6.0 | Predates numpy 2. With it, 6.1.0 writes `np.float64(1.5)` into VOTable and ECSV files | 6.1.7 |
