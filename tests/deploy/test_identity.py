@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import shutil
-from random import Random
 
 import pytest
 
@@ -133,7 +132,7 @@ def test_worker_that_outlives_its_cluster_restarts_before_the_next_one_serves_it
                     ids_by_run[-1] |= machines.read_cluster_ids(NAMES[:1])
                 await asyncio.sleep(7)
 
-        task = asyncio.create_task(follow_running_cluster(CLUSTER, network, Random(0), call_repeatedly))
+        task = asyncio.create_task(follow_running_cluster(CLUSTER, network, call_repeatedly))
         await asyncio.sleep(1)
         earlier_ids = machines.read_cluster_ids(NAMES)
         machines.wipe_disks(ALL_NAMES)

@@ -1,5 +1,6 @@
 import math
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
@@ -52,6 +53,7 @@ def test_lower_count_stops_pending_pilots_first_and_each_once(queue):
     assert queue.stopped_ids == [2, 0]
 
 
+@mock.patch("skyledger.system.backoff.random.uniform", max)  # The longest delays that jitter allows.
 def test_failing_pilots_are_submitted_singly_with_backoff_until_one_is_stable(queue):
     pool, submit_times = PilotPool(queue, 3, drain_s=600), []
     for now in range(100):

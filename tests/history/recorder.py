@@ -75,6 +75,8 @@ class RecordingNetwork:
         self._network = network
         self._recorder = recorder
         self._block_records: list[BlockRecord] = []
+        self._worker = None
+        self._poll_ticks: dict[int, int] = {}  # By revision of the open poll.
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._network, name)
@@ -84,12 +86,23 @@ class RecordingNetwork:
             return await self._network.call(target, method, request, **options)
         append_event = self._recorder.append_event
         tick = append_event("request", method=method.name, target=target, **_describe_request(request))
+        if method is work.POLL_WORK:
+            if request.first_sequence not in self._poll_ticks or request.worker != self._worker:
+                self._poll_ticks, self._worker = {}, request.worker
+            self._poll_ticks.setdefault(request.sequence, tick)
         try:
             reply = await self._network.call(target, method, request, **options)
         except RpcError as error:
             append_event("error", request=tick, code=error.code, message=str(error))
             raise
-        append_event("reply", request=tick, **self._describe_reply(reply))
+        if method is not work.POLL_WORK:
+            append_event("reply", request=tick, **self._describe_reply(reply))
+        elif reply.reply:  # The leader decided it after the first transmission of the revision that it names.
+            append_event(
+                "reply", request=self._poll_ticks[reply.reply.sequence], **self._describe_reply(reply.reply)
+            )
+        elif not request.is_final:
+            append_event("reply", request=tick, leases=[], cancelled_lease_ids=[])
         return reply
 
     def _describe_reply(self, reply: object) -> dict[str, Any]:

@@ -94,11 +94,15 @@ class SiteHarness:
             self.apply_entry(failure)
         return [failure.attempt for failure in failures]
 
+    def detect_stragglers(self):
+        return self.scheduler.detect_stragglers(self.leases.workers.values(), self.polled_at)
+
     def poll_work(self, name, slot_count, held=(), now=0.0, samples=(), **fields):
+        self.polled_at = now
         self.finish_rebuild()
         fields.setdefault("pipeline_version", self.campaign.ledger.pipeline.version)
         request = PollRequest(name, next(self._counter), slot_count, CAMPAIGN, [], [], [], **fields)
-        worker = self.leases.update_worker(request, now)
+        worker = self.leases.update_worker(request)
         self.scheduler.record_samples(worker, samples, now)
         empty = BitMap().serialize()
         self.scheduler.update_leases(

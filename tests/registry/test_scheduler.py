@@ -68,13 +68,13 @@ def test_straggler_gets_one_copy_elsewhere_and_the_loser_is_cancelled():
     site.observe_duration(I0, 4.0)
     (slow,) = site.poll_work("a", 1)
     site.poll_work("a", 1, [slow], now=5.0)
-    assert not site.scheduler.detect_stragglers()
+    assert not site.detect_stragglers()
     site.poll_work("a", 1, [slow], now=20.0)
-    assert site.scheduler.detect_stragglers()
+    assert site.detect_stragglers()
     (copy,) = site.poll_work("b", 1, now=20.0)
     assert (copy.block, copy.jobs, copy.attempt) == (slow.block, slow.jobs, 2)
     site.poll_work("a", 1, [slow], now=21.0)
-    assert not site.scheduler.detect_stragglers()
+    assert not site.detect_stragglers()
     site.complete_jobs(copy.block, decode_jobs(copy))
     assert site.scheduler.cancel_leases(site.leases.workers["a"]) == [slow.lease_id]
 
@@ -100,12 +100,12 @@ def test_straggler_is_copied_again_when_its_copy_fails():
     site.observe_duration(I0, 4.0)
     (slow,) = site.poll_work("a", 1)
     site.poll_work("a", 1, [slow], now=20.0)
-    site.scheduler.detect_stragglers()
+    site.detect_stragglers()
     (copy,) = site.poll_work("b", 1, now=20.0)
     site.fail_jobs(copy.block, decode_jobs(copy), copy.attempt)
     site.poll_work("b", 0, now=24.0)
     site.poll_work("a", 1, [slow], now=25.0)
-    assert site.scheduler.detect_stragglers()
+    assert site.detect_stragglers()
     (second_copy,) = site.poll_work("c", 1, now=25.0)
     assert (second_copy.block, second_copy.jobs, second_copy.attempt) == (slow.block, slow.jobs, 3)
 
@@ -149,7 +149,7 @@ def test_copies_take_a_bounded_share_of_a_busy_site():
     held = {f"slow-{index}": site.poll_work(f"slow-{index}", 1) for index in range(90)}
     for name, leases in held.items():
         site.poll_work(name, 1, leases, now=60.0)
-    assert site.scheduler.detect_stragglers()
+    assert site.detect_stragglers()
     leases = site.poll_work("fast", 8, now=60.0)
     assert count_jobs(lease for lease in leases if lease.attempt > 1) == 5
-    assert not site.scheduler.detect_stragglers()
+    assert not site.detect_stragglers()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import random
 from collections.abc import Awaitable, Callable
 from functools import partial
 from random import Random
@@ -16,7 +17,9 @@ from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.operator import GET_STATUS
 from skyledger.protocol.records import MoveReason, Release
+from skyledger.protocol.work import Lease
 from skyledger.raft.group import RaftGroup
+from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.release.publish import publish_release
 from skyledger.system.clock import get_time
 from skyledger.system.errors import ReleaseRefusedError
@@ -45,6 +48,8 @@ from tests.simulation.settings import (
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
+
+_answer_poll = DispatchMachine._answer_poll
 
 CAMPAIGN = "dr1"
 POLL_INTERVAL_S = 0.25
@@ -237,17 +242,24 @@ def run_cluster(
     def create_node(name: str, *arguments: object, **options: object) -> object:
         return cluster.hosts[name].create_node(*arguments, **options)
 
+    def answer_poll(machine: DispatchMachine, *arguments: object) -> list[Lease]:
+        for lease in (leases := _answer_poll(machine, *arguments)):
+            cluster.monitor.observe_lease(machine._registry, machine.scheduler.campaign.name, lease)
+        return leases
+
     replacements = SMALL_CONSTANTS | {
+        "skyledger.registry.scheduling.dispatch.DispatchMachine._answer_poll": answer_poll,
         # Child processes cannot run in virtual time.
         "skyledger.worker.leases.LOSSES_TO_ISOLATE_LEASE": float("inf"),
         "skyledger.worker.leases.LOSSES_TO_ISOLATE_WORKER": float("inf"),
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.node.registry.RaftGroup": partial(RaftGroup, limits=RAFT_LIMITS),
-        "skyledger.worker.preparation.PlanExpander": lambda _: build_shared_expander(cluster.plan),
+        "skyledger.worker.preparation.get_shared_expander": lambda _: build_shared_expander(cluster.plan),
         "tests.simulation.pipeline.behavior": cluster.pipeline,
     }
     with contextlib.ExitStack() as patches:
         for target, value in replacements.items():
             patches.enter_context(mock.patch(target, value))
+        random.seed(settings.seed)  # For the jitter of `Backoff`.
         run_simulation(run_script(), settings.seed, timeout_s=SIMULATION_TIMEOUT_S)
     return cluster

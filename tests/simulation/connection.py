@@ -26,6 +26,7 @@ class Connection:
         self.server = fabric.endpoints.get(target)
         self.is_closed = False
         self.pending_calls: dict[asyncio.Future[bytes | RpcError], None] = {}
+        self.held_calls: dict[asyncio.Task, None] = {}  # The server's handlers.
         self._fabric = fabric
         self._via_site = via_site
         self._sites = (client.identity.site, fabric.cluster.nodes[target].site)
@@ -67,6 +68,9 @@ class Connection:
         self.is_closed, self._drops_in_flight = True, drop_in_flight
         for stream in self._streams:
             stream.is_closed = True
+        if self._find_route(REQUEST):  # Otherwise the server does not learn of the close.
+            for call in self.held_calls:
+                call.cancel()
         for future in self.pending_calls:
             if not future.done():
                 future.set_result(RpcError(ErrorCode.UNREACHABLE, f"{self.target}: {reason}"))

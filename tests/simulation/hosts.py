@@ -89,7 +89,7 @@ class Host:
     async def _run_process(self, network: SimulatedNetwork, random: Random) -> None:
         cluster = self._fabric.cluster
         if self.role == Role.WORKER:
-            await follow_running_cluster(cluster, network, random, lambda: self._run_node(network, random))
+            await follow_running_cluster(cluster, network, lambda: self._run_node(network, random))
         else:
             async with Formation(self.name, cluster, network, self.disk, {}, random).join_cluster():
                 await self._run_node(network, random)

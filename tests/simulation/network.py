@@ -154,7 +154,10 @@ class SimulatedNetwork:
         if future is None:
             handler(caller, request)
         else:
-            asyncio.create_task(self._run_handler(connection, handler, event, future))  # noqa: RUF006
+            call = asyncio.create_task(self._run_handler(connection, handler, event, future))
+            if method.is_held:
+                connection.held_calls[call] = None
+                call.add_done_callback(connection.held_calls.pop)
 
     def _find_handler(self, method_name: str, caller: Identity, hello: Hello) -> tuple[Method, Callable]:
         if method_name not in self._handlers:

@@ -118,13 +118,13 @@ async def test_the_last_job_is_copied_if_it_hangs_across_a_failover(cluster: Sim
 async def test_a_long_registry_outage_is_not_a_fault_of_its_workers(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
     await cluster.wait_until(lambda: cluster.pipeline.start_counts, "a job is running")
+    refuse_calls(cluster, REPORT_WORK)  # Its poll must arrive before its report.
     hosts = cluster.list_hosts(role=Role.REGISTRY)
     for host in hosts:
         host.kill()
     await asyncio.sleep(LEADER_TIMEOUT_S + 2 * STALL_TIMEOUT_S)
     for host in hosts:
         host.start()
-    refuse_calls(cluster, REPORT_WORK)  # Its poll must arrive before its report.
     poll = await cluster.wait_for_event(
         lambda event: event.method is POLL_WORK and event.source == FAULTY_WORKER
     )

@@ -2,15 +2,16 @@
 
 import asyncio
 
+from skyledger.protocol.frontend import RELAY_POLLS
 from skyledger.protocol.store import PUT_PIECES
-from skyledger.protocol.work import POLL_WORK, REPORT_WORK
-from skyledger.registry.leader.dispatch import WORKER_TIMEOUT_S
+from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, POLL_WORK, REPORT_WORK
+from skyledger.system.clock import get_time
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, ONLY_LYRA
 
 
-@simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 3 * WORKER_TIMEOUT_S})
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 3 * MIN_WORKER_TIMEOUT_S})
 async def test_a_long_job_keeps_its_lease_across_a_failover(cluster: SimulatedCluster) -> None:
     cluster.monitor.allowed_moves = set()
     cluster.add_worker(LYRA, 4)
@@ -68,7 +69,9 @@ async def test_a_worker_that_restarts_under_its_name_strands_no_job(cluster: Sim
         worker_ids.add(poll.request.worker)
         worker.kill()
         worker.start()
+    restarted_at = get_time()
     await cluster.wait_for_acceptance()
+    await asyncio.sleep(restarted_at + MIN_WORKER_TIMEOUT_S + 0.5 - get_time())
     site = (await cluster.operators[LYRA].get_status()).sites[LYRA]
     assert (site.worker_count, site.slot_count) == (1, 4)
 
@@ -101,7 +104,13 @@ async def test_no_leader_reuses_a_lease_id_that_a_cancellation_could_name(cluste
     await start_campaign(cluster)
     cluster.find_leader(LYRA).kill()
     await cluster.wait_for_acceptance()
-    grants = [event for event in events if event.method is POLL_WORK and event.reply and event.reply.leases]
-    lease_ids = [lease.lease_id for event in grants for lease in event.reply.leases]
-    assert len({event.target for event in grants}) == 2
+    grants = [
+        (event.target, lease.lease_id)
+        for event in events
+        if event.method is RELAY_POLLS and event.reply
+        for relayed in event.reply.replies
+        for lease in getattr(relayed.reply, "leases", ())
+    ]
+    leaders, lease_ids = zip(*grants, strict=True)
+    assert len(set(leaders)) == 2
     assert len(set(lease_ids)) == len(lease_ids)

@@ -8,6 +8,7 @@ from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileRef
+from skyledger.protocol.frontend import RELAY_REPORTS
 from skyledger.protocol.ledger import PROPOSE_COMMAND, Checkpoint
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.store import PUT_PIECES
@@ -66,7 +67,7 @@ async def test_a_power_loss_of_all_sites_repeats_no_done_job(cluster: SimulatedC
 async def test_a_leader_failover_takes_2_s_and_restarts_no_job(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster, done_job_count=6)
     leader = cluster.find_leader(LYRA)
-    await cluster.wait_for_event(lambda event: event.method is REPORT_WORK and event.target == leader.name)
+    await cluster.wait_for_event(lambda event: event.method is RELAY_REPORTS and event.target == leader.name)
     leader.kill(reboot=True)
     killed_at = get_time()
     await cluster.wait_for_event(

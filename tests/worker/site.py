@@ -36,7 +36,8 @@ from skyledger.protocol.store import (
     Piece,
 )
 from skyledger.protocol.work import (
-    POLL_INTERVAL_S,
+    MAX_RELAYED_ROW_BYTES,
+    MIN_HOLD_S,
     POLL_WORK,
     PROBE_LEADER,
     REPORT_WORK,
@@ -44,6 +45,7 @@ from skyledger.protocol.work import (
     CompletionResult,
     CompletionStatus,
     Failure,
+    FrontEndReply,
     Lease,
     PollReply,
     PollRequest,
@@ -158,6 +160,7 @@ class FakeSite:
 
     def cancel_lease(self, lease_id: int) -> None:
         self._cancelled_ids.append(lease_id)
+        self._has_grants.set()
 
     async def wait_until_idle(self) -> None:
         await wait_until(lambda: not self._grants)
@@ -209,13 +212,13 @@ class FakeSite:
         ]
 
     async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE, via_site=None):
-        assert method is not REPORT_WORK or lane != CONTROL_LANE
+        assert method is not REPORT_WORK or lane != CONTROL_LANE or request.row_bytes <= MAX_RELAYED_ROW_BYTES
         self.call_counts[method.name] += 1
         await asyncio.sleep(0.001)
         if method.name in self.errors:
             raise RpcError(self.errors[method.name], f"{target}: injected error")
         if method is POLL_WORK:
-            return await self.answer_poll(request)
+            return FrontEndReply(MIN_HOLD_S, await self.answer_poll(request))
         if method is PROBE_LEADER:
             return None
         if method is REPORT_WORK:
@@ -229,14 +232,19 @@ class FakeSite:
         handlers = {PUT_PIECES.name: self._put_piece, READ_RANGES.name: self._read_ranges}
         return list(map(handlers[method.name], request))
 
-    async def answer_poll(self, request: PollRequest) -> PollReply:
+    async def answer_poll(self, request: PollRequest) -> PollReply | None:
         self.polls.append(request)
-        if (request.campaign, request.pipeline_version) != (self.plan_file.campaign, self.pipeline.version):
-            return PollReply(self.plan_file, [], [], self.pipeline)
-        if not self._grants and not request.leases:
+        expected = (self.plan_file.campaign, self.pipeline.version)
+        if request.announced != expected:
+            return PollReply(request.sequence, self.plan_file, [], [], self.pipeline)
+        is_loaded = (request.campaign, request.pipeline_version) == expected
+        if not (request.is_final or (is_loaded and (self._grants or self._cancelled_ids))):
             self._has_grants.clear()
-            await wait_for_event(self._has_grants, POLL_INTERVAL_S)
-        reply = PollReply(self.plan_file, self._grants, self._cancelled_ids)
+            await wait_for_event(self._has_grants, MIN_HOLD_S)
+        is_loaded &= expected == (self.plan_file.campaign, self.pipeline.version)
+        if not (is_loaded and (self._grants or self._cancelled_ids)):
+            return None
+        reply = PollReply(request.sequence, self.plan_file, self._grants, self._cancelled_ids)
         self._grants, self._cancelled_ids = [], []
         return reply
 

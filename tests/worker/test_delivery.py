@@ -101,7 +101,9 @@ def test_jobs_continue_through_a_registry_outage_and_stay_listed_until_reported(
     assert len(started_jobs) == 3
 
 
-def test_report_is_not_repeated_until_a_leader_answers(create_site):
+def test_large_report_is_not_repeated_until_a_leader_answers(create_site, monkeypatch):
+    monkeypatch.setattr(outbox, "MAX_RELAYED_ROW_BYTES", 0)
+
     async def run_lease():
         async with site.start_worker(1):
             site.grant_lease(IMAGE_BLOCK, [0])

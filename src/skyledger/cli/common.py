@@ -7,7 +7,6 @@ import re
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from pathlib import Path
-from random import Random
 from typing import TYPE_CHECKING, Annotated, Any, TextIO, TypeVar
 
 import msgspec
@@ -126,7 +125,7 @@ async def open_operator(
     cluster = load_cluster(cluster_path)
     async with open_operator_network(cluster, cluster_path.parent, site, role) as network:
         client = OperatorClient(network, cluster)
-        async with client.explain_outage(), watch_cluster_id(cluster, network, Random()):
+        async with client.explain_outage(), watch_cluster_id(cluster, network):
             yield client
 
 

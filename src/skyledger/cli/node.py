@@ -26,6 +26,7 @@ from skyledger.cli.common import (
 )
 from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
 from skyledger.net.rpc import Identity, Network
+from skyledger.net.tls import Credentials
 from skyledger.net.transport import open_network
 from skyledger.node.diagnostics import Diagnostics
 from skyledger.node.directory import lock_data_directory
@@ -129,6 +130,10 @@ def serve_worker(
     home_store: Annotated[
         str | None, typer.Option(help="Write packs to this store and its partners. Default: to all stores.")
     ] = None,
+    worker_count: Annotated[
+        int | None,
+        typer.Option("--count", min=1, max=MAX_COUNT, help="For load tests: run this many separate workers."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Run jobs. Workers may start and stop at any time. On SIGTERM, running jobs finish first."""
@@ -136,6 +141,7 @@ def serve_worker(
     if core is not None:
         pin_process(core)
     faulthandler.enable()  # The log then shows where a pipeline function crashed.
+    from skyledger.worker.packing import WorkerPack
     from skyledger.worker.service import run_worker
 
     cluster = load_cluster(cluster_path)
@@ -151,9 +157,9 @@ def serve_worker(
         pipeline_path = pipeline_path.resolve()
         sys.path.append(str(pipeline_path))
 
-    async def run_node(network: Network) -> None:
-        drain = asyncio.Event()
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain.set)
+    identity, drain = Identity(site, Role.WORKER), asyncio.Event()
+
+    async def run_named_worker(worker_name: str, network: Network) -> None:
         work = partial(
             run_worker,
             worker_name,
@@ -165,9 +171,24 @@ def serve_worker(
             pipeline_path=pipeline_path,
             home_store=home_store,
         )
-        await follow_running_cluster(cluster, network, Random(), work)
+        await follow_running_cluster(cluster, network, work)
 
-    _serve_node(cluster, cluster_path, Identity(site, Role.WORKER), worker_name, as_json, run_node)
+    async def run_packed_worker(credentials: Credentials, index: int) -> None:
+        name = f"{worker_name}-{index}"
+        async with open_network(cluster, cluster_path.parent, identity, name, credentials) as network:
+            await run_named_worker(name, network)
+
+    async def run_node(network: Network) -> None:
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, drain.set)
+        if worker_count is None:
+            await run_named_worker(worker_name, network)
+        else:
+            pack = WorkerPack(partial(run_packed_worker, Credentials(cluster, cluster_path.parent, identity)))
+            loop.add_signal_handler(signal.SIGRTMIN, pack.replace_oldest_worker)
+            await pack.run(worker_count)
+
+    _serve_node(cluster, cluster_path, identity, worker_name, as_json, run_node)
 
 
 def _find_node(cluster: ClusterConfig, name: str, role: Role) -> Node:

@@ -1,6 +1,7 @@
 """The scenario file: a campaign, the testbed that runs it and the faults to inject."""
 
 import enum
+import math
 from pathlib import Path
 from typing import Annotated, Literal, NamedTuple
 
@@ -11,6 +12,8 @@ from skyledger.config.campaign import SCENARIO_KEYS, CampaignConfig, load_campai
 from skyledger.config.cluster import MIN_PACK_COPIES, SITE_COUNT, Role
 from skyledger.config.loading import convert_document, read_toml
 from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
+
+MAX_WORKER_PROCESSES = 1000  # Of one site.
 
 Bandwidth = Annotated[float, Meta(ge=0.001, le=1e6)]
 
@@ -31,6 +34,7 @@ class Action(enum.StrEnum):
     FILL_DISK = "fill_disk"
     HANG_DISK = "hang_disk"
     ISOLATE_NODE = "isolate_node"
+    CHURN_WORKERS = "churn_workers"
 
 
 class FaultRole(enum.StrEnum):
@@ -66,6 +70,7 @@ _ACTION_KEYS = {
     Action.FILL_DISK: _NODE_KEYS,
     Action.HANG_DISK: _NODE_KEYS,
     Action.ISOLATE_NODE: _NODE_KEYS,
+    Action.CHURN_WORKERS: _ActionKeys(("every_s",), ("duration_s", "count")),
 }
 
 
@@ -119,7 +124,8 @@ class Fault(Section, frozen=True):
 
 
 class TestbedConfig(Section, frozen=True):
-    workers: dict[str, Annotated[int, Meta(ge=0, le=1000)]] = msgspec.field(default_factory=dict)
+    workers: dict[str, Annotated[int, Meta(ge=0, le=1_000_000)]] = msgspec.field(default_factory=dict)
+    workers_per_process: Annotated[int, Meta(ge=1, le=10_000)] = 1
     slots_per_worker: Annotated[int, Meta(ge=1, le=1_000_000)] = 1
     registry_nodes: Literal[3, 5] = 3
     store_nodes: Annotated[int, Meta(ge=MIN_PACK_COPIES, le=64)] = 3
@@ -131,6 +137,11 @@ class TestbedConfig(Section, frozen=True):
         if role == Role.WORKER:
             return self.workers.get(site, 1)
         return self.registry_nodes if role == Role.REGISTRY else self.store_nodes
+
+    def count_processes(self, site: str, role: Role) -> int:
+        return math.ceil(
+            self.count_nodes(site, role) / (self.workers_per_process if role == Role.WORKER else 1)
+        )
 
 
 class Scenario(Section, frozen=True):
@@ -144,6 +155,11 @@ class Scenario(Section, frozen=True):
             raise ValueError(f"shares must name {SITE_COUNT} sites, not {len(self.sites)}; a share may be 0")
         for site in self.testbed.workers:
             self._check_site("testbed.workers", site)
+            if self.testbed.count_processes(site, Role.WORKER) > MAX_WORKER_PROCESSES:
+                raise ValueError(
+                    f"testbed.workers.{site} needs over {MAX_WORKER_PROCESSES} processes; "
+                    "raise workers_per_process"
+                )
         if self.slot_count == 0:
             raise ValueError("testbed.workers must give at least one site a worker")
         for index, fault in enumerate(self.faults):
@@ -166,9 +182,12 @@ class Scenario(Section, frozen=True):
         self._check_site(f"{key}.site", fault.site)
         if fault.peer is not None:
             self._check_site(f"{key}.peer", fault.peer)
+        worker_count = self.testbed.count_nodes(fault.site, Role.WORKER)
+        if fault.action == Action.CHURN_WORKERS and fault.count > worker_count:
+            raise ValueError(f"{key}.count = {fault.count}, but {fault.site} has {worker_count} workers")
         if fault.role is None:
             return
-        node_count = self.testbed.count_nodes(fault.site, fault.role.node_role)
+        node_count = self.testbed.count_processes(fault.site, fault.role.node_role)
         if fault.role == FaultRole.REGISTRY_FOLLOWER:
             node_count -= 1
         if fault.count > node_count:

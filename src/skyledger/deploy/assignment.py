@@ -26,6 +26,7 @@ class NodeCommand(msgspec.Struct, frozen=True):
     pipeline_path: Path | None = None
     dashboard: DashboardConfig | None = None
     home_store: str | None = None
+    worker_count: int | None = None
 
     def format_arguments(self) -> list[str]:
         options = {
@@ -35,6 +36,7 @@ class NodeCommand(msgspec.Struct, frozen=True):
             "--data-directory": self.data_directory,
             "--runtime-directory": self.runtime_directory,
             "--slots": self.slots,
+            "--count": self.worker_count,
             "--core": self.core,
             "--pipeline-path": self.pipeline_path,
             "--host": self.dashboard and self.dashboard.listen,

@@ -75,6 +75,9 @@ class Process:
             self._is_stopped = False
         os.kill(self.pid, signal_number)
 
+    def handles_signal(self, signal_number: signal.Signals) -> bool:
+        return bool(self.pid and int(_read_status_field(self.pid, "SigCgt"), 16) >> (signal_number - 1) & 1)
+
     async def wait_until_stopped(self) -> None:
         """Wait until SIGSTOP has stopped every thread, or the process is down."""
         while self.is_running() and not self._is_stopped:
@@ -169,9 +172,14 @@ def read_log_tail(log_path: Path) -> str:
 
 
 def _read_peak_rss(pid: int) -> int:
-    """Return 0 where /proc is absent. `ru_maxrss` is unusable: it starts at the parent's value."""
+    """`ru_maxrss` is unusable: it starts at the parent's value."""
+    return int(_read_status_field(pid, "VmHWM")) * 1024
+
+
+def _read_status_field(pid: int, name: str) -> str:
+    """Return "0" where /proc is absent."""
     try:
-        match = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+        match = re.search(rf"{name}:\s*(\w+)", Path(f"/proc/{pid}/status").read_text())
     except OSError:
-        return 0
-    return int(match[1]) * 1024 if match else 0
+        return "0"
+    return match[1] if match else "0"

@@ -31,6 +31,7 @@ class Admission:
         self.hello = Hello(max_cluster_version=get_max_cluster_version())
         self.mismatch_seen = asyncio.Event()  # Either this process or a peer is in the wrong cluster.
         self._site = site
+        self._role = role
         self._has_directory = role in (Role.REGISTRY, Role.STORE)
 
     def update_hello(self, **changes: Any) -> None:
@@ -72,8 +73,16 @@ class Admission:
         """A process without a directory joins the cluster of the first leader of its site that serves it.
 
         Of the methods that it may call on a registry node, all but the diagnostic ones need the leader.
+        A front end answers a worker's held poll only once that leader has served it.
         """
+        if (
+            self._role == Role.STORE
+            and server.cluster_version > self.hello.cluster_version
+            and not method.is_diagnostic
+        ):
+            self.update_hello(cluster_version=server.cluster_version)  # Workers meet only stores (R14).
         if self.hello.cluster_id is not None or self._has_directory or method.is_diagnostic:
             return
-        if (server_site, server_role) == (self._site, Role.REGISTRY) and server.cluster_id is not None:
+        needs_leader = server_role == Role.REGISTRY or method.is_held
+        if server_site == self._site and needs_leader and server.cluster_id is not None:
             self.update_hello(cluster_id=server.cluster_id, site_incarnation=server.site_incarnation)

@@ -5,12 +5,15 @@ import logging
 import ssl
 from collections import deque
 from dataclasses import dataclass, field
+from functools import partial
 
+from skyledger.config.cluster import Role
 from skyledger.net import liveness
 from skyledger.net.admission import Admission, Hello
 from skyledger.net.codec import encode_error
 from skyledger.net.dispatch import Dispatcher
 from skyledger.net.frames import Frame, FrameError, FrameKind
+from skyledger.net.handshakes import WORKER_PROTOCOL, HandshakeQueue, compute_connection_limit
 from skyledger.net.limited_log import RateLimitedLog
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -37,6 +40,8 @@ class ServerState:
     relay: Relay
     tasks: TaskSet
     connections: set["InboundConnection"] = field(default_factory=set)
+    handshakes: HandshakeQueue = field(default_factory=HandshakeQueue)
+    max_connection_count: int = field(default_factory=compute_connection_limit)
     rejection_log: RateLimitedLog = field(default_factory=lambda: RateLimitedLog(logger))
 
     def close_connections(self, reason: str, *, inactive_since: float) -> None:
@@ -47,6 +52,16 @@ class ServerState:
             if endpoint.active_at <= inactive_since:
                 endpoint.close()
 
+    def make_room(self) -> bool:
+        """Return whether another worker may connect, after closing idle ones' connections if necessary."""
+        if len(self.connections) > self.max_connection_count and self.handshakes.start_eviction():
+            idle = sorted(
+                (item for item in self.connections if item.is_idle_worker), key=lambda item: item.active_at
+            )
+            for connection in idle[: self.max_connection_count // 8 + 1]:
+                connection.close("too many connections")
+        return len(self.connections) <= self.max_connection_count
+
 
 class InboundConnection(FrameStream):
     _handshake_timer: asyncio.TimerHandle
@@ -55,6 +70,8 @@ class InboundConnection(FrameStream):
         super().__init__(server.credentials, server.admission)
         self._server = server
         self._waiting_requests: deque[tuple[Hello, Frame]] = deque()
+        self._held_calls: set[asyncio.Task[None]] = set()
+        self._has_received_data = False
         self._running_count = 0
         self._running_bytes = 0
         self._pause_timer: asyncio.TimerHandle | None = None  # Set while reading is paused.
@@ -64,6 +81,30 @@ class InboundConnection(FrameStream):
         super().connection_made(transport)
         self._server.connections.add(self)
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._check_handshake)
+
+    @property
+    def is_idle_worker(self) -> bool:
+        is_worker = self.peer is not None and self.peer.role == Role.WORKER
+        return is_worker and not (self._running_count or self.queued_bytes)
+
+    def data_received(self, data: bytes) -> None:
+        is_client_hello, self._has_received_data = not self._has_received_data, True
+        if is_client_hello and WORKER_PROTOCOL.encode() in data:
+            self._server.handshakes.add_handshake(partial(self._admit_worker, data), self._refuse_worker)
+        else:
+            super().data_received(data)
+
+    def _admit_worker(self, client_hello: bytes) -> bool:
+        if is_admitted := self._server.make_room():
+            super().data_received(client_hello)
+        return is_admitted
+
+    def _refuse_worker(self) -> None:
+        server = self._server
+        server.rejection_log.log_warning(
+            "overloaded: refusing a worker at %d connections", len(server.connections)
+        )
+        self.close("overloaded")
 
     def resume_writing(self) -> None:
         super().resume_writing()
@@ -88,7 +129,8 @@ class InboundConnection(FrameStream):
                 raise FrameError(f"unexpected {frame.kind.name} frame from a client")
             self.has_received_frame = True
         self._start_requests()
-        self._send_keepalive()
+        if not frames or self._running_count != len(self._held_calls) or not self._held_calls:
+            self._send_keepalive()
 
     def _handle_flush(self) -> None:
         if self._waiting_requests:
@@ -98,6 +140,8 @@ class InboundConnection(FrameStream):
         self._server.connections.discard(self)
         self._waiting_requests.clear()
         self._handshake_timer.cancel()
+        for call in self._held_calls:
+            call.cancel()
         if self._pause_timer is not None:
             self._pause_timer.cancel()
 
@@ -125,7 +169,10 @@ class InboundConnection(FrameStream):
             hello, frame = self._waiting_requests.popleft()
             self._running_count += 1
             self._running_bytes += len(frame.body)
-            self._server.tasks.start_task(self._serve_request(self.peer, hello, frame))
+            call = self._server.tasks.start_task(self._serve_request(self.peer, hello, frame))
+            if (entry := self._server.dispatcher.handlers.get(frame.name)) and entry[0].is_held:
+                self._held_calls.add(call)
+                call.add_done_callback(self._held_calls.discard)
         if self._waiting_requests and self._pause_timer is None:
             self.transport.pause_reading()
             self._repeat_keepalive()

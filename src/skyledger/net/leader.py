@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
+from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 
 RETRY_DELAY_S = 0.05
@@ -66,7 +67,7 @@ class LeaderClient:
         repeating them would saturate the nodes that must elect that leader and catch up.
         """
         deadline = get_time() + timeout_s
-        delay_s = 0.0
+        delay_s, backoff = 0.0, Backoff(RETRY_DELAY_S, MAX_RETRY_DELAY_S)
         while True:
             try:
                 if probe and self._is_searching:
@@ -78,4 +79,4 @@ class LeaderClient:
                 if error.code not in RETRYABLE_CODES or get_time() + delay_s + RETRY_DELAY_S >= deadline:
                     raise
             await asyncio.sleep(delay_s)
-            delay_s = min(delay_s + RETRY_DELAY_S, MAX_RETRY_DELAY_S)
+            delay_s = backoff.record_failure()

@@ -32,6 +32,7 @@ class OutboundConnection(FrameStream):
         self._health = health
         self._call_ids = itertools.count(1)
         self._calls: dict[int, asyncio.Future[memoryview]] = {}
+        self._held_count = 0
         self._handshake_ended = asyncio.Event()
         self._queue_drained = asyncio.Event()
         self._tick_timer: asyncio.TimerHandle | None = None
@@ -75,7 +76,9 @@ class OutboundConnection(FrameStream):
         finally:
             self.close("tunnel request failed")
 
-    async def send_request(self, kind: FrameKind, name: bytes, body: bytes, timeout_s: float) -> memoryview:
+    async def send_request(
+        self, kind: FrameKind, name: bytes, body: bytes, timeout_s: float, *, is_held: bool = False
+    ) -> memoryview:
         """Return the body of the reply, or raise `RpcError`."""
         call_id = next(self._call_ids)
         reply: asyncio.Future[memoryview] = self._loop.create_future()
@@ -83,13 +86,16 @@ class OutboundConnection(FrameStream):
         if kind is FrameKind.REQUEST:  # A relay forwards bytes for any cluster.
             self._write_changed_hello()
         self.write_frame(kind, call_id, name, body)
-        self._start_ticks()
+        self._held_count += is_held
+        if not is_held:
+            self._start_ticks()
         timer = self._loop.call_later(timeout_s, self._expire_call, reply, name, timeout_s)
         try:
             return await reply
         finally:
             timer.cancel()
             del self._calls[call_id]
+            self._held_count -= is_held
 
     def send_message(self, name: bytes, body: bytes) -> None:
         if not self.is_queue_full:
@@ -147,6 +153,9 @@ class OutboundConnection(FrameStream):
 
     def _expire_call(self, reply: asyncio.Future[memoryview], name: bytes, timeout_s: float) -> None:
         self._fail_call(reply, f"no reply to {name.decode()} within {timeout_s:.3g} s")
+        if self._held_count:  # No keepalive has checked this connection.
+            self._has_unconfirmed_message = True
+            self._start_ticks()
 
     def _fail_call(self, reply: asyncio.Future[memoryview], reason: str) -> None:
         if not reply.done():
@@ -161,7 +170,8 @@ class OutboundConnection(FrameStream):
         """Run once per tick, and only while input is expected, so an idle connection costs nothing."""
         self._tick_timer = None
         now, is_handshake = self._loop.time(), self.peer is None
-        if not (is_handshake or self._calls or self._has_unconfirmed_message or self.queued_bytes):
+        has_calls = len(self._calls) > self._held_count
+        if not (is_handshake or has_calls or self._has_unconfirmed_message or self.queued_bytes):
             if self._is_draining:
                 self.transport.close()
             return

@@ -37,6 +37,9 @@ class Method(Generic[RequestT, ReplyT]):
     reply_type: type[ReplyT]
     local_roles: tuple[Role, ...] = ()
     remote_roles: tuple[Role, ...] = ()
+    # The server holds the call by design. The caller sends no keepalives for it, and its handler is
+    # cancelled when the connection closes.
+    is_held: bool = False
     is_diagnostic: bool = False  # It describes one node, which also answers a caller of another cluster.
     allows_readers: bool = False  # Readers may call it wherever operators may. It must change nothing.
 

@@ -7,6 +7,7 @@ from typing import Any
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.expiry import Expiry, ExpiryTracker, describe_certificate
+from skyledger.net.handshakes import WORKER_PROTOCOL
 from skyledger.net.rpc import Identity
 from skyledger.system.errors import InputError
 
@@ -58,6 +59,8 @@ class Credentials:
         self._identities = {format_dns_name(each): each for each in identities}
         self.client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, directory, identity)
         self.server_context = _create_context(ssl.PROTOCOL_TLS_SERVER, directory, identity)
+        if identity.role == Role.WORKER:
+            self.client_context.set_alpn_protocols([WORKER_PROTOCOL])
         self.server_context.num_tickets = 0  # Sessions are never resumed.
         for path in authority_paths.values():
             self.client_context.load_verify_locations(path)

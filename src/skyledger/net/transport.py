@@ -32,14 +32,18 @@ _PROCESS_NAME = re.compile(r"[!-~]{1,255}")  # It is sent to proxies in an HTTP 
 
 @contextlib.asynccontextmanager
 async def open_network(
-    cluster: ClusterConfig, directory: Path, identity: Identity, name: str
+    cluster: ClusterConfig,
+    directory: Path,
+    identity: Identity,
+    name: str,
+    credentials: Credentials | None = None,
 ) -> AsyncIterator[Network]:
     """`directory` contains the cluster file. The network listens if `name` is a node of `cluster`."""
     cluster.check_site(identity.site)
     if not _PROCESS_NAME.fullmatch(name):
         raise InputError(f"name {name!r} must be 1 to 255 printable ASCII characters without spaces")
     admission = Admission(identity.site, identity.role)
-    network = TlsNetwork(cluster, Credentials(cluster, directory, identity), admission, name)
+    network = TlsNetwork(cluster, credentials or Credentials(cluster, directory, identity), admission, name)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(network.close)
         if name in cluster.nodes:
@@ -88,7 +92,9 @@ class TlsNetwork:
             connection = await channel.acquire_connection(timeout_s)
             timeout_s = deadline - self._loop.time()
         name = method.name.encode()
-        reply = await connection.send_request(FrameKind.REQUEST, name, encode_body(request), timeout_s)
+        reply = await connection.send_request(
+            FrameKind.REQUEST, name, encode_body(request), timeout_s, is_held=method.is_held
+        )
         server = self._cluster.nodes[target]
         self.admission.record_reply(method, server.site, server.role, connection.peer_hello)
         return decode_body(reply, method.reply_type)

@@ -5,7 +5,6 @@ import contextlib
 import logging
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import Network, RpcError
@@ -82,7 +81,7 @@ async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
 
 
 @contextlib.asynccontextmanager
-async def watch_cluster_id(cluster: ClusterConfig, network: Network, random: Random) -> AsyncIterator[None]:
+async def watch_cluster_id(cluster: ClusterConfig, network: Network) -> AsyncIterator[None]:
     """End the body with `ForeignClusterError`. It makes no call until a peer has shown another id."""
 
     async def check_after_mismatches() -> None:
@@ -91,7 +90,7 @@ async def watch_cluster_id(cluster: ClusterConfig, network: Network, random: Ran
             await network.admission.mismatch_seen.wait()
             network.admission.mismatch_seen.clear()
             await check_cluster_id(cluster, network)
-            await asyncio.sleep(backoff.record_failure() * random.uniform(0.5, 1.0))
+            await asyncio.sleep(backoff.record_failure())
 
     async with open_background_tasks() as start_task:
         start_task(check_after_mismatches())
@@ -99,12 +98,12 @@ async def watch_cluster_id(cluster: ClusterConfig, network: Network, random: Ran
 
 
 async def follow_running_cluster(
-    cluster: ClusterConfig, network: Network, random: Random, run: Callable[[], Awaitable[None]]
+    cluster: ClusterConfig, network: Network, run: Callable[[], Awaitable[None]]
 ) -> None:
     """For a process without a directory: cancel `run` and call it again whenever a new cluster has formed."""
     while True:
         try:
-            async with watch_cluster_id(cluster, network, random):
+            async with watch_cluster_id(cluster, network):
                 return await run()
         except ForeignClusterError as error:
             logger.warning("discarding all work and joining the running cluster: %s", error)

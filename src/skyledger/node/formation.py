@@ -68,7 +68,7 @@ class Formation:
         try:
             await self._prepare_disk()
             async with (
-                watch_cluster_id(self._cluster, self._network, self._random),
+                watch_cluster_id(self._cluster, self._network),
                 open_background_tasks() as start_task,
             ):
                 start_task(self._maintain_stamp())

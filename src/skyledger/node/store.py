@@ -6,6 +6,7 @@ from collections.abc import Callable
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.frontend.server import FrontEnd
 from skyledger.handoff.blocks import BlockCoordinator
 from skyledger.handoff.coordinator import FileReplicator
 from skyledger.handoff.fetcher import Fetcher
@@ -54,6 +55,8 @@ async def run_store(
 ) -> None:
     """Serve as the store `name` until cancelled. `report_disk_failure` gets None after a recovery."""
     async with asyncio.TaskGroup() as tasks:
+        registry_nodes = cluster.list_nodes(network.identity.site, Role.REGISTRY)
+        tasks.create_task(FrontEnd(name, network, LeaderClient(network, registry_nodes), random).run())
         monitor = DiskMonitor(disk, MONITOR_PROBE_PATH)
         monitor.listeners.append(lambda: report_disk_failure(monitor.failure))
         tasks.create_task(monitor.run())
@@ -87,7 +90,7 @@ async def run_store(
         tasks.create_task(cleaner.run_sweeps())
         tasks.create_task(run_scrub(inventory, monitor, random))
         tasks.create_task(releases.evict_idle_plans())
-        leader = LeaderClient(network, cluster.list_nodes(network.identity.site, Role.REGISTRY))
+        leader = LeaderClient(network, registry_nodes)
         interval_s = compute_heartbeat_interval(len(cluster.sites[network.identity.site].stores))
         incarnation = cluster.get_incarnation(name)
         await _send_heartbeats(

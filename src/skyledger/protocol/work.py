@@ -1,4 +1,4 @@
-"""Between a worker and its site's registry leader. Job sets are serialized pyroaring bitmaps."""
+"""Between a worker and its site's registry leader, through a front end. Job sets are pyroaring bitmaps."""
 
 import enum
 from typing import Annotated
@@ -14,7 +14,12 @@ from skyledger.specs.stored import AddedIn
 
 MAX_COMPLETION_JOBS = 16384
 MAX_FAILURE_MESSAGE_LENGTH = 2000
-POLL_INTERVAL_S = 1.0  # A worker polls at least this often, and the leader holds a poll at most this long.
+MIN_HOLD_S = 1.0
+MIN_WORKER_TIMEOUT_S = 5.0
+# A larger report goes to the leader itself. It covers so many jobs that few workers send one.
+MAX_RELAYED_ROW_BYTES = 32 << 10
+# Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
+REPORT_TIMEOUT_S = 300.0
 # Thresholds of `Lease.loss_count`. One loss is usually a preemption, which says nothing about the jobs.
 LOSSES_TO_ISOLATE_LEASE = 2  # Its jobs run in child processes, where a crash fails only one of them.
 LOSSES_TO_ISOLATE_WORKER = 3  # So do the worker's other jobs, since one of those may have caused the loss.
@@ -52,10 +57,14 @@ class DurationSample(Message, frozen=True):
 
 
 class PollRequest(Message, frozen=True):
-    """A worker's whole state. Jobs that it does not list are free to be leased again."""
+    """A worker's whole state. Jobs that it does not list are free to be leased again.
+
+    The poll stays open until the leader has something to tell. Meanwhile the worker repeats it as a
+    heartbeat, which ends at the front end, and revises it when its state changes.
+    """
 
     worker: str  # Unique to one start of the process.
-    sequence: int  # Rises with every attempt, so that a delayed poll is ignored.
+    sequence: int  # Rises with every revision, so that a delayed one is ignored.
     slot_count: int  # 0 asks for no more work.
     campaign: str | None  # The campaign that it has loaded. Leases are granted only for that one.
     leases: list[HeldLease]
@@ -63,13 +72,23 @@ class PollRequest(Message, frozen=True):
     unreadable_blocks: list[int]  # Inputs that could not be read. Their readers' leases were dropped.
     pipeline_version: str | None = None  # The version that it has loaded.
     problem: str | None = None  # A local fault, or why it cannot load the current version.
+    announced: tuple[str, str] | None = None  # The campaign and pipeline version that it was told to load.
+    first_sequence: int = 0  # Of the poll's first revision. All its revisions together get one reply.
+    hold_s: float = MIN_HOLD_S  # The front end responds after this time, even without a reply.
+    is_final: bool = False  # The worker is leaving.
 
 
 class PollReply(Message, frozen=True):
+    sequence: int  # Of the revision that it answers.
     plan: FileRef | None  # Of the running campaign; it is in this site's stores.
     leases: list[Lease]
     cancelled_lease_ids: list[int]  # Revoked, or all their unfinished jobs are done elsewhere.
     pipeline: PipelineSpec | None = None  # The current version, unless the request named it.
+
+
+class FrontEndReply(Message, frozen=True):
+    hold_s: float  # For the next poll. It grows with the number of workers.
+    reply: PollReply | None
 
 
 class Completion(Message, frozen=True, tag="completion"):
@@ -109,6 +128,16 @@ class ReportRequest(Message, frozen=True):
     failures: list[Failure]
     cancelled_slot_seconds: float  # Used by jobs of cancelled leases since the last report.
 
+    @property
+    def size(self) -> int:
+        """The bytes of its variable-length fields."""
+        schemas = (item.candidate_schema.columns for item in self.completions if item.candidate_schema)
+        return self.row_bytes + sum(map(len, schemas)) + MAX_FAILURE_MESSAGE_LENGTH * len(self.failures)
+
+    @property
+    def row_bytes(self) -> int:
+        return sum(len(completion.rows) for completion in self.completions)
+
 
 class CompletionStatus(enum.IntEnum):
     DONE = 0  # Every job of the completion is now done.
@@ -133,6 +162,11 @@ class ReportReply(Message, frozen=True):
     verdicts: list[CompletionResult]  # One for each completion.
 
 
-POLL_WORK = Method("work.poll", PollRequest, PollReply, local_roles=(Role.WORKER,))
-PROBE_LEADER = Method("work.probe", type(None), type(None), local_roles=(Role.WORKER,))
+def compute_worker_timeout(hold_s: float) -> float:
+    """Leave a worker time to notice that its front end is silent, and to poll another."""
+    return max(MIN_WORKER_TIMEOUT_S, 3 * hold_s)
+
+
+POLL_WORK = Method("work.poll", PollRequest, FrontEndReply, local_roles=(Role.WORKER,), is_held=True)
+PROBE_LEADER = Method("work.probe", type(None), type(None), local_roles=(Role.WORKER, Role.STORE))
 REPORT_WORK = Method("work.report", ReportRequest, ReportReply, local_roles=(Role.WORKER,))

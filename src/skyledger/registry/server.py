@@ -9,7 +9,7 @@ import msgspec
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
-from skyledger.protocol import control, jobs, monitoring, operator, sites, storage, trace, work
+from skyledger.protocol import control, frontend, jobs, monitoring, operator, sites, storage, trace, work
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
@@ -46,7 +46,8 @@ class RegistryServer:
         self._services: LeaderServices | None = None
         network.register_handler(storage.READ_ROWS, self._read_rows)
         self._route_to_leader(storage.SEND_HEARTBEAT, lambda services: services.monitor.receive_heartbeat)
-        self._route_to_leader(work.POLL_WORK, lambda services: services.dispatcher.poll_work)
+        self._route_to_leader(frontend.RELAY_POLLS, lambda services: services.dispatcher.relay_polls)
+        self._route_to_leader(frontend.RELAY_REPORTS, lambda services: services.recorder.relay_reports)
         self._route_to_leader(work.PROBE_LEADER, lambda services: services.recorder.answer_probe)
         self._route_to_leader(work.REPORT_WORK, lambda services: services.recorder.report_work)
         self._route_to_leader(jobs.PAUSE_SITE, lambda services: services.controller.pause_site)

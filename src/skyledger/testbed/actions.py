@@ -1,9 +1,12 @@
 """What each fault action does to processes, disks and links, and how it is undone."""
 
 import asyncio
+import itertools
+import signal
 from pathlib import Path
 from random import Random
 
+from skyledger.config.cluster import Role
 from skyledger.config.scenario import Action, Fault
 from skyledger.deploy.replacement import write_replacement
 from skyledger.testbed.cluster import Testbed
@@ -60,11 +63,27 @@ class FaultAction:
         """Follows `apply_fault` separately, because deleting a large disk can outlast `duration_s`."""
         await run_uninterrupted(remove_path, self._scratch_directory)
 
-    async def repeat_resets(self, interval_s: float) -> None:
+    async def repeat_action(self, interval_s: float) -> None:
+        workers = itertools.cycle(self._testbed.list_nodes(self._fault.site, Role.WORKER))
         while True:
-            for link in self._list_links():
-                await link.reset_connections()
+            if self._fault.action == Action.CHURN_WORKERS:
+                for node in itertools.islice(workers, self._fault.count):
+                    await self._replace_worker(node)
+            else:
+                for link in self._list_links():
+                    await link.reset_connections()
             await asyncio.sleep(interval_s)
+
+    async def _replace_worker(self, node: LocalNode) -> None:
+        if self._testbed.scenario.testbed.workers_per_process == 1:
+            node.add_effect(Effect.DOWN)
+            try:
+                await node.process.kill()
+            finally:  # The fault may end meanwhile.
+                await node.process.kill()
+                node.remove_effect(Effect.DOWN)
+        elif node.process.handles_signal(signal.SIGRTMIN):  # A process that is starting does not yet.
+            node.process.send_signal(signal.SIGRTMIN)
 
     async def undo_fault(self) -> None:
         if conditions := self._build_conditions():

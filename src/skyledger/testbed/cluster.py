@@ -125,7 +125,7 @@ async def open_testbed(
             testbed.links.append(await stack.enter_async_context(link))
         cores = _iterate_worker_cores(scenario)
         for role, site in itertools.product((Role.REGISTRY, Role.STORE, Role.WORKER), scenario.sites):
-            for index in range(scenario.testbed.count_nodes(site, role)):
+            for index in range(scenario.testbed.count_processes(site, role)):
                 testbed.nodes.append(_start_node(testbed, group, options, Identity(site, role), index, cores))
         for site in scenario.sites:
             network: Network = await stack.enter_async_context(
@@ -165,7 +165,7 @@ def _build_cluster(scenario: Scenario, allocate_address: Callable[[], str]) -> C
 def _iterate_worker_cores(scenario: Scenario) -> Iterator[int]:
     """Yield a core for each worker, unless cores are too few or a user's pipeline might use several."""
     cores = sorted(os.sched_getaffinity(0))
-    worker_count = sum(scenario.testbed.count_nodes(site, Role.WORKER) for site in scenario.sites)
+    worker_count = sum(scenario.testbed.count_processes(site, Role.WORKER) for site in scenario.sites)
     if scenario.campaign.pipeline.synthetic is not None and worker_count < len(cores):
         yield from random.sample(cores, worker_count)  # Random, because other testbeds may be running.
 
@@ -184,6 +184,10 @@ def _start_node(
     settings: dict[str, Any] = {"data_directory": data_directory}
     if role == Role.WORKER:
         settings = {"slots": scenario.testbed.slots_per_worker, "core": next(cores, None)}
+        if (pack_size := scenario.testbed.workers_per_process) > 1:
+            settings["worker_count"] = min(
+                pack_size, scenario.testbed.count_nodes(site, role) - index * pack_size
+            )
         if scenario.campaign.pipeline.synthetic is None:
             settings["pipeline_path"] = Path(scenario.directory)
     elif role == Role.REGISTRY:

@@ -121,7 +121,7 @@ class FaultInjector:
                 if fault.until_done_jobs is not None:
                     await self._wait_for_isolated_jobs(fault.site, fault.until_done_jobs)
                 elif fault.every_s is not None:
-                    await entry.action.repeat_resets(fault.every_s)
+                    await entry.action.repeat_action(fault.every_s)
                 else:
                     await asyncio.Future()
         record.ended_at = time.time()

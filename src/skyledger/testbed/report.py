@@ -15,6 +15,7 @@ from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.faults import FaultRecord
 
 REPORT_FORMAT_VERSION = 1
+UTILIZATION_PHASES = {"done_15_percent_at_s": 0.15, "done_80_percent_at_s": 0.8}
 
 
 class RoleUsage(msgspec.Struct):
@@ -39,6 +40,7 @@ class Report(msgspec.Struct, kw_only=True):
     accepted_jobs_per_s: float | None = None
     ideal_s: float | None = None
     efficiency: float | None = None
+    utilization: float | None = None
     image_job_count: int = 0
     patch_job_count: int = 0
     output_row_count: int = 0
@@ -91,6 +93,10 @@ class Report(msgspec.Struct, kw_only=True):
         self.ideal_s = compute_ideal_seconds(scenario, self.image_job_count, self.patch_job_count)
         if self.published and self.ideal_s:
             self.efficiency = self.ideal_s / self.makespan_s
+            start_s, end_s = (self.phases.get(key, 0.0) for key in UTILIZATION_PHASES)
+            start_share, end_share = UTILIZATION_PHASES.values()
+            if end_s > start_s:
+                self.utilization = (end_share - start_share) * self.ideal_s / (end_s - start_s)
 
     def record_resources(self, testbed: Testbed) -> None:
         """Call this after the testbed has stopped: a process's CPU time is known once it has exited."""

@@ -25,7 +25,7 @@ from skyledger.testbed.monitor import StatusMonitor
 from skyledger.testbed.output import OutputPaths
 from skyledger.testbed.ports import LOOPBACK_HOST
 from skyledger.testbed.publication import Publisher
-from skyledger.testbed.report import Report
+from skyledger.testbed.report import UTILIZATION_PHASES, Report
 
 logger = logging.getLogger(__name__)
 
@@ -208,6 +208,9 @@ class ScenarioRun:
         await self.monitor.wait_until(lambda: self.monitor.progress > 0)
         self.report.phases["first_job_done_at_s"] = get_time() - self._started_at
         while True:
+            for key, progress in UTILIZATION_PHASES.items():
+                if self.monitor.progress >= progress:
+                    self.report.phases.setdefault(key, get_time() - self._started_at)
             self._report_progress()
             await asyncio.sleep(PROGRESS_INTERVAL_S)
 

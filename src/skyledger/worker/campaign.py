@@ -5,6 +5,7 @@ import logging
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.loader import Pipeline
@@ -18,6 +19,7 @@ from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.fetching import UnreadableInputError
 from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable
 from skyledger.worker.outbox import Outbox
+from skyledger.worker.polling import MIN_POLL_INTERVAL_S
 from skyledger.worker.preparation import LeasePreparer
 from skyledger.worker.results import ResultConverter, Results
 from skyledger.worker.slots import MAX_CALL_JOBS, SlotPool
@@ -68,23 +70,22 @@ class CampaignRunner:
         self._is_draining = True
         self._return_unstarted_jobs()
 
-    def build_poll(self, sequence: int, slot_count: int, problem: str | None) -> PollRequest:
-        return PollRequest(
-            worker=self._context.worker_id,
-            sequence=sequence,
-            slot_count=slot_count,
+    def build_poll(self, request: PollRequest) -> PollRequest:
+        """Add the campaign's state to `request`."""
+        unreadable_blocks, self._unreadable_blocks = self._unreadable_blocks, []
+        return replace(
+            request,
             campaign=self._name,
             leases=self._table.describe_leases(
                 get_time(), with_unreported=not self._context.faults.is_stalled
             ),
             samples=self._durations.take_samples(),
-            unreadable_blocks=list(self._unreadable_blocks),
+            unreadable_blocks=unreadable_blocks,
             pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
-            problem=problem or self._versions.problem,
+            problem=request.problem or self._versions.problem,
         )
 
-    def apply_reply(self, request: PollRequest, reply: PollReply) -> None:
-        del self._unreadable_blocks[: len(request.unreadable_blocks)]
+    def apply_reply(self, reply: PollReply) -> None:
         for lease_id in reply.cancelled_lease_ids:
             if lease := self._table.leases.get(lease_id):
                 self._cancel_lease(lease)
@@ -143,7 +144,6 @@ class CampaignRunner:
             self._prepare_lease(lease, self._versions.pipeline)
         )
         self._preparations[lease].add_done_callback(lambda _: self._preparations.pop(lease))
-        self._context.poll_timer.request_poll()  # One reply may not have filled the worker.
 
     async def _prepare_lease(self, lease: LeaseState, pipeline: Pipeline | None) -> None:
         def enqueue_ready_jobs(ready_count: int) -> None:
@@ -196,4 +196,4 @@ class CampaignRunner:
         if not self._table.has_unfinished_jobs(lease.grant.block):
             self._outbox.flush_block(lease.grant.block)  # Sealing may be waiting for only these jobs.
         is_urgent = not lease.unfinished_count and self._slots.queue_length <= 1
-        self._context.poll_timer.request_poll(is_urgent=is_urgent)
+        self._context.poller.request_poll(0.0 if is_urgent else MIN_POLL_INTERVAL_S)

@@ -13,7 +13,9 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.work import (
     MAX_COMPLETION_JOBS,
+    MAX_RELAYED_ROW_BYTES,
     PROBE_LEADER,
+    REPORT_TIMEOUT_S,
     REPORT_WORK,
     CompletionResult,
     CompletionStatus,
@@ -35,8 +37,6 @@ MAX_UNREPORTED_JOBS = 2 * MAX_COMPLETION_JOBS
 MAX_CONCURRENT_DELIVERIES = 16
 MAX_REPORT_FAILURES = 64
 LEADER_TIMEOUT_S = 3.0  # Several attempts fit in STALL_TIMEOUT_S.
-# Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
-REPORT_TIMEOUT_S = 300.0
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 1.0
 
@@ -171,21 +171,26 @@ class Outbox:
                 self._leases.release_jobs(item.lease, item.indexes)
                 self._add_backlog(-len(item.indexes), -item.byte_count)
             # The leader retries a failed job once a poll no longer lists it.
-            self._context.poll_timer.request_poll()
+            self._context.poller.request_poll()
 
     async def _send_report(self, subject: str, request: ReportRequest) -> list[CompletionResult]:
         """Return no verdicts if the report is refused permanently."""
         verdicts: list[CompletionResult] = []
 
         async def call_leader() -> None:
-            reply = await self._context.leader.call(
-                REPORT_WORK,
-                request,
-                timeout_s=LEADER_TIMEOUT_S,
-                call_timeout_s=REPORT_TIMEOUT_S,
-                lane=FIRST_BULK_LANE,
-                probe=PROBE_LEADER,
-            )
+            if request.row_bytes <= MAX_RELAYED_ROW_BYTES:
+                reply = await self._context.front_end.call_once(
+                    REPORT_WORK, request, timeout_s=REPORT_TIMEOUT_S
+                )
+            else:
+                reply = await self._context.leader.call(
+                    REPORT_WORK,
+                    request,
+                    timeout_s=LEADER_TIMEOUT_S,
+                    call_timeout_s=REPORT_TIMEOUT_S,
+                    lane=FIRST_BULK_LANE,
+                    probe=PROBE_LEADER,
+                )
             verdicts.extend(reply.verdicts)
 
         await self._retry_call(f"reporting {subject}", call_leader)
@@ -206,11 +211,10 @@ class Outbox:
                     if error.code not in (*RETRYABLE_CODES, ErrorCode.INTERNAL):
                         self._record_refusal(description, error)
                         return False
-                    delay_s = backoff.record_failure()
-                    if delay_s == MIN_RETRY_DELAY_S:
+                    if not backoff.delay_s:
                         logger.warning("%s failed, and is retried until it succeeds: %s", description, error)
                     faults.record_delivery_failure(call, f"{description} fails: {error}")
-                await asyncio.sleep(delay_s)
+                await asyncio.sleep(backoff.record_failure())
         finally:
             faults.end_delivery(call)
 

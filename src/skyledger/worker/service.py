@@ -1,31 +1,30 @@
 """The worker's main loop: polls the registry leader, and follows the campaign that it names."""
 
 import asyncio
-import contextlib
-import itertools
 import logging
 from pathlib import Path
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.net.leader import MAX_RETRY_DELAY_S, RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
+from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
-from skyledger.plan.plan import Plan, decode_plan
+from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.work import POLL_INTERVAL_S, POLL_WORK, PollReply, PollRequest
+from skyledger.protocol.work import PollReply, PollRequest
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.client import StoreClient
-from skyledger.system.clock import get_time
-from skyledger.system.errors import InputError, find_first_error
+from skyledger.system.backoff import Backoff
+from skyledger.system.errors import InputError, unwrap_exception_groups
 from skyledger.worker.campaign import CampaignRunner
-from skyledger.worker.context import PollTimer, WorkerContext
+from skyledger.worker.context import WorkerContext
 from skyledger.worker.faults import LocalFaults
+from skyledger.worker.plans import decode_shared_plan
+from skyledger.worker.polling import Poller
 from skyledger.worker.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
 
-POLL_TIMEOUT_S = POLL_INTERVAL_S + 2.0
-PLAN_RETRY_DELAY_S = 1.0
+PLAN_RETRY_DELAYS_S = (1.0, 8.0)
 DRAIN_CHECK_INTERVAL_S = 0.1
 
 
@@ -49,39 +48,40 @@ async def run_worker(
     site = network.identity.site
     stores = StoreClient(network, cluster)
     placement = stores.peers.placements[site]
+    store_names = random.sample(placement.stores, len(placement.stores))
+    store_names.sort(key=lambda store: store != home_store)
+    front_end, faults = LeaderClient(network, store_names), LocalFaults()
     context = WorkerContext(
         worker_id=f"{name}.{random.getrandbits(32):08x}",
         site=site,
         slot_count=slot_count,
         allowed_pipelines=cluster.sites[site].allowed_pipelines,
         pipeline_path=pipeline_path,
+        front_end=front_end,
         leader=LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)),
         stores=stores,
         home=placement.get_home(home_store) if home_store else None,
-        near_store=home_store or random.choice(placement.stores),
-        poll_timer=PollTimer(),
-        faults=LocalFaults(),
+        near_store=front_end.target,
+        poller=Poller(front_end, faults),
+        faults=faults,
     )
-    try:
+    with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:
             await _Worker(context, tasks).run(drain or asyncio.Event())
-    except* InputError as group:
-        error = find_first_error(group)
-        raise error from error.__cause__
 
 
 class _Worker:
     def __init__(self, context: WorkerContext, tasks: asyncio.TaskGroup) -> None:
         self._context = context
         self._tasks = tasks
-        self._sequences = itertools.count(1)
+        self._announced: tuple[str, str] | None = None
         self._plan_file: FileRef | None = None
         self._campaign_task: asyncio.Task[None] | None = None
         self._runner: CampaignRunner | None = None  # Set once the plan is loaded.
         self._is_draining = False
 
     async def run(self, drain: asyncio.Event) -> None:
-        polling_task = self._tasks.create_task(self._poll_forever())
+        polling_task = self._tasks.create_task(self._context.poller.run(self._build_poll, self._apply_reply))
         await drain.wait()
         logger.info("%s is draining", self._context.worker_id)
         self._is_draining = True
@@ -90,45 +90,34 @@ class _Worker:
         while self._runner is not None and self._runner.has_leases:
             await asyncio.sleep(DRAIN_CHECK_INTERVAL_S)
         polling_task.cancel()
-        # A last poll frees its jobs at once. Without an answer, the leader frees them after its timeout.
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(POLL_TIMEOUT_S):
-                await self._poll_leader()
+        await self._context.poller.leave_site(self._build_poll())
         self._switch_campaign(None, None)
 
-    async def _poll_forever(self) -> None:
-        while True:
-            request, reply = await self._poll_leader()
-            if reply.plan != self._plan_file:
-                self._switch_campaign(reply.plan, reply.pipeline)
-            elif self._runner is not None:
-                self._runner.apply_reply(request, reply)
-            await self._context.poll_timer.wait_until_due()
+    def _apply_reply(self, reply: PollReply) -> None:
+        if reply.pipeline or not reply.plan:
+            self._announced = (
+                (reply.plan.campaign, reply.pipeline.version) if reply.plan and reply.pipeline else None
+            )
+        if reply.plan != self._plan_file or (self._runner is None and reply.pipeline):
+            self._switch_campaign(reply.plan, reply.pipeline)
+        elif self._runner is not None:
+            self._runner.apply_reply(reply)
 
-    async def _poll_leader(self) -> tuple[PollRequest, PollReply]:
-        """Retry until a leader answers. Each attempt describes the worker's state at that time."""
-        context = self._context
-        delay_s, started_at = 0.0, get_time()
-        while True:
-            context.poll_timer.start_interval()
-            request = self._build_poll(next(self._sequences))
-            try:
-                return request, await context.leader.call_once(POLL_WORK, request, timeout_s=POLL_TIMEOUT_S)
-            except RpcError as error:
-                if get_time() - started_at > POLL_TIMEOUT_S:
-                    context.faults.record_registry_outage()
-                if error.code not in RETRYABLE_CODES:
-                    logger.error("poll %d was refused: %s", request.sequence, error)
-                    delay_s = POLL_INTERVAL_S
-            await asyncio.sleep(delay_s)
-            delay_s = min(delay_s + RETRY_DELAY_S, MAX_RETRY_DELAY_S)
-
-    def _build_poll(self, sequence: int) -> PollRequest:
+    def _build_poll(self) -> PollRequest:
         problem = self._context.faults.get_problem()
         slot_count = 0 if self._is_draining or problem else self._context.slot_count
-        if self._runner is not None:
-            return self._runner.build_poll(sequence, slot_count, problem)
-        return PollRequest(self._context.worker_id, sequence, slot_count, None, [], [], [], problem=problem)
+        request = PollRequest(
+            self._context.worker_id,
+            0,
+            slot_count,
+            None,
+            [],
+            [],
+            [],
+            problem=problem,
+            announced=self._announced,
+        )
+        return self._runner.build_poll(request) if self._runner else request
 
     def _switch_campaign(self, plan_file: FileRef | None, pipeline: PipelineSpec | None) -> None:
         if self._campaign_task is not None:
@@ -144,17 +133,18 @@ class _Worker:
         async with asyncio.TaskGroup() as tasks:
             runner = self._runner = CampaignRunner(self._context, plan_file.campaign, plan, versions, tasks)
             logger.info("%s loaded campaign %s", self._context.worker_id, plan_file.campaign)
-            self._context.poll_timer.request_poll(is_urgent=True)
+            self._context.poller.request_poll(0.0)
             await runner.run()
 
     async def _load_plan(self, plan_file: FileRef) -> Plan:
+        backoff = Backoff(*PLAN_RETRY_DELAYS_S)
         while True:
             try:
                 contents = await self._context.stores.read_document(plan_file, self._context.near_store)
                 self._context.faults.end_suspension()
-                return await asyncio.to_thread(decode_plan, contents)
+                return await asyncio.to_thread(decode_shared_plan, plan_file.digest, contents)
             except RpcError as error:
                 self._context.faults.suspend_worker(f"cannot read the plan of {plan_file.campaign}: {error}")
             except ValueError as error:
                 raise InputError(f"campaign {plan_file.campaign}: {error}") from error
-            await asyncio.sleep(PLAN_RETRY_DELAY_S)
+            await asyncio.sleep(backoff.record_failure())

@@ -53,4 +53,4 @@ class VersionTracker:
             if spec is self.spec:
                 logger.info("%s loaded pipeline version %r", context.worker_id, spec.version)
                 self.pipeline, self.problem = pipeline, None
-                context.poll_timer.request_poll(is_urgent=True)
+                context.poller.request_poll(0.0)

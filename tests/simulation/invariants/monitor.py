@@ -11,7 +11,7 @@ from skyledger.protocol.control import COMMIT_ACTION, CommitAction
 from skyledger.protocol.ledger import Decision, Reassign
 from skyledger.protocol.operator import GET_STATUS, PUBLISH_RELEASE
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.work import POLL_WORK, REPORT_WORK, CompletionResult
+from skyledger.protocol.work import REPORT_WORK, CompletionResult, Lease
 from skyledger.registry.entries import ENTRY_CODEC
 from skyledger.registry.machine import RegistryMachine
 from tests.simulation.invariants.consensus import GroupChecker
@@ -77,6 +77,12 @@ class Monitor:
         if self.registry_groups[machine.site].check_entry(node, index, data, summarize_registry(machine)):
             self.registry.check_entry(machine, ENTRY_CODEC.decode(data), verdict)
 
+    def observe_lease(self, machine: RegistryMachine, campaign: str, lease: Lease) -> None:
+        """A lease is judged when it is granted, since its reply may then wait for the front end."""
+        view = self.ledger.history[machine.ledger.sequence][campaign]
+        self.registry.check_inputs(machine.site, view, lease.block, lease.inputs)
+        check_rule("pause", not (view.is_paused or view.is_cancelled), "%s was granted", lease)
+
     def observe_network_event(self, event: NetworkEvent) -> None:
         if event.method is PUBLISH_RELEASE:
             self._observe_publication(event)
@@ -87,12 +93,6 @@ class Monitor:
         elif event.method is REPORT_WORK:
             for completion, verdict in zip(event.request.completions, event.reply.verdicts, strict=True):
                 self.registry.check_acknowledgement(completion, verdict)
-        elif event.method is POLL_WORK:
-            machine = self.machines[event.target]
-            for lease in event.reply.leases:
-                view = self.ledger.history[machine.ledger.sequence][event.request.campaign]
-                self.registry.check_inputs(machine.site, view, lease.block, lease.inputs)
-                check_rule("pause", not (view.is_paused or view.is_cancelled), "%s was granted", lease)
         elif event.method is GET_STATUS:
             sequence = self.machines[event.target].ledger.sequence
             self.view.check_status(event.reply, sequence)

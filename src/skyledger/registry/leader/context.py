@@ -28,6 +28,7 @@ ResultT = TypeVar("ResultT")
 Step = Callable[[], Awaitable[float | None]]
 
 RETRY_INTERVAL_S = 0.5
+MAX_UNQUEUED_BATCH_SIZE = 8
 
 
 @dataclass
@@ -45,6 +46,7 @@ class LeaderContext:
     problem_sources: list[Callable[[], Iterable[Problem]]] = field(default_factory=list)
 
     def __post_init__(self) -> None:
+        self._batch_lock = asyncio.Lock()
         self.errors = ErrorReporter(self.node)
         self.problem_sources.append(self.errors.find_problems)
 
@@ -59,6 +61,16 @@ class LeaderContext:
     async def commit_entry(self, entry: Entry, version: int | None = None) -> CompletionResult | None:
         self._check_term()
         return await self.group.propose(ENTRY_CODEC.encode(entry, version or self.machine.cluster_version))
+
+    async def wait_for_batch_turn(self, item_count: int) -> None:
+        """Admit one large batch of a front end per iteration of the event loop.
+
+        Raft's messages and operators' calls then wait for one batch, whatever the load (R15).
+        """
+        if item_count > MAX_UNQUEUED_BATCH_SIZE:
+            async with self._batch_lock:
+                await asyncio.sleep(0)
+        self._check_term()
 
     def observe_entries(self, observer: Callable[[Entry], None]) -> None:
         """Call `observer` after each entry is applied. Its exceptions do not reach Raft."""

@@ -1,9 +1,11 @@
 """Commits the outcomes that workers report. A job is done once its entry is on a majority (P1)."""
 
 import asyncio
+import itertools
 from contextlib import nullcontext
 
-from skyledger.net.rpc import Identity
+from skyledger.net.rpc import Identity, RpcError
+from skyledger.protocol.frontend import ReportResult
 from skyledger.protocol.work import ReportReply, ReportRequest
 from skyledger.registry.entries import Entry, SlotsUsed
 from skyledger.registry.leader.context import LeaderContext
@@ -23,6 +25,29 @@ class OutcomeRecorder:
         """The reply tells a worker that this node now takes reports."""
 
     async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
+        (reply,) = await self._commit_reports([self._build_entries(request)], request.size)
+        return reply
+
+    async def relay_reports(self, _caller: Identity, requests: list[ReportRequest]) -> list[ReportResult]:
+        """An invalid report is refused by itself."""
+        await self._context.wait_for_batch_turn(len(requests))
+        reports, refusals = [], {}
+        for index, request in enumerate(requests):
+            try:
+                reports.append(self._build_entries(request))
+            except RpcError as error:
+                refusals[index] = ReportResult(None, (error.code, str(error)))
+        replies = iter(await self._commit_reports(reports, sum(request.size for request in requests)))
+        return [refusals.get(index) or ReportResult(next(replies)) for index in range(len(requests))]
+
+    async def _commit_reports(self, reports: list[list[Entry]], size: int) -> list[ReportReply]:
+        async with self._large_reports if size > LARGE_REPORT_BYTES else nullcontext():
+            results = iter(await asyncio.gather(*map(self._context.commit_entry, itertools.chain(*reports))))
+        return [
+            ReportReply(list(filter(None, itertools.islice(results, len(entries))))) for entries in reports
+        ]
+
+    def _build_entries(self, request: ReportRequest) -> list[Entry]:
         context = self._context
         entries: list[Entry] = []
         for outcomes in (request.completions, request.failures):
@@ -35,7 +60,4 @@ class OutcomeRecorder:
             entries.append(
                 SlotsUsed(context.get_campaign(None).name, speculative=request.cancelled_slot_seconds)
             )
-        is_large = sum(len(completion.rows) for completion in request.completions) > LARGE_REPORT_BYTES
-        async with self._large_reports if is_large else nullcontext():
-            results = await asyncio.gather(*map(context.commit_entry, entries))
-        return ReportReply([result for result in results if result is not None])
+        return entries

@@ -115,7 +115,7 @@ class Reporter:
 
     def _describe_oldest_lease(self) -> RunningLease | None:
         scheduler, lease = self._dispatcher.scheduler, self._dispatcher.leases.find_oldest_lease()
-        if scheduler is None or lease is None:
+        if scheduler is None or lease is None or self._dispatcher.leases.workers[lease.worker].late_since:
             return None
         pipeline, estimate = scheduler.campaign.ledger.pipeline, scheduler.estimate_duration(lease.block)
         stage = pipeline.patch if scheduler.campaign.graph.is_patch_block(lease.block) else pipeline.image
@@ -138,7 +138,7 @@ class Reporter:
         store_count = self._monitor.count_writable_stores()
         has_stores = store_count >= self._context.cluster.get_pack_copies(self._context.site)
         return Capacity(
-            worker_count=len(leases.workers),
+            worker_count=leases.worker_count,
             slot_count=leases.slot_count,
             store_count=store_count,
             can_work=has_stores and leases.slot_count > 0 and not self._context.machine.is_paused,

@@ -64,6 +64,7 @@ class LeaderServices:
         checkpointer.block_unreadable.add_callback(repairer.request_repair)
         repairer.readability_changed.add_callback(self.dispatcher.set_readability)
 
+        self.dispatcher.start()
         link.start()
         peers.start()
         repairer.start()

@@ -6,6 +6,9 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from skyledger.protocol.work import PollRequest
+from skyledger.registry.scheduling.sessions import Session
+
+WorkerCondition = tuple[str | None, str | None]  # Its `problem` and `pipeline_version`.
 
 
 @dataclass(slots=True, eq=False)
@@ -20,19 +23,28 @@ class ActiveLease:
     attempt: int = 1
     queue_s: float = 0.0  # The expected time from the grant until its last job starts.
     generation: int = 0  # 1 for a speculative copy, 2 for a copy of that.
+    is_confirmed: bool = False  # A poll has listed it.
     is_cancelled: bool = False
     is_exclusion: bool = False
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class WorkerState:
     name: str
     sequence: int = -1
     slot_count: int = 0
-    polled_at: float = 0.0
     pipeline_version: str | None = None
     problem: str | None = None  # Why it cannot run jobs.
     leases: dict[int, ActiveLease] = field(default_factory=dict)
+    unfinished_count: int = 0  # Of all its leases.
+    session: Session | None = None
+    session_number: int = 0
+    open_poll: PollRequest | None = None
+    answered_sequence: int = -1
+    is_idle: bool = False  # It is in the queue of those that wait for work.
+    late_since: float | None = None
+    is_lost: bool = False
+    is_expired: bool = False  # Its loss is being recorded.
 
 
 class LeaseTable:
@@ -40,45 +52,71 @@ class LeaseTable:
         self.workers: dict[str, WorkerState] = {}
         self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
         self.slot_count = 0  # Of usable workers.
+        self.idle_slot_count = 0  # Of usable workers.
         self.job_count = 0  # Of all leases.
+        self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # Those that are not late.
+        self.copies: dict[int, ActiveLease] = {}
+        self._leased_jobs: dict[int, BitMap] = {}  # By block: all that were leased since it had no lease.
+        self._repeated_leases: dict[int, dict[int, ActiveLease]] = {}  # By block: those of such jobs.
         self._by_block: dict[int, dict[int, ActiveLease]] = {}
 
     def __iter__(self) -> Iterator[ActiveLease]:
         return (lease for leases in self._by_block.values() for lease in leases.values())
 
-    def update_worker(self, request: PollRequest, now: float) -> WorkerState | None:
-        """Record a poll. Return None if a later one has already arrived."""
-        worker = self.workers.setdefault(request.worker, WorkerState(request.worker))
-        if request.sequence <= worker.sequence:
-            return None
-        worker.sequence, worker.slot_count, worker.polled_at = request.sequence, request.slot_count, now
+    @property
+    def worker_count(self) -> int:
+        return sum(map(len, self.live_workers.values()))
+
+    def update_worker(self, request: PollRequest) -> WorkerState:
+        if (worker := self.workers.get(request.worker)) is None:
+            worker = self.workers[request.worker] = WorkerState(request.worker)
+        self._remove_from_totals(worker)
+        worker.sequence, worker.slot_count = request.sequence, request.slot_count
         worker.pipeline_version, worker.problem = request.pipeline_version, request.problem
-        self.slot_count -= self.usable_workers.pop(worker.name, 0)
+        worker.late_since, worker.is_lost, worker.is_expired = None, False, False
+        self.live_workers.setdefault((worker.problem, worker.pipeline_version), {})[worker.name] = None
         if worker.slot_count and worker.problem is None:
             self.usable_workers[worker.name] = worker.slot_count
             self.slot_count += worker.slot_count
+            self.idle_slot_count += max(0, worker.slot_count - worker.unfinished_count)
         return worker
+
+    def mark_late(self, worker: WorkerState, now: float) -> None:
+        """The worker keeps its leases, but no longer counts."""
+        worker.late_since, worker.open_poll = now, None
+        self._remove_from_totals(worker)
 
     def remove_worker(self, worker: WorkerState) -> None:
         """Forget a worker that has no leases."""
-        del self.workers[worker.name]
-        self.slot_count -= self.usable_workers.pop(worker.name, 0)
+        self._remove_from_totals(self.workers.pop(worker.name))
 
     def add_lease(self, lease: ActiveLease) -> None:
-        self.workers[lease.worker].leases[lease.lease_id] = lease
-        self._by_block.setdefault(lease.block, {})[lease.lease_id] = lease
+        block, lease_id = lease.block, lease.lease_id
+        if block not in self._by_block:
+            self._by_block[block], self._repeated_leases[block], self._leased_jobs[block] = {}, {}, BitMap()
+        self.workers[lease.worker].leases[lease_id] = self._by_block[block][lease_id] = lease
+        if self._leased_jobs[block].intersect(lease.jobs):
+            self._repeated_leases[block][lease_id] = lease
+        if lease.generation:
+            self.copies[lease_id] = lease
+        self._leased_jobs[block] |= lease.jobs
         self.job_count += len(lease.jobs)
+        self._add_unfinished_jobs(lease.worker, len(lease.unfinished))
 
     def update_lease(self, lease: ActiveLease, jobs: BitMap, unfinished: BitMap) -> None:
         self.job_count += len(jobs) - len(lease.jobs)
+        self._add_unfinished_jobs(lease.worker, len(unfinished) - len(lease.unfinished))
         lease.jobs, lease.unfinished = jobs, unfinished
 
     def remove_lease(self, lease: ActiveLease) -> None:
+        block, lease_id = lease.block, lease.lease_id
         self.job_count -= len(lease.jobs)
-        del self.workers[lease.worker].leases[lease.lease_id]
-        del self._by_block[lease.block][lease.lease_id]
-        if not self._by_block[lease.block]:
-            del self._by_block[lease.block]
+        self._add_unfinished_jobs(lease.worker, -len(lease.unfinished))
+        del self.workers[lease.worker].leases[lease_id], self._by_block[block][lease_id]
+        self._repeated_leases[block].pop(lease_id, None)
+        self.copies.pop(lease_id, None)
+        if not self._by_block[block]:
+            del self._by_block[block], self._repeated_leases[block], self._leased_jobs[block]
 
     def is_leased(self, block: int) -> bool:
         return block in self._by_block
@@ -102,11 +140,24 @@ class LeaseTable:
         leases = self._by_block.get(lease.block, {})
         if lease.lease_id not in leases:
             return BitMap()
-        later_jobs = (other.jobs for other in leases.values() if other.lease_id > lease.lease_id)
+        later_jobs = (
+            other.jobs
+            for other in self._repeated_leases[lease.block].values()
+            if other.lease_id > lease.lease_id
+        )
         return lease.unfinished - BitMap.union(BitMap(), *later_jobs)
 
-    def count_idle_slots(self) -> int:
-        return sum(
-            max(0, worker.slot_count - sum(len(lease.unfinished) for lease in worker.leases.values()))
-            for worker in self.workers.values()
-        )
+    def _add_unfinished_jobs(self, name: str, job_count: int) -> None:
+        worker, slot_count = self.workers[name], self.usable_workers.get(name, 0)
+        self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
+        worker.unfinished_count += job_count
+        self.idle_slot_count += max(0, slot_count - worker.unfinished_count)
+
+    def _remove_from_totals(self, worker: WorkerState) -> None:
+        slot_count = self.usable_workers.pop(worker.name, 0)
+        self.slot_count -= slot_count
+        self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
+        names = self.live_workers.get(condition := (worker.problem, worker.pipeline_version), {})
+        names.pop(worker.name, None)
+        if not names:
+            self.live_workers.pop(condition, None)

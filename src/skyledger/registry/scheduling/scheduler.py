@@ -11,6 +11,7 @@ from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.operator import RefusedWorkers
 from skyledger.protocol.work import (
     MAX_FAILURE_MESSAGE_LENGTH,
+    MIN_WORKER_TIMEOUT_S,
     Completion,
     DurationSample,
     Failure,
@@ -27,11 +28,15 @@ from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, Worker
 from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget
-from skyledger.registry.scheduling.stragglers import find_stragglers
+from skyledger.registry.scheduling.stragglers import find_overdue_leases, select_stragglers
 
 MAX_LISTED_PROBLEMS = 8
 MAX_LISTED_WORKERS = 8
 DEFAULT_P90_TO_MEAN_RATIO = 2.0
+MAX_STRAGGLERS = 1024  # Any others are found again at their workers' next review.
+GRACE_SHARE = 0.25  # Of a job's duration.
+ASSUMED_JOB_DURATION_S = 480.0  # For the grace period, until a job of the stage has finished.
+MAX_GRACE_PERIOD_S = 900.0
 
 
 class Scheduler:
@@ -101,6 +106,7 @@ class Scheduler:
                 if self.campaign.is_assigned(lease.block, lease.epoch):
                     self.queue.remove_jobs(lease.block, jobs)
                     self.losses.record_return(lease)
+            lease.is_confirmed = True
         held_ids = {held.lease_id for held in held_leases}
         for lease, jobs in previous:
             if lease.lease_id in held_ids:
@@ -118,19 +124,33 @@ class Scheduler:
             )
         return [lease.lease_id for lease in worker.leases.values() if lease.is_cancelled]
 
-    def detect_stragglers(self) -> bool:
-        """Choose the leases to copy at the next polls. Return whether there are any."""
-        self._stragglers = find_stragglers(self._leases, self.estimate_duration, is_busy=self.queue.has_jobs)
-        self._stragglers.sort(key=lambda lease: self.queue.ranks.get(lease.block, 0))
-        return bool(self._stragglers)
+    def detect_stragglers(self, workers: Iterable[WorkerState], now: float) -> bool:
+        """Add the overdue leases of `workers` to those to copy. Return whether there are any."""
+        is_busy = self.queue.has_jobs
+        overdue = find_overdue_leases(workers, self.estimate_duration, now, is_busy=is_busy)
+        stragglers = select_stragglers(
+            self._leases, dict.fromkeys((*self._stragglers, *overdue)), is_busy=is_busy
+        )
+        stragglers.sort(key=lambda lease: self.queue.ranks.get(lease.block, 0))
+        self._stragglers = stragglers[:MAX_STRAGGLERS]
+        return bool(stragglers)
+
+    def compute_grace_period(self, worker: WorkerState) -> float:
+        """Return how long a late worker keeps its leases. Waiting must cost less than repeating its jobs."""
+        durations_s = [0.0]
+        for lease in worker.leases.values():
+            if lease.is_confirmed and self.campaign.select_needed_jobs(lease.block, lease.epoch, lease.jobs):
+                estimate = self.estimate_duration(lease.block)
+                durations_s.append(estimate.p90_s if estimate else ASSUMED_JOB_DURATION_S)
+                durations_s.append((worker.late_since or 0.0) - lease.granted_at - MIN_WORKER_TIMEOUT_S)
+        return min(GRACE_SHARE * max(durations_s), MAX_GRACE_PERIOD_S)
+
+    def can_lease(self) -> bool:
+        return not self.queue.is_rebuilding and (bool(self._stragglers) or self.queue.can_lease())
 
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:
         """A worker that cannot run the current pipeline gets only exclusions."""
-        if (
-            worker.slot_count == 0
-            or self.queue.is_rebuilding
-            or not (self._stragglers or self.queue.can_lease())
-        ):
+        if worker.slot_count == 0 or not self.can_lease():
             return []
         grant = GrantBuilder(
             campaign=self.campaign,
@@ -154,12 +174,11 @@ class Scheduler:
 
     def list_refused_workers(self) -> tuple[RefusedWorkers, ...]:
         names: defaultdict[str, list[str]] = defaultdict(list)
-        version = self.campaign.ledger.pipeline.version
-        for worker in itertools.filterfalse(self.can_run_jobs, self._leases.workers.values()):
-            if worker.problem is None and worker.pipeline_version is None:
-                continue  # It is still loading the campaign.
-            problem = worker.problem or f"has pipeline version {worker.pipeline_version}; expected {version}"
-            names[problem[:MAX_FAILURE_MESSAGE_LENGTH]].append(worker.name)
+        expected = self.campaign.ledger.pipeline.version
+        for (problem, version), workers in self._leases.live_workers.items():
+            if problem or version not in (None, expected):  # Without a version, it is still loading.
+                problem = problem or f"has pipeline version {version}; expected {expected}"
+                names[problem[:MAX_FAILURE_MESSAGE_LENGTH]] += workers
         for stage, health in zip(("image", "patch"), self.health, strict=True):
             if quarantined := health.list_quarantined_workers():
                 names[f"quarantined until one of its {stage} jobs succeeds"] = quarantined

@@ -40,11 +40,6 @@ class WorkerBudget:
         """An upper estimate of the time until the last job that it holds starts."""
         return self._load / self._slot_count * self._horizon_s
 
-    @property
-    def surplus_s(self) -> float:
-        """The expected time until the worker holds no more than its two horizons."""
-        return self.queue_s - 2 * self._horizon_s
-
     def add_jobs(self, block: int, job_count: int) -> None:
         estimate = self._durations.estimate_duration(block)
         self._load += job_count * (min(1.0, estimate.mean_s / self._horizon_s) if estimate else 1.0)

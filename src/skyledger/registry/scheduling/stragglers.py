@@ -1,9 +1,9 @@
 """Which leases deserve a speculative copy."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 
 from skyledger.registry.scheduling.durations import Estimate
-from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable
+from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 
 MAX_GENERATION = 3
 MIN_DELAY_S = 0.5
@@ -12,23 +12,29 @@ BUSY_DELAY_FACTOR = 2.0
 BUSY_SLOT_SHARE = 0.05
 
 
-def find_stragglers(
-    leases: LeaseTable, estimate_duration: Callable[[int], Estimate | None], *, is_busy: bool
-) -> list[ActiveLease]:
-    """Return the overdue leases that have a job with no running copy."""
+def find_overdue_leases(
+    workers: Iterable[WorkerState],
+    estimate_duration: Callable[[int], Estimate | None],
+    now: float,
+    *,
+    is_busy: bool,
+) -> Iterator[ActiveLease]:
     delay_factor = BUSY_DELAY_FACTOR if is_busy else 1.0
-    stragglers = []
-    for lease in leases:
+    for lease in (lease for worker in workers for lease in worker.leases.values()):
         estimate = estimate_duration(lease.block)
         if estimate is None or lease.is_cancelled or lease.generation >= MAX_GENERATION:
             continue
         expected_s = MIN_DELAY_S + 2 * lease.queue_s + estimate.p90_s
-        # The jobs may have finished since the worker's last poll, which an idle leader holds.
-        age_s = leases.workers[lease.worker].polled_at - lease.granted_at
-        is_overdue = age_s > expected_s * delay_factor * 2**lease.generation
-        if is_overdue and leases.find_uncopied_jobs(lease):
-            stragglers.append(lease)
-    return _limit_copies(leases, stragglers) if is_busy else stragglers
+        if now - lease.granted_at > expected_s * delay_factor * 2**lease.generation:
+            yield lease
+
+
+def select_stragglers(
+    leases: LeaseTable, overdue: Iterable[ActiveLease], *, is_busy: bool
+) -> list[ActiveLease]:
+    """Return the `overdue` leases that have a job with no running copy."""
+    stragglers = list(filter(leases.find_uncopied_jobs, overdue))
+    return _limit_copies(leases, stragglers) if is_busy and stragglers else stragglers
 
 
 def _limit_copies(leases: LeaseTable, stragglers: list[ActiveLease]) -> list[ActiveLease]:
@@ -37,9 +43,7 @@ def _limit_copies(leases: LeaseTable, stragglers: list[ActiveLease]) -> list[Act
     def count_slots(lease: ActiveLease) -> int:
         return min(len(lease.unfinished), leases.workers[lease.worker].slot_count)
 
-    free_slots = BUSY_SLOT_SHARE * leases.slot_count - sum(
-        count_slots(item) for item in leases if item.generation
-    )
+    free_slots = BUSY_SLOT_SHARE * leases.slot_count - sum(map(count_slots, leases.copies.values()))
     selected = []
     for lease in sorted(stragglers, key=lambda item: item.granted_at):
         if free_slots < 0:

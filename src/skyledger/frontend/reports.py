@@ -1,0 +1,91 @@
+"""Relays workers' reports to the leader in batches. Only the leader produces a result (P1)."""
+
+import asyncio
+from collections import deque
+from typing import NamedTuple
+
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.frontend import MAX_BATCH_SIZE, RELAY_REPORTS, ReportResult
+from skyledger.protocol.store import FIRST_BULK_LANE
+from skyledger.protocol.work import PROBE_LEADER, REPORT_TIMEOUT_S, ReportReply, ReportRequest
+from skyledger.system.clock import get_time
+
+MAX_BATCH_BYTES = 4 << 20
+MAX_QUEUED_BYTES = 256 << 20
+MAX_QUEUED_REPORTS = 100_000
+LEADER_TIMEOUT_S = 5.0
+
+
+class _QueuedReport(NamedTuple):
+    request: ReportRequest
+    size: int
+    received_at: float
+    result: asyncio.Future[ReportResult]
+
+
+class ReportRelay:
+    """Has one batch in flight, so an overloaded leader gets larger batches rather than more of them."""
+
+    def __init__(self, leader: LeaderClient) -> None:
+        self._leader = leader
+        self._queue: deque[_QueuedReport] = deque()
+        self._queued_bytes = 0
+        self._has_reports = asyncio.Event()
+        self.is_backlog_short = asyncio.Event()
+        self.is_backlog_short.set()
+        self.batch_interval_s = 0.0
+
+    def measure_queue_delay(self, now: float) -> float:
+        return now - self._queue[0].received_at if self._queue else 0.0
+
+    async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
+        if len(self._queue) >= MAX_QUEUED_REPORTS or self._queued_bytes >= MAX_QUEUED_BYTES:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{len(self._queue)} reports wait for the registry leader")
+        future: asyncio.Future[ReportResult] = asyncio.get_running_loop().create_future()
+        self._queue.append(report := _QueuedReport(request, request.size, get_time(), future))
+        self._queued_bytes += report.size
+        self._has_reports.set()
+        if len(self._queue) > MAX_BATCH_SIZE:
+            self.is_backlog_short.clear()
+        result = await future
+        if result.reply is None:
+            raise RpcError(*result.refusal or (ErrorCode.INTERNAL, "the report has no result"))
+        return result.reply
+
+    async def run(self) -> None:
+        while True:
+            await self._has_reports.wait()
+            await self._send_batch(self._take_batch())
+            if len(self._queue) < MAX_BATCH_SIZE:
+                await asyncio.sleep(self.batch_interval_s)
+
+    def _take_batch(self) -> list[_QueuedReport]:
+        batch: list[_QueuedReport] = []
+        min_queued_bytes = self._queued_bytes - MAX_BATCH_BYTES
+        while self._queue and len(batch) < MAX_BATCH_SIZE and self._queued_bytes > min_queued_bytes:
+            batch.append(self._queue.popleft())
+            self._queued_bytes -= batch[-1].size
+        if len(self._queue) <= MAX_BATCH_SIZE:
+            self.is_backlog_short.set()
+        if not self._queue:
+            self._has_reports.clear()
+        return batch
+
+    async def _send_batch(self, batch: list[_QueuedReport]) -> None:
+        try:
+            results = await self._leader.call(
+                RELAY_REPORTS,
+                [report.request for report in batch],
+                timeout_s=LEADER_TIMEOUT_S,
+                call_timeout_s=REPORT_TIMEOUT_S,
+                lane=FIRST_BULK_LANE,
+                probe=PROBE_LEADER,
+            )
+        except RpcError as error:
+            while self._queue:  # Their workers may reach a leader through another front end.
+                batch += self._take_batch()
+            results = [ReportResult(None, (ErrorCode.UNAVAILABLE, str(error)))] * len(batch)
+        for report, result in zip(batch, results, strict=True):
+            if not report.result.done():
+                report.result.set_result(result)

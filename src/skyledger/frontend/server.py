@@ -1,0 +1,151 @@
+"""Answers workers' heartbeats, and exchanges their changed polls for the leader's replies."""
+
+import asyncio
+import itertools
+import logging
+import math
+from random import Random
+
+from skyledger.frontend.reports import LEADER_TIMEOUT_S, ReportRelay
+from skyledger.frontend.workers import MAX_HOLD_S, WorkerTable
+from skyledger.net.leader import MAX_RETRY_DELAY_S, RETRY_DELAY_S, LeaderClient
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.frontend import MAX_BATCH_SIZE, RELAY_POLLS, PollBatch, RelayedPoll
+from skyledger.protocol.work import (
+    POLL_WORK,
+    REPORT_TIMEOUT_S,
+    REPORT_WORK,
+    FrontEndReply,
+    PollRequest,
+    compute_worker_timeout,
+)
+from skyledger.system.backoff import Backoff
+from skyledger.system.clock import get_time
+
+logger = logging.getLogger(__name__)
+
+EXPIRY_INTERVAL_S = 0.25
+
+
+class FrontEnd:
+    def __init__(self, store: str, network: Network, leader: LeaderClient, random: Random) -> None:
+        self._name = f"{store}.{random.getrandbits(32):08x}"
+        self._leader = leader
+        self._backoff = Backoff(RETRY_DELAY_S, MAX_RETRY_DELAY_S)
+        self._workers = WorkerTable()
+        self._reports = ReportRelay(leader)
+        self._held_calls: dict[str, asyncio.Future[str | None]] = {}  # By worker. A result is a refusal.
+        self._has_changes = asyncio.Event()
+        self._leader_lost_at: float | None = -math.inf  # A store of another cluster never finds one (R13).
+        network.register_handler(POLL_WORK, self._poll_work)
+        network.register_handler(REPORT_WORK, self._reports.report_work)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._reports.run())
+            for session in itertools.count(1):
+                await self._has_changes.wait()
+                await self._run_session(session)
+
+    async def _poll_work(self, _caller: Identity, request: PollRequest) -> FrontEndReply:
+        if (record := self._workers.record_poll(request, get_time())) is None:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"poll {request.sequence} of {request.worker} is outdated")
+        self._release_call(request.worker)
+        if self._workers.changed_at:
+            self._has_changes.set()
+        if record.reply is None and not request.is_final:
+            loop = asyncio.get_running_loop()
+            call = self._held_calls[request.worker] = loop.create_future()
+            timer = loop.call_later(min(request.hold_s, MAX_HOLD_S), _set_result, call, None)
+            try:
+                if refusal := await call:
+                    raise RpcError(ErrorCode.REVOKED, refusal)
+            finally:
+                timer.cancel()
+                if self._held_calls.get(request.worker) is call:
+                    del self._held_calls[request.worker]
+                    if call.cancelled():
+                        self._workers.record_disconnection(record, get_time())
+        if record.reply is None:
+            self._check_leader()
+        return FrontEndReply(self._workers.hold_s, record.reply)
+
+    def _check_leader(self) -> None:
+        """Send the caller to another front end, in case only this one is cut off from the registry."""
+        silence_s = 0.0 if self._leader_lost_at is None else get_time() - self._leader_lost_at
+        if silence_s > max(LEADER_TIMEOUT_S, compute_worker_timeout(self._workers.hold_s)):
+            raise RpcError(ErrorCode.NOT_LEADER, f"{self._name} cannot reach a registry leader")
+
+    def _release_call(self, worker: str, refusal: str | None = None) -> None:
+        if call := self._held_calls.get(worker):
+            _set_result(call, refusal)
+
+    async def _run_session(self, session: int) -> None:
+        """Return after an error, or when the last worker has left."""
+        self._workers.expire_workers(get_time())
+        self._workers.start_session(get_time())
+        try:
+            await self._send_changes(session, is_first=True)
+            async with asyncio.TaskGroup() as tasks:
+                senders = [
+                    tasks.create_task(self._relay_changes(session)),
+                    tasks.create_task(self._expire_workers()),
+                ]
+                while self._workers.records:
+                    await self._exchange_batch(session, [])
+                for task in senders:
+                    task.cancel()
+        except* RpcError as errors:
+            logger.debug("session %d with the leader failed: %s", session, errors.exceptions[0])
+            self._leader_lost_at = self._leader_lost_at or get_time()
+            self._has_changes.set()
+            await asyncio.sleep(self._backoff.record_failure())
+
+    async def _expire_workers(self) -> None:
+        while True:
+            # After a stall of this process, the heartbeats in its sockets must be read first.
+            due_at = get_time() + EXPIRY_INTERVAL_S
+            await asyncio.sleep(EXPIRY_INTERVAL_S)
+            self._workers.expire_workers(due_at)
+            if self._workers.changed_at:
+                self._has_changes.set()
+
+    async def _relay_changes(self, session: int) -> None:
+        while True:
+            await self._has_changes.wait()
+            await self._reports.is_backlog_short.wait()  # More leases would only lengthen it.
+            await self._send_changes(session)
+            if len(self._workers.changed_at) < MAX_BATCH_SIZE:
+                await asyncio.sleep(self._reports.batch_interval_s)
+
+    async def _send_changes(self, session: int, *, is_first: bool = False) -> None:
+        polls = self._workers.take_changes(get_time())
+        if not self._workers.changed_at:
+            self._has_changes.clear()
+        if polls or is_first:
+            await self._exchange_batch(session, polls, is_first=is_first)
+
+    async def _exchange_batch(
+        self, session: int, polls: list[RelayedPoll], *, is_first: bool = False
+    ) -> None:
+        workers, now = self._workers, get_time()
+        poll_delay_s = now - next(iter(workers.changed_at.values()), now)
+        batch = PollBatch(
+            front_end=self._name,
+            session=session,
+            is_first=is_first,
+            is_complete=(is_first or bool(polls)) and not workers.unsent_workers,
+            polls=polls,
+            worker_timeout_s=compute_worker_timeout(workers.hold_s),
+            queue_delay_s=max(poll_delay_s, self._reports.measure_queue_delay(now)),
+        )
+        response = await self._leader.call_once(RELAY_POLLS, batch, timeout_s=REPORT_TIMEOUT_S)
+        self._leader_lost_at, self._reports.batch_interval_s = None, response.batch_interval_s
+        self._backoff.reset_delay()
+        for relayed in filter(workers.record_reply, response.replies):
+            self._release_call(relayed.worker, relayed.reply if isinstance(relayed.reply, str) else None)
+
+
+def _set_result(call: asyncio.Future[str | None], refusal: str | None) -> None:
+    if not call.done():
+        call.set_result(refusal)

@@ -1,0 +1,121 @@
+"""A front end's record of its workers: each one's latest poll, its reply, and whether it is alive."""
+
+import heapq
+import itertools
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from skyledger.protocol.frontend import MAX_BATCH_SIZE, RelayedPoll, RelayedReply, WorkerStatus
+from skyledger.protocol.work import MIN_HOLD_S, PollReply, PollRequest, compute_worker_timeout
+
+HEARTBEATS_PER_S = 250  # Of all workers together. They cost the store about 3% of a core.
+MAX_HOLD_S = 20.0
+MAX_MERGED_SAMPLES = 256
+
+
+@dataclass(slots=True)
+class WorkerRecord:
+    request: PollRequest
+    received_at: float
+    deadline: float = 0.0  # Of its next poll or heartbeat.
+    is_connected: bool = True
+    has_timed_out: bool = False
+    reply: PollReply | None = None
+
+    @property
+    def status(self) -> WorkerStatus:
+        if self.has_timed_out:
+            return WorkerStatus.LATE if self.is_connected else WorkerStatus.LOST
+        return WorkerStatus.ANSWERED if self.reply else WorkerStatus.WAITING
+
+
+class WorkerTable:
+    def __init__(self) -> None:
+        self.records: dict[str, WorkerRecord] = {}
+        self.changed_at: dict[str, float] = {}  # The workers to send to the leader, oldest first.
+        self.unsent_workers: set[str] = set()  # Those of the session's start that it has not sent yet.
+        self._deadlines: list[tuple[float, str]] = []  # A heap, with entries that have been superseded.
+
+    @property
+    def hold_s(self) -> float:
+        """The time between a worker's heartbeats."""
+        return min(max(len(self.records) / HEARTBEATS_PER_S, MIN_HOLD_S), MAX_HOLD_S)
+
+    def record_poll(self, request: PollRequest, now: float) -> WorkerRecord | None:
+        """Return None if a later poll has arrived. A repeated poll is a heartbeat, and changes nothing."""
+        name, record = request.worker, self.records.get(request.worker)
+        if record is None:
+            record = self.records[name] = WorkerRecord(request, now)
+            self.changed_at.setdefault(name, now)
+        elif request.sequence < record.request.sequence:
+            return None
+        elif request.sequence > record.request.sequence:
+            record.request = _merge_events(record.request, request)
+            record.received_at = now
+            if record.reply and record.reply.sequence < request.first_sequence:
+                record.reply = None
+            self.changed_at.setdefault(name, now)
+        elif record.has_timed_out:
+            self.changed_at.setdefault(name, now)
+        record.is_connected, record.has_timed_out = not request.is_final, request.is_final
+        self._set_deadline(record, now + compute_worker_timeout(min(request.hold_s, MAX_HOLD_S)))
+        return record
+
+    def record_disconnection(self, record: WorkerRecord, now: float) -> None:
+        """A live worker reconnects soon, here or to another front end."""
+        record.is_connected = False
+        self._set_deadline(record, now + max(compute_worker_timeout(MIN_HOLD_S), self.hold_s))
+
+    def record_reply(self, relayed: RelayedReply) -> bool:
+        """Return whether the reply concerns the worker's open poll."""
+        if (record := self.records.get(relayed.worker)) is None:
+            return False
+        if isinstance(relayed.reply, str):
+            if is_current := relayed.sequence == record.request.sequence:
+                self._remove_worker(relayed.worker)
+        elif is_current := relayed.sequence >= record.request.first_sequence:
+            record.reply = relayed.reply
+        return is_current
+
+    def expire_workers(self, now: float) -> None:
+        while self._deadlines and self._deadlines[0][0] <= now:
+            deadline, name = heapq.heappop(self._deadlines)
+            if (record := self.records.get(name)) and record.deadline == deadline:
+                record.has_timed_out = True
+                self.changed_at.setdefault(name, now)
+
+    def start_session(self, now: float) -> None:
+        self.changed_at = dict.fromkeys(self.records, now)
+        self.unsent_workers = set(self.records)
+
+    def take_changes(self, now: float) -> list[RelayedPoll]:
+        polls = []
+        for name in list(itertools.islice(self.changed_at, MAX_BATCH_SIZE)):
+            record = self.records[name]
+            polls.append(RelayedPoll(record.request, record.status, now - record.received_at))
+            if record.request.samples or record.request.unreadable_blocks:
+                record.request = replace(record.request, samples=[], unreadable_blocks=[])
+            del self.changed_at[name]
+            self.unsent_workers.discard(name)
+        return polls
+
+    def _set_deadline(self, record: WorkerRecord, deadline: float) -> None:
+        record.deadline = deadline
+        heapq.heappush(self._deadlines, (deadline, record.request.worker))
+
+    def _remove_worker(self, name: str) -> None:
+        del self.records[name]
+        self.changed_at.pop(name, None)
+        self.unsent_workers.discard(name)
+
+
+def _merge_events(previous: PollRequest, request: PollRequest) -> PollRequest:
+    """Keep what a worker says only once, if the leader has not received it yet."""
+    if not (previous.samples or previous.unreadable_blocks):
+        return request
+    return replace(
+        request,
+        samples=(previous.samples + request.samples)[-MAX_MERGED_SAMPLES:],
+        unreadable_blocks=sorted({*previous.unreadable_blocks, *request.unreadable_blocks}),
+    )

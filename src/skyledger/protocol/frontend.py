@@ -1,0 +1,60 @@
+"""Between a front end, which ends workers' connections on a store, and the registry leader (R15)."""
+
+import enum
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode, Method
+from skyledger.protocol.files import Message
+from skyledger.protocol.work import PollReply, PollRequest, ReportReply, ReportRequest
+
+MAX_BATCH_SIZE = 128  # The leader handles one batch in about 10 ms, without yielding.
+EMPTY_BATCH_HOLD_S = 1.0
+
+
+class WorkerStatus(enum.IntEnum):
+    WAITING = 0  # Its poll is open.
+    ANSWERED = 1  # The front end has the reply, and the next poll has not arrived.
+    LATE = 2  # It is silent, and may still be running its jobs.
+    LOST = 3  # It has left, or its connection was closed and not reopened.
+
+
+class RelayedPoll(Message, frozen=True):
+    request: PollRequest
+    status: WorkerStatus
+    age_s: float = 0.0  # Since `request` arrived.
+
+
+class PollBatch(Message, frozen=True):
+    """The workers whose poll or status has changed. The leader holds an empty batch until it has replies.
+
+    After any error, the front end starts a session, in which it sends all its workers again.
+    """
+
+    front_end: str  # Unique to one start of the store.
+    session: int
+    is_first: bool  # Of its session.
+    is_complete: bool  # The session has now sent every worker at least once.
+    polls: list[RelayedPoll]
+    worker_timeout_s: float  # Its workers find another front end within this time.
+    queue_delay_s: float = 0.0  # The age of its oldest poll or report that waits for the leader.
+
+
+class RelayedReply(Message, frozen=True):
+    worker: str
+    sequence: int  # Of the poll.
+    reply: PollReply | str  # A string says why the front end must forget the worker.
+
+
+class ReplyBatch(Message, frozen=True):
+    replies: list[RelayedReply]
+    batch_interval_s: float  # Between batches that are not full.
+
+
+class ReportResult(Message, frozen=True):
+    reply: ReportReply | None
+    refusal: tuple[ErrorCode, str] | None = None  # Set instead of `reply`.
+
+
+_STORES = (Role.STORE,)
+RELAY_POLLS = Method("frontend.polls", PollBatch, ReplyBatch, _STORES)
+RELAY_REPORTS = Method("frontend.reports", list[ReportRequest], list[ReportResult], _STORES)

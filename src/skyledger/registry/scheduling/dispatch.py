@@ -1,0 +1,235 @@
+"""Decides the replies to workers' polls. Events arrive as calls, and instructions leave in `Instructions`.
+
+A poll stays open until there is something to tell its worker. No step depends on the number of workers:
+an event touches only the workers that it names, and a tick reviews a fixed number of them in turn (R15).
+"""
+
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.frontend import PollBatch, RelayedPoll, RelayedReply, WorkerStatus
+from skyledger.protocol.ledger import LedgerDelta
+from skyledger.protocol.work import Failure, Lease, PollReply, PollRequest
+from skyledger.registry.entries import Entry, PlanHeld
+from skyledger.registry.machine import RegistryMachine
+from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
+from skyledger.registry.scheduling.scheduler import Scheduler
+from skyledger.registry.scheduling.sessions import Session, SessionTable
+from skyledger.registry.scheduling.silence import SilentSlots
+from skyledger.registry.validation import validate_poll
+
+REVIEWS_PER_TICK = 512
+OFFERS_PER_STEP = 64  # The event loop must also send Raft's heartbeats.
+
+
+@dataclass(slots=True)
+class Instructions:
+    answered_front_ends: dict[str, None] = field(default_factory=dict)  # Their sessions have new replies.
+    unreadable_blocks: list[tuple[str, int]] = field(default_factory=list)  # With the campaign's name.
+    # Commit the failures, and then call `release_worker`, so that a job which they exhaust is not leased.
+    losses: list[tuple[WorkerState, list[Failure]]] = field(default_factory=list)
+
+
+class DispatchMachine:
+    def __init__(self, registry: RegistryMachine, lease_ids: Iterator[int], now: float) -> None:
+        self._registry = registry
+        self._lease_ids = lease_ids
+        self.sessions = SessionTable(registry.workers, now)
+        self.leases = LeaseTable()
+        self.silent_slots = SilentSlots()
+        self.scheduler: Scheduler | None = None
+        self._instructions = Instructions()
+        self._idle_workers: deque[WorkerState] = deque()  # Their open polls found nothing to lease.
+        self._unreviewed_workers: list[WorkerState] = []
+        self._uninformed_workers: list[WorkerState] = []  # Of a new campaign or pipeline version.
+        self._pipeline_version: str | None = None
+
+    @property
+    def knows_all_leases(self) -> bool:
+        return not self.sessions.awaited_front_ends
+
+    @property
+    def is_paused(self) -> bool:
+        return self._registry.is_paused or bool(self.scheduler and self.scheduler.campaign.ledger.is_paused)
+
+    @property
+    def has_offers(self) -> bool:
+        """Whether `offer_work` has something to do."""
+        is_rebuilding = self.scheduler is not None and self.scheduler.queue.is_rebuilding
+        return is_rebuilding or bool(self._uninformed_workers or (self._idle_workers and self._can_lease()))
+
+    def take_instructions(self) -> Instructions:
+        instructions, self._instructions = self._instructions, Instructions()
+        return instructions
+
+    def handle_batch(self, batch: PollBatch, now: float) -> Session:
+        session = self.sessions.record_batch(batch, now)
+        # Record every poll first: this batch may be the last one for which a new leader has waited.
+        workers = [self._record_poll(session, poll, now) for poll in batch.polls]
+        for worker in filter(None, workers):
+            self._review_worker(worker, now)
+        return session
+
+    def handle_entry(self, entry: Entry) -> None:
+        if isinstance(entry, PlanHeld | LedgerDelta):
+            self.follow_campaign()
+        if self.scheduler:
+            self.scheduler.observe_entry(entry)
+
+    def handle_tick(self, now: float, *, can_checkpoint: bool) -> None:
+        self.sessions.expire_sessions(now)
+        if not self.knows_all_leases:
+            return
+        unreviewed = self._unreviewed_workers = self._unreviewed_workers or list(self.leases.workers.values())
+        workers = list(filter(self._is_known, unreviewed[-REVIEWS_PER_TICK:]))
+        del unreviewed[-REVIEWS_PER_TICK:]
+        if self.scheduler:
+            self.scheduler.queue.update_throttle(can_checkpoint=can_checkpoint)
+            self.scheduler.detect_stragglers(workers, now)
+        for worker in workers:
+            if worker.session and worker.session.is_expired:
+                self._record_silence(worker, now)
+            self._review_worker(worker, now)
+
+    def offer_work(self, now: float) -> None:
+        if self.scheduler and self.scheduler.queue.is_rebuilding:
+            self.scheduler.queue.advance_rebuild()
+            return
+        offer_count = 0
+        while offer_count < OFFERS_PER_STEP and self.has_offers:
+            if self._uninformed_workers:
+                worker = self._uninformed_workers.pop()
+            else:
+                worker = self._idle_workers.popleft()
+                worker.is_idle = False
+            offer_count += max(1, len(self._answer_poll(worker, now)))
+
+    def release_worker(self, worker: WorkerState, now: float) -> None:
+        """Lease a silent worker's jobs to others, unless it has polled meanwhile."""
+        if self._is_known(worker) and worker.late_since is not None:
+            if self.scheduler:
+                self.scheduler.remove_worker(worker, now)
+            self.leases.remove_worker(worker)
+            self._send_reply(worker.session, worker.name, worker.sequence, "the worker has timed out")
+
+    def _record_poll(self, session: Session, poll: RelayedPoll, now: float) -> WorkerState | None:
+        request, scheduler = poll.request, self._get_scheduler(poll.request)
+        previous = self.leases.workers.get(request.worker)
+        if refusal := self._find_refusal(request, previous, scheduler):
+            self._send_reply(session, request.worker, request.sequence, refusal)
+            return None
+        is_new = previous is None or request.sequence > previous.sequence
+        is_silent = poll.status in (WorkerStatus.LATE, WorkerStatus.LOST)
+        if not is_silent and (previous is None or previous.late_since is not None):
+            self.silent_slots.record_arrival(request.slot_count)
+        worker = previous if previous and is_silent and not is_new else self.leases.update_worker(request)
+        if (worker.session, worker.session_number) != (session, session.number):
+            worker.session, worker.session_number = session, session.number
+            if poll.status is not WorkerStatus.ANSWERED:  # Any reply of an earlier session is lost.
+                worker.answered_sequence, is_new = -1, True
+        # Otherwise a reply is on its way, whose leases the poll cannot list. The worker will poll again.
+        is_current = request.first_sequence > worker.answered_sequence
+        worker.open_poll = request if is_current and poll.status is WorkerStatus.WAITING else None
+        if scheduler:
+            self._instructions.unreadable_blocks += [
+                (scheduler.campaign.name, block) for block in request.unreadable_blocks
+            ]
+            scheduler.record_samples(worker, request.samples, now)
+            if is_new and is_current:
+                scheduler.update_leases(worker, request.leases, now - poll.age_s)
+        if is_silent:
+            self._record_silence(worker, now)
+            worker.is_lost = poll.status is WorkerStatus.LOST
+        return worker
+
+    def _find_refusal(
+        self, request: PollRequest, worker: WorkerState | None, scheduler: Scheduler | None
+    ) -> str | None:
+        if worker and request.sequence < worker.sequence:
+            return f"poll {request.sequence} is outdated"
+        try:
+            validate_poll(request, scheduler.campaign.graph if scheduler else None)
+        except RpcError as error:
+            return str(error)
+        return None
+
+    def _record_silence(self, worker: WorkerState, now: float) -> None:
+        if worker.late_since is None:
+            self.leases.mark_late(worker, now)
+            self.silent_slots.record_timeout(worker.slot_count, now)
+
+    def _review_worker(self, worker: WorkerState, now: float) -> None:
+        """Answer a live worker if necessary, and release a late one after its grace period."""
+        if (late_since := worker.late_since) is None:
+            self._answer_poll(worker, now)
+            return
+        scheduler = self.scheduler
+        grace_s = scheduler.compute_grace_period(worker) if scheduler and not worker.is_lost else 0.0
+        if worker.is_expired or now - late_since < grace_s or not self.knows_all_leases:
+            return
+        worker.is_expired = True
+        if scheduler and (failures := scheduler.losses.record_loss(worker, now)):
+            self._instructions.losses.append((worker, failures))
+        else:
+            self.release_worker(worker, now)
+
+    def _answer_poll(self, worker: WorkerState, now: float) -> list[Lease]:
+        """Reply if there is something to tell. Return the new leases."""
+        if (request := worker.open_poll) is None or (
+            reply := self._build_reply(worker, request, now)
+        ) is None:
+            return []
+        worker.open_poll, worker.answered_sequence = None, request.sequence
+        self._send_reply(worker.session, worker.name, request.sequence, reply)
+        return reply.leases
+
+    def _build_reply(self, worker: WorkerState, request: PollRequest, now: float) -> PollReply | None:
+        if (scheduler := self.scheduler) is None:
+            return PollReply(request.sequence, None, [], []) if request.announced else None
+        ledger, leases = scheduler.campaign.ledger, []
+        pipeline = None if request.announced == (ledger.name, ledger.pipeline.version) else ledger.pipeline
+        if request.campaign != ledger.name:
+            return PollReply(request.sequence, ledger.spec.plan, [], [], pipeline) if pipeline else None
+        if self.knows_all_leases and not self.is_paused:
+            leases = scheduler.grant_leases(worker, now)
+        if (cancelled_ids := scheduler.cancel_leases(worker)) or leases or pipeline:
+            return PollReply(request.sequence, ledger.spec.plan, leases, cancelled_ids, pipeline)
+        if not worker.is_idle and not self._can_lease():
+            worker.is_idle = True
+            self._idle_workers.append(worker)
+        return None
+
+    def _send_reply(
+        self, session: Session | None, worker: str, sequence: int, reply: PollReply | str
+    ) -> None:
+        if session and not session.is_expired:
+            session.replies.append(RelayedReply(worker, sequence, reply))
+            self._instructions.answered_front_ends[session.front_end] = None
+
+    def _is_known(self, worker: WorkerState) -> bool:
+        return self.leases.workers.get(worker.name) is worker
+
+    def _get_scheduler(self, request: PollRequest) -> Scheduler | None:
+        return self.scheduler if self.scheduler and self.scheduler.campaign.name == request.campaign else None
+
+    def _can_lease(self) -> bool:
+        scheduler = self.scheduler
+        return bool(scheduler and self.knows_all_leases and not self.is_paused and scheduler.can_lease())
+
+    def follow_campaign(self) -> None:
+        campaign = self._registry.latest_campaign
+        if campaign and (
+            not campaign.state.has_plan or campaign.ledger.is_complete or campaign.ledger.is_cancelled
+        ):
+            campaign = None
+        version = campaign.ledger.pipeline.version if campaign else None
+        if campaign is not (self.scheduler.campaign if self.scheduler else None):
+            for lease in list(self.leases):
+                self.leases.remove_lease(lease)
+            self.scheduler = Scheduler(campaign, self.leases, self._lease_ids) if campaign else None
+        elif version == self._pipeline_version:
+            return
+        self._pipeline_version = version
+        self._uninformed_workers = list(self.leases.workers.values())

@@ -1,0 +1,127 @@
+"""Keeps one poll open at a front end. It is revised when the worker's state changes, and else repeated."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from skyledger.net.leader import RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.work import MIN_HOLD_S, POLL_WORK, FrontEndReply, PollReply, PollRequest
+from skyledger.system.backoff import Backoff
+from skyledger.system.clock import get_time
+from skyledger.worker.faults import LocalFaults
+
+logger = logging.getLogger(__name__)
+
+MIN_POLL_INTERVAL_S = 0.1
+MIN_REPLY_TIMEOUT_S = 2.0  # After the hold.
+MAX_RETRY_DELAY_S = 4.0
+
+
+class Poller:
+    def __init__(self, front_end: LeaderClient, faults: LocalFaults) -> None:
+        self._front_end = front_end
+        self._faults = faults
+        self._sequence = 0
+        self._open_poll: PollRequest | None = None
+        self._hold_s = MIN_HOLD_S
+        self._sent_at = self._revision_due_at = 0.0
+        self._revision_timer: asyncio.TimerHandle | None = None
+        self._wakeup = asyncio.Event()
+
+    def request_poll(self, interval_s: float = MIN_POLL_INTERVAL_S) -> None:
+        """Send any change of the worker's state once the open poll is `interval_s` old."""
+        due_at = self._sent_at + interval_s
+        if due_at <= get_time():
+            self._wakeup.set()
+        elif self._revision_timer is None or due_at < self._revision_due_at:
+            self._cancel_revision()
+            self._revision_due_at = due_at
+            self._revision_timer = asyncio.get_running_loop().call_at(due_at, self._wakeup.set)
+
+    async def run(
+        self, build_poll: Callable[[], PollRequest], apply_reply: Callable[[PollReply], None]
+    ) -> None:
+        backoff = Backoff(RETRY_DELAY_S, MAX_RETRY_DELAY_S)
+        while True:
+            try:
+                response = await self._wait_for_response(build_poll)
+            except RpcError as error:
+                if error.code not in RETRYABLE_CODES:
+                    logger.error("poll %d was refused: %s", self._sequence, error)
+                # A worker with leases must be back before its timeout.
+                max_delay_s = (
+                    self._hold_s if self._open_poll and self._open_poll.leases else MAX_RETRY_DELAY_S
+                )
+                self._open_poll = None
+                self._faults.record_registry_outage()
+                await asyncio.sleep(min(backoff.record_failure(), max_delay_s))
+                continue
+            backoff.reset_delay()
+            self._hold_s = response.hold_s
+            if response.reply:
+                self._open_poll = None
+                apply_reply(response.reply)
+            if response.reply and response.reply.leases:  # They may finish before the next poll.
+                self._sent_at = get_time()
+                self.request_poll()
+                await self._wakeup.wait()
+
+    async def leave_site(self, state: PollRequest) -> None:
+        """Free the worker's jobs at once. Without an answer, the leader frees them after its timeout."""
+        self._sequence += 1
+        request = replace(state, sequence=self._sequence, first_sequence=self._sequence, is_final=True)
+        with contextlib.suppress(RpcError):
+            await self._front_end.call(POLL_WORK, request, timeout_s=MIN_REPLY_TIMEOUT_S)
+
+    async def _wait_for_response(self, build_poll: Callable[[], PollRequest]) -> FrontEndReply:
+        call = self._start_call(self._revise_poll(build_poll()))
+        try:
+            while True:
+                await self._wakeup.wait()
+                self._wakeup.clear()
+                if call.done():
+                    return call.result()
+                previous = self._open_poll
+                if (request := self._revise_poll(build_poll())) is not previous:
+                    call.cancel()  # The front end gives any reply to the new call too.
+                    call = self._start_call(request)
+        finally:
+            call.cancel()
+
+    def _revise_poll(self, state: PollRequest) -> PollRequest:
+        """Return the open poll itself if `state` has nothing new."""
+        self._cancel_revision()
+        self._wakeup.clear()
+        if (previous := self._open_poll) and _remove_times(previous) == _remove_times(state):
+            return previous
+        self._sequence, self._sent_at = self._sequence + 1, get_time()
+        first_sequence = previous.first_sequence if previous else self._sequence
+        request = replace(state, sequence=self._sequence, first_sequence=first_sequence)
+        self._open_poll = replace(request, samples=[], unreadable_blocks=[])  # These are said once.
+        return request
+
+    def _start_call(self, request: PollRequest) -> asyncio.Task[FrontEndReply]:
+        timeout_s = self._hold_s + max(MIN_REPLY_TIMEOUT_S, self._hold_s)
+        request = replace(request, hold_s=self._hold_s)
+        call = asyncio.create_task(self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s))
+        call.add_done_callback(self._handle_response)
+        return call
+
+    def _handle_response(self, call: asyncio.Task[FrontEndReply]) -> None:
+        if not call.cancelled():
+            call.exception()  # Nobody else reads it if the worker is stopping.
+            self._wakeup.set()
+
+    def _cancel_revision(self) -> None:
+        if self._revision_timer is not None:
+            self._revision_timer.cancel()
+            self._revision_timer = None
+
+
+def _remove_times(request: PollRequest) -> PollRequest:
+    leases = [replace(lease, age_s=0.0) for lease in request.leases]
+    return replace(request, sequence=0, first_sequence=0, leases=leases)

@@ -1,0 +1,88 @@
+"""Workers behind front ends: heartbeats, silence, and the failure of a front end (R15)."""
+
+import asyncio
+
+from skyledger.config.campaign import Policy
+from skyledger.net.rpc import ErrorCode
+from skyledger.protocol.frontend import RELAY_POLLS, RELAY_REPORTS
+from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, POLL_WORK
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.hosts import Host
+from tests.simulation.scripting import count_done_jobs, simulate_cluster
+from tests.simulation.settings import LYRA, ONLY_LYRA
+
+LONG_JOBS = {"worker_count": 0, "shares": ONLY_LYRA, "policy": Policy(), "pipeline": {"job_seconds": 600}}
+
+
+async def start_long_job(cluster: SimulatedCluster) -> tuple[Host, Host]:
+    """Return the job's worker and front end. Another worker has idle slots, and would take the job."""
+    worker = cluster.add_worker(LYRA, 1)
+    await cluster.submit_campaign()
+    poll = await cluster.wait_for_event(lambda event: event.method is POLL_WORK and event.request.leases)
+    cluster.add_worker(LYRA, 100)
+    await asyncio.sleep(3)
+    return worker, cluster.hosts[poll.target]
+
+
+def count_starts_of_first_job(cluster: SimulatedCluster) -> int:
+    return next(iter(cluster.pipeline.start_counts.values()))
+
+
+async def count_workers(cluster: SimulatedCluster) -> int:
+    return (await cluster.operators[LYRA].get_status()).sites[LYRA].worker_count
+
+
+@simulate_cluster(**LONG_JOBS)
+async def test_a_long_job_survives_a_60_s_cut_with_a_failover_in_it(cluster: SimulatedCluster) -> None:
+    worker, _ = await start_long_job(cluster)
+    cluster.fabric.isolate_node(worker.name)
+    await asyncio.sleep(20)
+    cluster.find_leader(LYRA).kill()
+    await asyncio.sleep(40)
+    assert await count_workers(cluster) == 1
+    cluster.fabric.heal_node(worker.name)
+    await asyncio.sleep(MIN_WORKER_TIMEOUT_S)
+    assert await count_workers(cluster) == 2
+    assert set(cluster.pipeline.start_counts.values()) == {1}
+
+
+@simulate_cluster(**LONG_JOBS)
+async def test_the_job_of_a_killed_worker_gets_no_grace_period(cluster: SimulatedCluster) -> None:
+    worker, _ = await start_long_job(cluster)
+    worker.kill()
+    await asyncio.sleep(MIN_WORKER_TIMEOUT_S + 1)
+    assert count_starts_of_first_job(cluster) == 2
+
+
+@simulate_cluster(**LONG_JOBS)
+async def test_a_job_survives_the_loss_of_its_front_end_and_the_leader(cluster: SimulatedCluster) -> None:
+    _, front_end = await start_long_job(cluster)
+    cluster.fabric.isolate_node(front_end.name)
+    cluster.find_leader(LYRA).kill()
+    await asyncio.sleep(3 * MIN_WORKER_TIMEOUT_S)
+    assert await count_workers(cluster) == 2
+    assert set(cluster.pipeline.start_counts.values()) == {1}
+
+
+@simulate_cluster(**LONG_JOBS)
+async def test_heartbeats_do_not_reach_the_leader(cluster: SimulatedCluster) -> None:
+    await start_long_job(cluster)
+    events = []
+    cluster.fabric.observers.append(events.append)
+    await asyncio.sleep(5)
+    assert any(event.method is POLL_WORK for event in events)
+    assert not any(event.request.polls for event in events if event.method is RELAY_POLLS)
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(), pipeline={"job_seconds": 0.2})
+async def test_workers_leave_a_front_end_that_cannot_reach_the_leader(cluster: SimulatedCluster) -> None:
+    cluster.add_worker(LYRA, 4)
+    await cluster.submit_campaign()
+    front_end = (await cluster.wait_for_event(lambda event: event.method is RELAY_REPORTS)).source
+
+    def is_relayed(event) -> bool:
+        return event.source == front_end and event.method in (RELAY_POLLS, RELAY_REPORTS)
+
+    cluster.fabric.refusals.append((is_relayed, ErrorCode.UNREACHABLE))
+    assert count_done_jobs(cluster) < 8
+    await cluster.wait_for_acceptance()
