@@ -14,6 +14,13 @@ Raft membership either, and two processes could share a directory.
 | Once per connection, closing on a mismatch | Not built. Empty nodes and workers learn the id over connections that are already open, and a foreign node must still be able to ask who is right |
 | A `HELLO` frame when the sender's id changes, compared at each request | Chosen. It shares a TLS record with the next frame, so it adds no round trip. The simulated network runs the same `Admission` |
 
+CPU time of both ends together, in three alternating runs on a heavily loaded machine, shows no difference beyond the noise:
+
+| Build | Connection and first call | Later call |
+| --- | --- | --- |
+| a5ad806 | 12.0 to 13.1 ms | 28 to 38 µs |
+| With `HELLO` | 12.4 to 13.4 ms | 34 to 37 µs |
+
 A refusal is `UNREACHABLE`, because every caller already routes around a node that is down. Reading that code showed an older
 stall: a node that listened but had not started answered `UNAVAILABLE`, on which `LeaderClient` keeps its target.
 

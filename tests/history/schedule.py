@@ -13,7 +13,13 @@ from skyledger.config.scenario import Action, Fault, FaultRole, Scenario, load_s
 CAMPAIGN_PATH = Path(__file__).with_name("campaign.toml")
 SITE_ACTIONS = (Action.ISOLATE_SITE, Action.KILL_SITE, Action.DESTROY_SITE)
 LINK_ACTIONS = (Action.CUT_LINK, Action.LIMIT_LINK, Action.RESET_LINK)
-DATA_LOSS_ACTIONS = (Action.REPLACE_NODE, Action.WIPE_DISK, Action.ROLLBACK_DISK, Action.CORRUPT_DISK)
+DATA_LOSS_ACTIONS = (
+    Action.REPLACE_NODE,
+    Action.WIPE_DISK,
+    Action.FOREIGN_DISK,
+    Action.ROLLBACK_DISK,
+    Action.CORRUPT_DISK,
+)
 ACTION_WEIGHTS = dict.fromkeys(Action, 1.0) | {
     Action.ISOLATE_SITE: 2,
     Action.KILL: 3,

@@ -29,6 +29,7 @@ class Action(enum.StrEnum):
     PAUSE = "pause"
     REPLACE_NODE = "replace_node"
     WIPE_DISK = "wipe_disk"
+    FOREIGN_DISK = "foreign_disk"
     ROLLBACK_DISK = "rollback_disk"
     CORRUPT_DISK = "corrupt_disk"
     FILL_DISK = "fill_disk"
@@ -65,6 +66,7 @@ _ACTION_KEYS = {
     Action.PAUSE: _NODE_KEYS,
     Action.REPLACE_NODE: _NODE_KEYS,
     Action.WIPE_DISK: _NODE_KEYS,
+    Action.FOREIGN_DISK: _NODE_KEYS,
     Action.ROLLBACK_DISK: _NODE_KEYS,
     Action.CORRUPT_DISK: _NODE_KEYS,
     Action.FILL_DISK: _NODE_KEYS,
@@ -113,7 +115,10 @@ class Fault(Section, frozen=True):
                 raise ValueError(f'action = "{self.action}" does not accept the key {key}')
         if self.duration_s is not None and self.until_done_jobs is not None:
             raise ValueError("set at most one of duration_s and until_done_jobs")
-        if self.action in (Action.HANG_DISK, Action.REPLACE_NODE) and self.role == FaultRole.WORKER:
+        if (
+            self.action in (Action.HANG_DISK, Action.FOREIGN_DISK, Action.REPLACE_NODE)
+            and self.role == FaultRole.WORKER
+        ):
             raise ValueError(f'action = "{self.action}" needs a data directory, which role = "worker" lacks')
         if self.peer == self.site:
             raise ValueError(f"peer = {self.peer!r} must differ from site")

@@ -23,6 +23,7 @@ _NODE_EFFECTS = {
     Action.KILL: Effect.DOWN,
     Action.REPLACE_NODE: Effect.DOWN,
     Action.WIPE_DISK: Effect.DOWN,
+    Action.FOREIGN_DISK: Effect.DOWN,
     Action.ROLLBACK_DISK: Effect.DOWN,
     Action.PAUSE: Effect.PAUSED,
     Action.FILL_DISK: Effect.DISK_FULL,
@@ -90,6 +91,8 @@ class FaultAction:
             await asyncio.gather(*(link.remove_conditions(conditions) for link in self._list_links()))
         if effect := _NODE_EFFECTS.get(self._fault.action):
             for node in self._nodes:
+                if self._fault.action == Action.FOREIGN_DISK:
+                    await node.remove_foreign_disk()
                 node.remove_effect(effect)
 
     async def _modify_disk(self, node: LocalNode) -> None:
@@ -100,6 +103,9 @@ class FaultAction:
             self._raise_incarnation(node.name)
         if action in (Action.WIPE_DISK, Action.DESTROY_SITE, Action.REPLACE_NODE):
             await node.replace_disk(None, self._old_disks_directory / node.name)
+        elif action == Action.FOREIGN_DISK:
+            await node.replace_disk(None, self._old_disks_directory / node.name)
+            await node.start_on_foreign_disk(self._testbed.cluster)
         elif action == Action.ROLLBACK_DISK:
             await node.replace_disk(self._get_copy_directory(node), self._old_disks_directory / node.name)
         elif action == Action.CORRUPT_DISK:

@@ -9,10 +9,12 @@ import time
 from pathlib import Path
 from random import Random
 
-from skyledger.config.cluster import Role
+from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.deploy.processes import Process
+from skyledger.system.disk import LocalDisk
 from skyledger.testbed.disk_hang import get_flag_path
 from skyledger.testbed.disks import corrupt_files, mirror_directory, remove_path
+from skyledger.testbed.foreign import write_foreign_directory
 from skyledger.testbed.tasks import run_uninterrupted
 
 logger = logging.getLogger(__name__)
@@ -44,6 +46,7 @@ class LocalNode:
         self._disk_lock = asyncio.Lock()
         self._is_copying_disk = False
         self._is_corrupted = False
+        self._has_foreign_disk = False
         self._crash_count = 0
         self._progress_at_crash = 0.0
 
@@ -95,6 +98,9 @@ class LocalNode:
     async def copy_disk(self, copy_directory: Path) -> None:
         """Take a consistent copy. The node is stopped only for the files that change during a first pass."""
         async with self._disk_lock:
+            if self._has_foreign_disk:
+                copy_directory.mkdir(parents=True)  # Its own data is lost.
+                return
             started_at = time.time()
             await run_uninterrupted(mirror_directory, self.data_directory, copy_directory)
             self._is_copying_disk = True
@@ -114,6 +120,22 @@ class LocalNode:
                 self.data_directory.rename(old_directory)
             if copy_directory is not None:
                 copy_directory.rename(self.data_directory)
+
+    async def start_on_foreign_disk(self, cluster: ClusterConfig) -> None:
+        """Start a wiped node once. It still counts as DOWN, so it may exit, and is not restarted."""
+        async with self._disk_lock:
+            self._has_foreign_disk = True
+            await run_uninterrupted(
+                write_foreign_directory, LocalDisk(self.data_directory), cluster, self.name
+            )
+        self.process.start()
+
+    async def remove_foreign_disk(self) -> None:
+        await self.process.kill()
+        self.delete_runtime_directory()
+        async with self._disk_lock:
+            await run_uninterrupted(remove_path, self.data_directory)
+            self._has_foreign_disk = False
 
     def _restart_process(self) -> None:
         self.process.start()

@@ -13,7 +13,7 @@ NODE_RECOVERY_S = 10.0  # From the end of a node's fault until the node counts a
 REVOCATION_DELAY_S = 20.0  # From the end of a fault until an observer has seen the resulting revocation.
 MIN_STALL_S = 25.0
 SITE_ACTIONS = ("isolate_site", "kill_site", "destroy_site")
-DATA_LOSS_ACTIONS = ("replace_node", "wipe_disk", "rollback_disk", "corrupt_disk")
+DATA_LOSS_ACTIONS = ("replace_node", "wipe_disk", "foreign_disk", "rollback_disk", "corrupt_disk")
 
 
 def check_acknowledged_results(history: History, release: Release) -> Iterator[str]:
