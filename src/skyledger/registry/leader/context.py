@@ -165,14 +165,3 @@ async def attempt_step(
 def log_failed_step(error: RpcError) -> None:
     level = logging.DEBUG if error.code in (*RETRYABLE_CODES, ErrorCode.REVOKED) else logging.WARNING
     logger.log(level, "a step will be retried after error %s: %s", error.code, error)
-
-
-async def repeat_step(
-    function: Callable[[], Awaitable[object]],
-    event: asyncio.Event | None = None,
-    interval_s: float = RETRY_INTERVAL_S,
-) -> None:
-    """Run `function` whenever `event` is set, and at least every `interval_s`."""
-    while True:
-        await attempt_step(function)
-        await (asyncio.sleep(interval_s) if event is None else wait_for_event(event, interval_s))
