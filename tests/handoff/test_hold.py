@@ -13,6 +13,7 @@ from tests.store.harness import (
     FROM_LYRA,
     LOCAL,
     MEGABYTE,
+    SITES,
     make_file,
     measure_duration,
     simulate_test,
@@ -80,6 +81,21 @@ async def test_two_sites_that_fetch_a_lost_file_from_each_other_confirm_the_loss
     await asyncio.sleep(delay_s)
     options = FetchOptions(("westhaven", "northmoor"), Purpose.CHECKPOINT)
     assert [*await cluster.ensure_replicas("lyra", [file], options), *await first_hold] == [LOST, LOST]
+
+
+@pytest.mark.parametrize("seed", range(5))
+@simulate_test
+async def test_sites_that_keep_requesting_a_lost_file_all_confirm_the_loss(seed):
+    cluster = await start_cluster(seed=seed)
+    file, _ = make_file(1000)
+
+    async def request_repeatedly(site):
+        options = FetchOptions(tuple(other for other in SITES if other != site), Purpose.REPAIR)
+        for _ in range(3):
+            await asyncio.sleep(cluster.random.uniform(0, 1.5))
+            assert await cluster.ensure_replicas(site, [file], options) == [LOST]
+
+    await asyncio.gather(*map(request_repeatedly, 2 * SITES))
 
 
 @pytest.mark.parametrize("store", ["lyra-store-1", "westhaven-store-1"])

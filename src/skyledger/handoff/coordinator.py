@@ -4,6 +4,8 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
+from cachetools import LRUCache
+
 from skyledger.handoff.fetcher import Fetcher
 from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -25,6 +27,7 @@ MAX_ATTEMPTS = 3
 MAX_CONCURRENT_COPIES = 32
 MAX_CONCURRENT_REREADS = 4
 REREAD_BYTES = 2 << 20
+MAX_ABSENT_FILES = 100_000
 
 
 class FileReplicator:
@@ -46,6 +49,9 @@ class FileReplicator:
         self._reader = RangeReader(peers)
         self._replications: SingleFlight[Availability | None] = SingleFlight(tasks)
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
+        # The last search found no copy of these. A fetch makes a file IN_FLIGHT here, so sites that kept
+        # fetching a lost file would prevent each other from confirming the loss.
+        self._absent_files: LRUCache[FileRef, None] = LRUCache(MAX_ABSENT_FILES)
 
     async def ensure_replicas(self, _caller: Identity, request: ReplicaRequest) -> list[Availability | None]:
         files, options = request.files, request.options
@@ -82,7 +88,11 @@ class FileReplicator:
         """Start from the likely stores, and search all stores only if that fails."""
         site = self._peers.site
         remote_sites = [source for source in options.sites if source != site]
-        sources = {source: self._peers.list_likely_holders(file, source) for source in remote_sites}
+        sources = {
+            source: self._peers.list_likely_holders(file, source)
+            for source in remote_sites
+            if file not in self._absent_files or self._fetcher.links[source].is_down  # A fetch probes it.
+        }
         for _ in range(MAX_ATTEMPTS):
             needs_fetch = not holders and any(sources.values())
             if (
@@ -102,14 +112,17 @@ class FileReplicator:
                 return None
             live_sites = [source for source in remote_sites if not self._fetcher.links[source].is_down]
             if not should_search_all_stores(self._peers, has_silent_source=live_sites != remote_sites):
+                self._absent_files.pop(file, None)
                 break
             search = await self._locator.search_sites(file, [site, *live_sites])
             holders = self._peers.placements[site].drop_colocated(search[site].holders)
             sources = {source: search[source].holders for source in live_sites}
             if not holders and not any(sources.values()):
+                self._absent_files[file] = None
                 if live_sites == remote_sites and await self._locator.confirm_loss(file, search):
                     return Availability.LOST
                 break
+            self._absent_files.pop(file, None)
         return Availability.UNREACHABLE
 
     async def _replicate_file(

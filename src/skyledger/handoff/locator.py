@@ -13,7 +13,7 @@ from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
 from skyledger.store.search import SearchResult, search_site
 from skyledger.system.concurrency import gather_results
 
-MAX_LOSS_SEARCHES = 6
+MAX_LOSS_SEARCHES = 16  # Outlasts one failing fetch at each site.
 IN_FLIGHT_DELAY_S = 0.5
 
 
