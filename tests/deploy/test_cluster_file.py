@@ -1,4 +1,3 @@
-import os
 import re
 
 import pytest
@@ -37,9 +36,18 @@ def test_ranges_keep_their_order_and_leading_zeros(cluster_path):
     assert load_cluster(cluster_path).sites["a"].stores == expected
 
 
-def test_host_gets_its_nodes_and_one_worker_per_core(cluster_path):
-    workers = [f"b-worker-b09-{index}" for index in range(len(os.sched_getaffinity(0)))]
-    assert list_names(cluster_path, "b09") == ["b-store-2", *workers]
+def test_only_workers_that_share_a_machine_are_given_resources(cluster_path, monkeypatch):
+    monkeypatch.setattr("skyledger.deploy.assignment.detect_core_count", lambda _: 16)
+    monkeypatch.setattr("skyledger.deploy.assignment.detect_memory_mib", lambda _: 65536)
+    _, alone, _, sharing = list_commands(
+        load_cluster(cluster_path), cluster_path, ["b09", "gpu.c"], cluster_path.parent
+    )
+    assert {"--slots", "--cores", "--memory-gb"}.isdisjoint(alone.format_arguments())
+    assert "--slots 8 --cores 8 --memory-gb 32.0" in " ".join(sharing.format_arguments())
+
+
+def test_host_gets_its_nodes_and_one_worker(cluster_path):
+    assert list_names(cluster_path, "b09") == ["b-store-2", "b-worker-b09-0"]
     assert list_names(cluster_path, "gpu.c") == ["c-worker-gpu.c-0", "c-worker-gpu.c-1"]
 
 

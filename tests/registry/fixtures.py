@@ -107,7 +107,10 @@ class SiteHarness:
         empty = BitMap().serialize()
         self.scheduler.update_leases(
             worker,
-            [HeldLease(item.lease_id, item.block, item.epoch, item.jobs, empty, 0.0) for item in held],
+            [
+                HeldLease(item.lease_id, item.block, item.epoch, item.jobs, empty, 0.0, item.resources)
+                for item in held
+            ],
             now,
         )
         return self.scheduler.grant_leases(worker, now)

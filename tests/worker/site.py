@@ -128,13 +128,13 @@ class FakeSite:
 
     @asynccontextmanager
     async def start_worker(
-        self, slot_count: int, drain: asyncio.Event | None = None
+        self, slot_count: int, drain: asyncio.Event | None = None, **options: object
     ) -> AsyncIterator[asyncio.Task[None]]:
         allowed = self.plan.pipeline.list_permissions()
         cluster = ClusterConfig(
             {"lyra": SiteConfig(_ADDRESSES[:3], _ADDRESSES[3:], allowed_pipelines=allowed)}
         )
-        options = {"drain": drain, "pipeline_path": self._pipeline_path}
+        options |= {"drain": drain, "pipeline_path": self._pipeline_path}
         async with asyncio.TaskGroup() as tasks:
             self._locations = LocationServer(tasks, StoreClient(self, cluster))
             worker = tasks.create_task(

@@ -7,8 +7,8 @@ import pytest
 import uvloop
 
 from skyledger.protocol.work import LOSSES_TO_ISOLATE_LEASE, LOSSES_TO_ISOLATE_WORKER
-from skyledger.worker.processes import functions
-from skyledger.worker.processes.function_server import encode_message
+from skyledger.worker.processes import channel, functions
+from skyledger.worker.processes.channel import encode_message
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
 from tests.worker.test_inputs import compute_expected_inputs, join_images
 
@@ -135,7 +135,7 @@ def test_inputs_fetched_before_isolation_are_not_copied_into_calls(install_pipel
 
     messages = []
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(functions, "encode_message", record_message)
+    monkeypatch.setattr(channel, "encode_message", record_message)
     site = install_pipeline(
         FUNCTIONS,
         image={"function": f"{PIPELINE_MODULE}:calibrate_image"},

@@ -192,9 +192,10 @@ def test_cancelled_lease_kills_its_processes(install_script, tmp_path, temporary
 def test_killed_worker_leaves_no_process_and_no_file(tmp_path, temporary_directory):
     program = """if True:
         import asyncio, sys
+        from skyledger.protocol.resources import NO_RESOURCES
         from skyledger.worker.processes.child import ForkServer
         async def run_job():
-            async with ForkServer().open_child() as child:
+            async with ForkServer().open_child("job", NO_RESOURCES) as child:
                 child.start_program(sys.argv[1:], 1000)
                 await child.wait_for_exit()
         asyncio.run(run_job())"""

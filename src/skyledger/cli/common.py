@@ -66,9 +66,13 @@ def create_duration_option(
     return typer.Option(name, min=min_s, max=max_s, callback=_reject_nan, help=description)
 
 
+def create_memory_option(description: str) -> Any:
+    return typer.Option("--memory-gb", min=0.001, max=1e6, callback=_reject_nan, help=description)
+
+
 def _reject_nan(value: float | None) -> float | None:
     if value is not None and math.isnan(value):
-        raise typer.BadParameter("nan is not a number of seconds.")
+        raise typer.BadParameter("nan is not a number.")
     return value
 
 

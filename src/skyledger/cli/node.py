@@ -21,6 +21,7 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     create_directory,
+    create_memory_option,
     print_json,
     run_coroutine,
 )
@@ -35,14 +36,20 @@ from skyledger.node.formation import SEED_DIRECTORY, Formation, read_seed
 from skyledger.node.reloading import watch_cluster_file
 from skyledger.node.runtime import open_runtime_disk
 from skyledger.node.stamp import check_directory
+from skyledger.protocol.resources import (
+    Resources,
+    convert_to_mib,
+)
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
+from skyledger.system.limits import detect_core_count, detect_memory_mib
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import pin_process, tune_process
 
 # Other machines wait for a store or registry node, so one on the worker's machine gets the CPU first.
 WORKER_NICENESS = 5
+_LIMIT_DEFAULT = "Default: what the machine, its cgroup and any Slurm allocation allow."
 
 
 NameOption = Annotated[str, typer.Option(help="The node's name in the cluster file: SITE-ROLE-INDEX.")]
@@ -121,8 +128,13 @@ def serve_worker(
         str | None, typer.Option(help="Recorded in provenance. Default: SITE-worker-HOSTNAME.")
     ] = None,
     slot_count: Annotated[
-        int, typer.Option("--slots", min=1, max=MAX_COUNT, help="The number of concurrent jobs.")
-    ] = 1,
+        int | None,
+        typer.Option("--slots", min=1, max=MAX_COUNT, help="The most concurrent jobs. Default: --cores."),
+    ] = None,
+    core_count: Annotated[
+        int | None, typer.Option("--cores", min=1, max=MAX_COUNT, help=f"Cores for jobs. {_LIMIT_DEFAULT}")
+    ] = None,
+    memory_gb: Annotated[float | None, create_memory_option(f"Memory for jobs. {_LIMIT_DEFAULT}")] = None,
     core: Annotated[int | None, typer.Option(help="Run on this CPU core only. Default: on any.")] = None,
     pipeline_path: Annotated[
         Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")
@@ -157,6 +169,10 @@ def serve_worker(
         pipeline_path = pipeline_path.resolve()
         sys.path.append(str(pipeline_path))
 
+    resources = Resources(
+        core_count or detect_core_count(os.environ),
+        convert_to_mib(memory_gb) or detect_memory_mib(os.environ),
+    )
     identity, drain = Identity(site, Role.WORKER), asyncio.Event()
 
     async def run_named_worker(worker_name: str, network: Network) -> None:
@@ -166,7 +182,8 @@ def serve_worker(
             cluster,
             network,
             Random(),
-            slot_count,
+            slot_count or (1 if worker_count else resources.cores),
+            resources=resources,
             drain=drain,
             pipeline_path=pipeline_path,
             home_store=home_store,

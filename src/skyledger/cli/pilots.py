@@ -16,6 +16,7 @@ from skyledger.cli.common import (
     JsonOption,
     create_directory,
     create_duration_option,
+    create_memory_option,
     print_diagnostic,
     print_json,
     print_text,
@@ -37,9 +38,17 @@ def run_slurm_pilots(
     ],
     sbatch_options: Annotated[list[str] | None, typer.Argument(metavar="[-- SBATCH_OPTION...]")] = None,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    core_count: Annotated[
+        int | None,
+        typer.Option("--cores", min=1, max=MAX_COUNT, help="CPUs to request. Default: --slots, or 1."),
+    ] = None,
+    memory_gb: Annotated[float | None, create_memory_option("Memory to request. Default: Slurm's.")] = None,
     slot_count: Annotated[
-        int, typer.Option("--slots", min=1, max=MAX_COUNT, help="Slots and CPUs of each pilot.")
-    ] = 1,
+        int | None,
+        typer.Option(
+            "--slots", min=1, max=MAX_COUNT, help="Concurrent jobs. Default: one per allocated CPU."
+        ),
+    ] = None,
     time_limit_minutes: Annotated[
         int, typer.Option(min=1, max=MAX_DURATION_S // 60, help="Each pilot's time limit.")
     ] = 720,
@@ -75,6 +84,8 @@ def run_slurm_pilots(
         cluster_path=cluster_path.absolute(),
         site=site,
         slot_count=slot_count,
+        core_count=core_count,
+        memory_gb=memory_gb,
         time_limit_minutes=time_limit_minutes,
         drain_s=drain_s,
         log_directory=create_directory("--log-directory", log_directory or cluster_path.parent / "logs"),

@@ -11,7 +11,7 @@ import tomlkit
 
 from skyledger.config.hosts import expand_ranges, split_address, validate_address, validate_host
 from skyledger.config.loading import load_toml
-from skyledger.config.schema import SITE_NAME, SITE_NAME_RULE, PositiveInt, Section
+from skyledger.config.schema import SITE_NAME, SITE_NAME_RULE, CoreCount, Gigabytes, PositiveInt, Section
 from skyledger.specs.pipeline import AllowedPipeline
 from skyledger.system.errors import InputError
 
@@ -36,9 +36,11 @@ class WorkerGroup(Section, frozen=True, omit_defaults=True, dict=True):
     """Workers that `cluster up` starts. Unlisted ones may join too, because workers only dial out."""
 
     hosts: str | tuple[str, ...]
-    processes: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None  # Default: one per core.
-    slots: PositiveInt = 1  # Of each process.
+    processes: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None  # Default: 1, or all pinned cores.
+    slots: PositiveInt | None = None  # Of each process. Default: its cores.
     pin_cores: bool = False
+    cores: CoreCount | None = None  # Of each process, like the next. Default: its share of the machine.
+    memory_gb: Gigabytes | None = None
 
     @cached_property
     def host_names(self) -> tuple[str, ...]:

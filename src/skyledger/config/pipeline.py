@@ -6,7 +6,15 @@ from msgspec import Meta
 from msgspec.structs import asdict
 
 from skyledger.config.command import IMAGE_PLACEHOLDERS, PATCH_PLACEHOLDERS, validate_command
-from skyledger.config.schema import Fraction, PositiveSeconds, Seconds, Section, convert_section
+from skyledger.config.schema import (
+    CoreCount,
+    Fraction,
+    Gigabytes,
+    PositiveSeconds,
+    Seconds,
+    Section,
+    convert_section,
+)
 from skyledger.specs.pipeline import LOG_OUTPUT, PipelineSpec, StageSpec
 
 SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
@@ -38,8 +46,13 @@ class StageConfig(Section, frozen=True):
     file_names: dict[str, str] = {}
     exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
     catalog_columns: tuple[str, ...] = ()
+    cores: CoreCount | None = None
+    memory_gb: Gigabytes | None = None
+    max_memory_gb: Gigabytes | None = None
 
     def __post_init__(self) -> None:
+        if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
+            raise ValueError(f"max_memory_gb = {self.max_memory_gb:g} requires a memory_gb of at most that")
         self.build_spec()
 
     def build_spec(self) -> StageSpec:

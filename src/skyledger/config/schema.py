@@ -13,6 +13,8 @@ Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 PositiveInt = Annotated[int, Meta(ge=1)]
+CoreCount = Annotated[int, Meta(ge=1, le=1_000_000)]
+Gigabytes = Annotated[float, Meta(ge=0.001, le=1e6)]
 
 SITE_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,31}")  # No "-": it separates the parts of a node name.
 SITE_NAME_RULE = "a site name is a letter and up to 31 letters, digits or underscores"

@@ -9,7 +9,9 @@ from pathlib import Path
 import msgspec
 
 from skyledger.config.cluster import ClusterConfig, DashboardConfig, Role
+from skyledger.protocol.resources import MIB_PER_GB
 from skyledger.system.errors import InputError
+from skyledger.system.limits import detect_core_count, detect_memory_mib
 
 
 class NodeCommand(msgspec.Struct, frozen=True):
@@ -27,6 +29,8 @@ class NodeCommand(msgspec.Struct, frozen=True):
     dashboard: DashboardConfig | None = None
     home_store: str | None = None
     worker_count: int | None = None
+    cores: int | None = None
+    memory_gb: float | None = None
 
     def format_arguments(self) -> list[str]:
         options = {
@@ -36,6 +40,8 @@ class NodeCommand(msgspec.Struct, frozen=True):
             "--data-directory": self.data_directory,
             "--runtime-directory": self.runtime_directory,
             "--slots": self.slots,
+            "--cores": self.cores,
+            "--memory-gb": self.memory_gb,
             "--count": self.worker_count,
             "--core": self.core,
             "--pipeline-path": self.pipeline_path,
@@ -90,11 +96,22 @@ def _iterate_worker_commands(
     cores = sorted(os.sched_getaffinity(0))
     groups = [group for group in cluster.sites[site].workers if host in group.host_names]
     home_store = _find_home_store(cluster, site, host)
-    for index, group in enumerate(each for each in groups for _ in range(each.processes or len(cores))):
-        core = cores[index % len(cores)] if group.pin_cores else None
-        name = f"{site}-worker-{host}-{index}"
+    groups = [each for each in groups for _ in range(each.processes or (len(cores) if each.pin_cores else 1))]
+    core_share = memory_share_gb = None  # A machine's only worker detects its resources itself.
+    if len(groups) > 1:
+        core_share = max(1, detect_core_count(os.environ) // len(groups))
+        memory_share_gb = detect_memory_mib(os.environ) // len(groups) / MIB_PER_GB
+    for index, group in enumerate(groups):
         yield NodeCommand(
-            name, site, Role.WORKER, cluster_path, slots=group.slots, core=core, home_store=home_store
+            f"{site}-worker-{host}-{index}",
+            site,
+            Role.WORKER,
+            cluster_path,
+            slots=group.slots,
+            core=cores[index % len(cores)] if group.pin_cores else None,
+            home_store=home_store,
+            cores=group.cores or (1 if group.pin_cores else core_share),
+            memory_gb=group.memory_gb or memory_share_gb,
         )
 
 

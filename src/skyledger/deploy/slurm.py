@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from skyledger.deploy.processes import SKYLEDGER_COMMAND
+from skyledger.protocol.resources import convert_to_mib
 from skyledger.system.errors import InputError, SkyledgerError
 
 COMMAND_TIMEOUT_S = 120.0
@@ -33,11 +34,13 @@ class PilotSettings:
     job_name: str
     cluster_path: Path
     site: str
-    slot_count: int
+    slot_count: int | None
     time_limit_minutes: int
     drain_s: int
     log_directory: Path
     sbatch_options: Sequence[str] = ()
+    core_count: int | None = None
+    memory_gb: float | None = None
 
 
 @dataclass(frozen=True)
@@ -75,7 +78,8 @@ class SlurmQueue:
     def submit_pilot(self) -> int:
         settings = self._settings
         options = [
-            f"--cpus-per-task={settings.slot_count}",
+            f"--cpus-per-task={settings.core_count or settings.slot_count or 1}",
+            *([f"--mem={convert_to_mib(settings.memory_gb)}M"] if settings.memory_gb else []),
             f"--output={str(settings.log_directory).replace('%', '%%')}/{settings.site}-pilot-%j.log",
             *settings.sbatch_options,  # They override the options above, but not those below.
             *self._cluster_options,
@@ -116,10 +120,11 @@ def _parse_pilot(line: str) -> Pilot:
 
 
 def format_script(settings: PilotSettings) -> str:
+    """The worker reads its cores and memory from the allocation, which sbatch options may have changed."""
     options = [
         f"--cluster={settings.cluster_path}",
         f"--site={settings.site}",
-        f"--slots={settings.slot_count}",
+        *([f"--slots={settings.slot_count}"] if settings.slot_count else []),
     ]
     command = shlex.join([*SKYLEDGER_COMMAND, "node", "worker", *options, f"--name={settings.site}-pilot-"])
     return f'#!/bin/sh\nexec {command}"$SLURM_JOB_ID-$SLURMD_NODENAME"\n'

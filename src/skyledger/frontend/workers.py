@@ -11,7 +11,7 @@ from skyledger.protocol.work import MIN_HOLD_S, PollReply, PollRequest, compute_
 
 HEARTBEATS_PER_S = 250  # Of all workers together. They cost the store about 3% of a core.
 MAX_HOLD_S = 20.0
-MAX_MERGED_SAMPLES = 256
+MAX_MERGED_EVENTS = 256
 
 
 @dataclass(slots=True)
@@ -94,8 +94,8 @@ class WorkerTable:
         for name in list(itertools.islice(self.changed_at, MAX_BATCH_SIZE)):
             record = self.records[name]
             polls.append(RelayedPoll(record.request, record.status, now - record.received_at))
-            if record.request.samples or record.request.unreadable_blocks:
-                record.request = replace(record.request, samples=[], unreadable_blocks=[])
+            if record.request.samples or record.request.unreadable_blocks or record.request.memory_requests:
+                record.request = replace(record.request, samples=[], unreadable_blocks=[], memory_requests=())
             del self.changed_at[name]
             self.unsent_workers.discard(name)
         return polls
@@ -112,10 +112,11 @@ class WorkerTable:
 
 def _merge_events(previous: PollRequest, request: PollRequest) -> PollRequest:
     """Keep what a worker says only once, if the leader has not received it yet."""
-    if not (previous.samples or previous.unreadable_blocks):
+    if not (previous.samples or previous.unreadable_blocks or previous.memory_requests):
         return request
     return replace(
         request,
-        samples=(previous.samples + request.samples)[-MAX_MERGED_SAMPLES:],
+        samples=(previous.samples + request.samples)[-MAX_MERGED_EVENTS:],
         unreadable_blocks=sorted({*previous.unreadable_blocks, *request.unreadable_blocks}),
+        memory_requests=(previous.memory_requests + request.memory_requests)[-MAX_MERGED_EVENTS:],
     )

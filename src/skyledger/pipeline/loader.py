@@ -32,6 +32,11 @@ class FunctionStage:
     function: Callable[[Any], Any]
     style: CallStyle
 
+    @property
+    def is_cooperative(self) -> bool:
+        """Whether its calls can share an event loop: they do not block, and no timeout has to kill them."""
+        return self.style is not CallStyle.SYNC and not self.config.timeout_s
+
 
 @dataclass(frozen=True, slots=True)
 class CommandStage:

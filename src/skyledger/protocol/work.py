@@ -9,6 +9,10 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.records import CatalogSchema
+from skyledger.protocol.resources import (
+    NO_RESOURCES,
+    Resources,
+)
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stored import AddedIn
 
@@ -21,7 +25,7 @@ MAX_RELAYED_ROW_BYTES = 32 << 10
 # Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
 REPORT_TIMEOUT_S = 300.0
 # Thresholds of `Lease.loss_count`. One loss is usually a preemption, which says nothing about the jobs.
-LOSSES_TO_ISOLATE_LEASE = 2  # Its jobs run in child processes, where a crash fails only one of them.
+LOSSES_TO_ISOLATE_LEASE = 2  # Its async jobs run in a child too, where a crash fails only one of them.
 LOSSES_TO_ISOLATE_WORKER = 3  # So do the worker's other jobs, since one of those may have caused the loss.
 
 
@@ -35,6 +39,7 @@ class Lease(Message, frozen=True):
     is_urgent: bool  # Start it before other queued leases.
     exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
     loss_count: int = 0  # The most workers that were lost while holding one of these jobs.
+    resources: Resources = NO_RESOURCES  # Of each job.
 
 
 class HeldLease(Message, frozen=True):
@@ -46,6 +51,15 @@ class HeldLease(Message, frozen=True):
     unfinished_jobs: bytes  # Queued or running.
     unreported_jobs: bytes  # Finished, with the report not yet answered.
     age_s: float
+    resources: Resources = NO_RESOURCES
+
+
+class MemoryRequest(Message, frozen=True):
+    """The worker gave `jobs` back, because they were killed for their memory."""
+
+    block: int
+    jobs: bytes
+    memory_mib: int  # For their next lease.
 
 
 class DurationSample(Message, frozen=True):
@@ -76,6 +90,8 @@ class PollRequest(Message, frozen=True):
     first_sequence: int = 0  # Of the poll's first revision. All its revisions together get one reply.
     hold_s: float = MIN_HOLD_S  # The front end responds after this time, even without a reply.
     is_final: bool = False  # The worker is leaving.
+    resources: Resources = NO_RESOURCES  # Of the whole worker.
+    memory_requests: tuple[MemoryRequest, ...] = ()  # Since the last poll.
 
 
 class PollReply(Message, frozen=True):

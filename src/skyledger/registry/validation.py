@@ -57,6 +57,8 @@ def validate_poll(request: PollRequest, graph: BlockGraph | None) -> None:
             _check_seconds(sample.slot_seconds)
             if sample.job_count < 1:
                 raise ValueError(f"a sample's job_count is {sample.job_count}")
+        for item in request.memory_requests:
+            decode_jobs(graph, item.block, item.jobs)
         for block in request.unreadable_blocks:
             check_block(graph, block)
     except ValueError as error:

@@ -35,6 +35,9 @@ class StageSpec(StoredMap, frozen=True):
     file_names: dict[str, str] = {}  # Of a command's outputs and inputs. The default is their names.
     exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
     catalog_columns: tuple[str, ...] = ()  # Patch stage only. Each is "name: type".
+    cores: Annotated[int | None, AddedIn(2)] = None  # Of one job, like the next two.
+    memory_gb: Annotated[float | None, AddedIn(2)] = None
+    max_memory_gb: Annotated[float | None, AddedIn(2)] = None  # For a job that was killed for its memory.
 
     @property
     def is_batch(self) -> bool:

@@ -18,11 +18,10 @@ _MALLOC_OPTIONS = {_M_MMAP_THRESHOLD: 32 << 20, _M_TRIM_THRESHOLD: 256 << 20, _M
 # The event loop must regain the interpreter lock from a job's thread for every TLS record.
 _SWITCH_INTERVAL_S = 0.0002
 _GC_THRESHOLD = 50_000  # The default of 700 costs a worker with thousands of slots 4% more CPU time.
+THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 _ENVIRONMENT_DEFAULTS = {
     # Parallelism comes from processes and slots; a library's own threads would only compete with them.
-    "OMP_NUM_THREADS": "1",
-    "OPENBLAS_NUM_THREADS": "1",
-    "MKL_NUM_THREADS": "1",
+    **dict.fromkeys(THREAD_COUNT_VARIABLES, "1"),
     "ARROW_IO_THREADS": "1",
     "ARROW_DEFAULT_MEMORY_POOL": "system",
 }

@@ -10,6 +10,8 @@ import numpy as np
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, Pipeline, Stage
 from skyledger.plan.arrays import IntArray
+from skyledger.protocol.resources import convert_to_mib
+from skyledger.worker.failures import OutOfMemoryError
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.results import ResultConverter, Results
 
@@ -32,13 +34,7 @@ class StageJobs:
 
     @property
     def is_cooperative(self) -> bool:
-        """Whether its calls can share an event loop: they do not block, and no timeout has to kill them."""
-        stage = self.stage
-        return (
-            isinstance(stage, FunctionStage)
-            and stage.style is not CallStyle.SYNC
-            and not stage.config.timeout_s
-        )
+        return isinstance(self.stage, FunctionStage) and self.stage.is_cooperative
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -48,6 +44,12 @@ class JobGroup(StageJobs):
     lease: LeaseState
     pipeline: Pipeline
     initial_job_count: int  # Of the group that was first queued.
+
+    def can_retry_with_more_memory(self, error: Exception) -> bool:
+        max_memory_mib = convert_to_mib(self.stage.config.max_memory_gb)
+        return (
+            isinstance(error, OutOfMemoryError) and 0 < self.lease.grant.resources.memory_mib < max_memory_mib
+        )
 
     def select_jobs(self, indexes: IntArray) -> "JobGroup":
         return JobGroup(self.stage, self.batch, indexes, self.lease, self.pipeline, self.initial_job_count)
@@ -95,5 +97,6 @@ class SlotCall(Call, ABC):
     async def run(self) -> list[IntArray]:
         """Pass results to `on_results`, and return the indexes of the jobs to run again, in groups.
 
-        Raises `CodeMismatchError` or `OSError` for a fault of this worker, which uses no attempt.
+        Raises `CodeMismatchError` or `OSError` for a fault of this worker, and `OutOfMemoryError` if
+        its pending jobs should get more memory. None of these uses an attempt.
         """

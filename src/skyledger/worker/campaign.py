@@ -11,13 +11,14 @@ from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.loader import Pipeline
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.plan import Plan
-from skyledger.protocol.work import PollReply, PollRequest
+from skyledger.protocol.resources import convert_to_mib
+from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.fetching import UnreadableInputError
-from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable
+from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable, encode_jobs
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.polling import MIN_POLL_INTERVAL_S
 from skyledger.worker.preparation import LeasePreparer
@@ -30,6 +31,8 @@ logger = logging.getLogger(__name__)
 
 # Expansion, hashing and delivery run outside the slot, but limit the rate of very short jobs.
 JOB_OVERHEAD_S = 20e-6
+MEMORY_GROWTH = 2
+MIN_MEMORY_GROWTH = 1.25  # Of a smaller step, to all of this worker's memory, since no worker may have more.
 
 
 class CampaignRunner:
@@ -51,8 +54,9 @@ class CampaignRunner:
         self._table = LeaseTable()
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
+        self._memory_requests: list[MemoryRequest] = []
         self._preparer = LeasePreparer(plan, context.site, context.stores)
-        self._stager = InputStager(context.stores, context.slot_count)
+        self._stager = InputStager(context)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, name, self._table)
         self._slots = SlotPool(context, self._outbox, self)
@@ -73,6 +77,7 @@ class CampaignRunner:
     def build_poll(self, request: PollRequest) -> PollRequest:
         """Add the campaign's state to `request`."""
         unreadable_blocks, self._unreadable_blocks = self._unreadable_blocks, []
+        memory_requests, self._memory_requests = tuple(self._memory_requests), []
         return replace(
             request,
             campaign=self._name,
@@ -81,6 +86,7 @@ class CampaignRunner:
             ),
             samples=self._durations.take_samples(),
             unreadable_blocks=unreadable_blocks,
+            memory_requests=memory_requests,
             pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
             problem=request.problem or self._versions.problem,
         )
@@ -119,6 +125,23 @@ class CampaignRunner:
 
     def return_jobs(self, group: JobGroup) -> None:
         self._return_indexes(group.lease, group.indexes)
+
+    def request_memory(self, group: JobGroup) -> None:
+        grant, worker_mib = group.lease.grant, self._context.resources.memory_mib
+        previous_mib = grant.resources.memory_mib
+        memory_mib = min(MEMORY_GROWTH * previous_mib, convert_to_mib(group.stage.config.max_memory_gb))
+        if worker_mib >= MIN_MEMORY_GROWTH * previous_mib:
+            memory_mib = min(memory_mib, worker_mib)
+        logger.warning(
+            "a job of block %d was killed with %d MiB, and gets %d MiB next",
+            grant.block,
+            previous_mib,
+            memory_mib,
+        )
+        jobs = encode_jobs(group.lease.jobs[group.indexes])
+        self._memory_requests.append(MemoryRequest(grant.block, jobs, memory_mib))
+        self.return_jobs(group)
+        self._context.poller.request_poll()
 
     def reject_pipeline(self, pipeline: Pipeline) -> None:
         if pipeline is self._versions.pipeline:

@@ -4,6 +4,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from skyledger.net.leader import LeaderClient
+from skyledger.protocol.resources import (
+    Resources,
+    count_concurrent_jobs,
+)
 from skyledger.specs.pipeline import AllowedPipeline
 from skyledger.store.client import StoreClient
 from skyledger.worker.faults import LocalFaults
@@ -15,6 +19,7 @@ class WorkerContext:
     worker_id: str  # Unique to one start of the process.
     site: str
     slot_count: int
+    resources: Resources
     allowed_pipelines: tuple[AllowedPipeline, ...]
     pipeline_path: Path | None
     front_end: LeaderClient
@@ -24,3 +29,6 @@ class WorkerContext:
     near_store: str  # Its position in the tree that distributes the plan.
     poller: Poller
     faults: LocalFaults
+
+    def count_concurrent_jobs(self, job: Resources) -> int:
+        return count_concurrent_jobs(self.slot_count, self.resources, job)

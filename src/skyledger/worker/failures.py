@@ -20,6 +20,10 @@ class ProcessError(Exception):
         self.log = log
 
 
+class OutOfMemoryError(ProcessError):
+    """The supervisor killed the process for its memory, or a SIGKILL suggests that the kernel did."""
+
+
 def format_failure(error: object) -> str:
     """Return the cause on one line, followed by as much of the end of the traceback as fits."""
     if isinstance(error, BaseException):

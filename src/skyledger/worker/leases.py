@@ -76,7 +76,9 @@ class LeaseState:
         unfinished = encode_jobs(self.jobs[self.job_states == _JobState.UNFINISHED.value])
         unreported = encode_jobs(self.jobs[(self.job_states == _JobState.UNREPORTED.value) & with_unreported])
         age_s = now - self.received_at
-        return HeldLease(grant.lease_id, grant.block, grant.epoch, unfinished, unreported, age_s)
+        return HeldLease(
+            grant.lease_id, grant.block, grant.epoch, unfinished, unreported, age_s, grant.resources
+        )
 
 
 class LeaseTable:

@@ -101,7 +101,8 @@ class Poller:
         self._sequence, self._sent_at = self._sequence + 1, get_time()
         first_sequence = previous.first_sequence if previous else self._sequence
         request = replace(state, sequence=self._sequence, first_sequence=first_sequence)
-        self._open_poll = replace(request, samples=[], unreadable_blocks=[])  # These are said once.
+        # These are sent once.
+        self._open_poll = replace(request, samples=[], unreadable_blocks=[], memory_requests=())
         return request
 
     def _start_call(self, request: PollRequest) -> asyncio.Task[FrontEndReply]:

@@ -10,6 +10,10 @@ from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileRef
+from skyledger.protocol.resources import (
+    NO_RESOURCES,
+    Resources,
+)
 from skyledger.protocol.work import PollReply, PollRequest
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.client import StoreClient
@@ -38,6 +42,7 @@ async def run_worker(
     *,
     drain: asyncio.Event | None = None,
     pipeline_path: Path | None = None,
+    resources: Resources = NO_RESOURCES,
 ) -> None:
     """Run jobs until cancelled. Once `drain` is set, give back queued jobs, report running ones, and return.
 
@@ -55,6 +60,7 @@ async def run_worker(
         worker_id=f"{name}.{random.getrandbits(32):08x}",
         site=site,
         slot_count=slot_count,
+        resources=resources,
         allowed_pipelines=cluster.sites[site].allowed_pipelines,
         pipeline_path=pipeline_path,
         front_end=front_end,
@@ -116,6 +122,7 @@ class _Worker:
             [],
             problem=problem,
             announced=self._announced,
+            resources=self._context.resources,
         )
         return self._runner.build_poll(request) if self._runner else request
 

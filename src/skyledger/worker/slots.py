@@ -3,15 +3,18 @@
 import asyncio
 from collections import deque
 from contextlib import closing
+from copy import copy
 from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
 
 from skyledger.pipeline.loader import Pipeline
 from skyledger.pipeline.versions import CodeMismatchError
+from skyledger.protocol.resources import NO_RESOURCES, WorkerCapacity
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup, SlotCall
 from skyledger.worker.context import WorkerContext
+from skyledger.worker.failures import OutOfMemoryError
 from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.function_calls import TIME_SLICE_S, AsyncCall
 from skyledger.worker.leases import LeaseState
@@ -41,6 +44,9 @@ class SlotListener(Protocol):
     def return_jobs(self, group: JobGroup) -> None:
         """Give jobs back to the leader."""
 
+    def request_memory(self, group: JobGroup) -> None:
+        """Give jobs back to the leader, to be leased again with more memory."""
+
     def reject_pipeline(self, pipeline: Pipeline) -> None:
         """Start no more jobs of `pipeline`, whose files have changed."""
 
@@ -57,9 +63,8 @@ class _Allocation:
 
 class SlotPool:
     def __init__(self, context: WorkerContext, outbox: Outbox, listener: SlotListener) -> None:
-        self._slot_count = context.slot_count
-        self._free_slot_count = context.slot_count
-        self._faults = context.faults
+        self._context = context
+        self._capacity = WorkerCapacity(context.slot_count, context.resources)
         self._outbox = outbox
         self._listener = listener
         self._tasks = asyncio.TaskGroup()
@@ -107,10 +112,11 @@ class SlotPool:
     def _start_calls(self) -> float | None:
         """Fill the free slots. If that starts an async generator, return the duration of its jobs."""
         job_seconds = None
-        while self._free_slot_count and (queue := self._urgent_queue or self._normal_queue):
-            is_generator = queue[0].is_generator
-            job_count = self._free_slot_count if is_generator else self._count_slot_jobs(queue[0])
-            group = _take_jobs(queue, min(job_count, MAX_CALL_JOBS))
+        while found := self._find_startable_group():
+            queue, index, free_count = found
+            is_generator = queue[index].is_generator
+            job_count = free_count if is_generator else self._count_slot_jobs(queue[index])
+            group = _take_jobs(queue, index, min(job_count, MAX_CALL_JOBS))
             self._start_call(
                 _Allocation(group, is_generator, len(group.indexes) if is_generator else 1, get_time())
             )
@@ -118,18 +124,35 @@ class SlotPool:
                 job_seconds = self._last_job_seconds[group.batch.stage_name]
         return job_seconds
 
+    def _find_startable_group(self) -> tuple[deque[JobGroup], int, int] | None:
+        """Return its queue, its index there, and the number of its jobs that fit.
+
+        Each earlier group keeps room for one job, so that small jobs cannot delay a large one.
+        """
+        capacity = self._capacity
+        for queue in (self._urgent_queue, self._normal_queue):
+            for index, group in enumerate(queue):
+                if (free_count := int(capacity.count_fitting_jobs(group.lease.grant.resources))) > 0:
+                    return queue, index, free_count
+                if capacity.count_fitting_jobs(NO_RESOURCES) < 1:
+                    return None
+                capacity = copy(capacity)
+                capacity.add_jobs(group.lease.grant.resources, 1)
+        return None
+
     def _count_slot_jobs(self, group: JobGroup) -> int:
         """Return the number of jobs of `group` that one slot takes at once."""
         config, job_seconds = group.stage.config, self._last_job_seconds[group.batch.stage_name]
+        slot_count = self._context.count_concurrent_jobs(group.lease.grant.resources)
         if config.is_batch:
-            return max(1, group.initial_job_count // self._slot_count)
+            return max(1, group.initial_job_count // slot_count)
         if config.command or config.timeout_s or not job_seconds:
             return 1
         # Further jobs would wait inside the call, where a drain cannot give them back.
-        return max(1, min(len(group.indexes) // self._slot_count, int(TIME_SLICE_S / job_seconds)))
+        return max(1, min(len(group.indexes) // slot_count, int(TIME_SLICE_S / job_seconds)))
 
     def _start_call(self, allocation: _Allocation) -> None:
-        self._free_slot_count -= allocation.slot_count
+        self._capacity.add_jobs(allocation.group.lease.grant.resources, allocation.slot_count)
         if allocation.is_generator:
             allocation.group.lease.open_batches[allocation] = allocation.group.indexes
         task = self._calls[allocation] = self._tasks.create_task(self._run_call(allocation))
@@ -146,16 +169,21 @@ class SlotPool:
 
     async def _run_call(self, allocation: _Allocation) -> None:
         call, group = self._create_call(allocation), allocation.group
+        return_jobs = self._listener.return_jobs
         try:
             for indexes in reversed(await call.run()):
                 self._listener.enqueue_jobs(group.select_jobs(indexes), is_first=True)
             return
+        except OutOfMemoryError:
+            return_jobs = self._listener.request_memory
         except CodeMismatchError:
             self._listener.reject_pipeline(group.pipeline)
         except OSError as error:
-            self._faults.suspend_worker(f"cannot start a job under {describe_temporary_directory(error)}")
+            self._context.faults.suspend_worker(
+                f"cannot start a job under {describe_temporary_directory(error)}"
+            )
         for indexes in call.list_pending_jobs():
-            self._listener.return_jobs(group.select_jobs(indexes))
+            return_jobs(group.select_jobs(indexes))
 
     def _accept_results(self, allocation: _Allocation, results: Results) -> None:
         group, job_count = allocation.group, len(results.indexes)
@@ -177,15 +205,16 @@ class SlotPool:
     def _free_slots(self, allocation: _Allocation, slot_count: int) -> float:
         """Return the slot-seconds for which the call held them."""
         allocation.slot_count -= slot_count
-        self._free_slot_count += slot_count
+        self._capacity.add_jobs(allocation.group.lease.grant.resources, -slot_count)
         self._has_changed.set()
         return slot_count * max(get_time() - allocation.started_at, MIN_CALL_S)
 
 
-def _take_jobs(queue: deque[JobGroup], job_count: int) -> JobGroup:
-    """Remove up to `job_count` jobs from the first group of `queue`."""
-    group = queue.popleft()
+def _take_jobs(queue: deque[JobGroup], index: int, job_count: int) -> JobGroup:
+    """Remove up to `job_count` jobs from the group at `index`."""
+    group = queue[index]
     if job_count >= len(group.indexes):
+        del queue[index]
         return group
-    queue.appendleft(group.select_jobs(group.indexes[job_count:]))
+    queue[index] = group.select_jobs(group.indexes[job_count:])
     return group.select_jobs(group.indexes[:job_count])

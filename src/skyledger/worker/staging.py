@@ -16,7 +16,7 @@ import numpy as np
 from skyledger.formats.manifest import OutputLocations
 from skyledger.pipeline.inputs import InputColumn
 from skyledger.plan.arrays import BoolArray, IntArray
-from skyledger.store.client import StoreClient
+from skyledger.worker.context import WorkerContext
 from skyledger.worker.fetching import UnreadableInputError
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.spooling import SpoolWriter
@@ -61,9 +61,8 @@ class _Staging:
 
 
 class InputStager:
-    def __init__(self, stores: StoreClient, slot_count: int) -> None:
-        self._stores = stores
-        self._job_limit = slot_count + math.ceil(PREFETCH_SLOT_SHARE * slot_count)
+    def __init__(self, context: WorkerContext) -> None:
+        self._context = context
         self._memory_bytes = 0
         self._stagings: list[_Staging] = []  # Of the leases that are staged in steps, by priority.
         self._fetch_limit = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
@@ -114,7 +113,9 @@ class InputStager:
         lease = staging.lease
         job_bytes = (staging.image_bytes[images].sum() for images in staging.inputs.job_images)
         offsets = np.append(0, np.cumsum(await asyncio.to_thread(list, job_bytes)))
-        job_limit = self._job_limit + prefetch_bytes // max(1, int(np.diff(offsets).max()))
+        slot_count = self._context.count_concurrent_jobs(lease.grant.resources)
+        job_limit = slot_count + math.ceil(PREFETCH_SLOT_SHARE * slot_count)
+        job_limit += prefetch_bytes // max(1, int(np.diff(offsets).max()))
         bisect.insort(self._stagings, staging, key=lambda item: not item.lease.grant.is_urgent)
         while True:
             lease.has_changed.clear()
@@ -146,7 +147,7 @@ class InputStager:
         try:
             async with self._fetch_limit:
                 for writer in staging.writers:
-                    await writer.fetch_images(self._stores, is_needed)
+                    await writer.fetch_images(self._context.stores, is_needed)
         except (UnreadableInputError, OSError) as error:
             staging.on_error(error)
 

@@ -127,6 +127,9 @@ class JobExplainer:
                 "queued",
                 f"{detail}, and no worker at {site} can run version {campaign.ledger.pipeline.version}",
             )
+        ((demand, _),) = scheduler.queue.demands.split_jobs(block, BitMap([job]))
+        if not self.dispatcher.leases.count_concurrent_jobs(demand):
+            return "queued", f"{detail}, and no worker at {site} has {demand}"
         if scheduler.queue.is_throttled and block not in scheduler.queue.unleased:
             return "queued", f"{detail}, and {site} has reached policy.max_unaccepted_jobs"
         return "queued", f"{detail}, on {self.dispatcher.leases.slot_count:,} slot(s)"

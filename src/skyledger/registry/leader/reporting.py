@@ -144,8 +144,8 @@ class Reporter:
             can_work=has_stores and leases.slot_count > 0 and not self._context.machine.is_paused,
             is_known=self._dispatcher.knows_all_leases,
             has_runnable_jobs=scheduler is None or scheduler.queue.has_jobs,
-            image_seconds=scheduler.durations.image_seconds if scheduler else None,
-            patch_seconds=scheduler.durations.patch_seconds if scheduler else None,
+            image_seconds=scheduler.estimate_slot_seconds("image") if scheduler else None,
+            patch_seconds=scheduler.estimate_slot_seconds("patch") if scheduler else None,
             is_paused=self._context.machine.is_paused,
             has_silent_workers=self._dispatcher.has_silent_workers,
         )

@@ -11,10 +11,14 @@ from dataclasses import dataclass, field
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.frontend import PollBatch, RelayedPoll, RelayedReply, WorkerStatus
 from skyledger.protocol.ledger import LedgerDelta
+from skyledger.protocol.resources import (
+    Resources,
+)
 from skyledger.protocol.work import Failure, Lease, PollReply, PollRequest
 from skyledger.registry.entries import Entry, PlanHeld
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
+from skyledger.registry.scheduling.queue import DemandFilter, accept_any_demand
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.registry.scheduling.sessions import Session, SessionTable
 from skyledger.registry.scheduling.silence import SilentSlots
@@ -41,7 +45,8 @@ class DispatchMachine:
         self.silent_slots = SilentSlots()
         self.scheduler: Scheduler | None = None
         self._instructions = Instructions()
-        self._idle_workers: deque[WorkerState] = deque()  # Their open polls found nothing to lease.
+        # Those whose open polls found nothing to lease, by their resources.
+        self._idle_workers: dict[Resources, deque[WorkerState]] = {}
         self._unreviewed_workers: list[WorkerState] = []
         self._uninformed_workers: list[WorkerState] = []  # Of a new campaign or pipeline version.
         self._pipeline_version: str | None = None
@@ -58,7 +63,7 @@ class DispatchMachine:
     def has_offers(self) -> bool:
         """Whether `offer_work` has something to do."""
         is_rebuilding = self.scheduler is not None and self.scheduler.queue.is_rebuilding
-        return is_rebuilding or bool(self._uninformed_workers or (self._idle_workers and self._can_lease()))
+        return is_rebuilding or bool(self._uninformed_workers or self._find_idle_size())
 
     def take_instructions(self) -> Instructions:
         instructions, self._instructions = self._instructions, Instructions()
@@ -98,12 +103,17 @@ class DispatchMachine:
             self.scheduler.queue.advance_rebuild()
             return
         offer_count = 0
-        while offer_count < OFFERS_PER_STEP and self.has_offers:
+        while offer_count < OFFERS_PER_STEP:
             if self._uninformed_workers:
                 worker = self._uninformed_workers.pop()
-            else:
-                worker = self._idle_workers.popleft()
+            elif size := self._find_idle_size():
+                workers = self._idle_workers.pop(size)
+                worker = workers.popleft()
                 worker.is_idle = False
+                if workers:
+                    self._idle_workers[size] = workers  # Last, so that the sizes take turns.
+            else:
+                return
             offer_count += max(1, len(self._answer_poll(worker, now)))
 
     def release_worker(self, worker: WorkerState, now: float) -> None:
@@ -137,6 +147,7 @@ class DispatchMachine:
                 (scheduler.campaign.name, block) for block in request.unreadable_blocks
             ]
             scheduler.record_samples(worker, request.samples, now)
+            scheduler.record_memory_requests(request.memory_requests)
             if is_new and is_current:
                 scheduler.update_leases(worker, request.leases, now - poll.age_s)
         if is_silent:
@@ -196,9 +207,9 @@ class DispatchMachine:
             leases = scheduler.grant_leases(worker, now)
         if (cancelled_ids := scheduler.cancel_leases(worker)) or leases or pipeline:
             return PollReply(request.sequence, ledger.spec.plan, leases, cancelled_ids, pipeline)
-        if not worker.is_idle and not self._can_lease():
+        if not worker.is_idle and not self._can_lease(worker.resources.can_hold):
             worker.is_idle = True
-            self._idle_workers.append(worker)
+            self._idle_workers.setdefault(worker.resources, deque()).append(worker)
         return None
 
     def _send_reply(
@@ -214,9 +225,17 @@ class DispatchMachine:
     def _get_scheduler(self, request: PollRequest) -> Scheduler | None:
         return self.scheduler if self.scheduler and self.scheduler.campaign.name == request.campaign else None
 
-    def _can_lease(self) -> bool:
+    def _find_idle_size(self) -> Resources | None:
+        """Return the resources of idle workers for which there is a job."""
+        if not (self._idle_workers and self._can_lease(accept_any_demand)):
+            return None
+        return next((size for size in self._idle_workers if self._can_lease(size.can_hold)), None)
+
+    def _can_lease(self, accept: DemandFilter) -> bool:
         scheduler = self.scheduler
-        return bool(scheduler and self.knows_all_leases and not self.is_paused and scheduler.can_lease())
+        return bool(
+            scheduler and self.knows_all_leases and not self.is_paused and scheduler.can_lease(accept)
+        )
 
     def follow_campaign(self) -> None:
         campaign = self._registry.latest_campaign

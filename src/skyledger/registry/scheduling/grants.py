@@ -2,10 +2,15 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
 from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.resources import (
+    NO_RESOURCES,
+    Resources,
+)
 from skyledger.protocol.work import Lease
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.health import StageHealth
@@ -18,6 +23,19 @@ MAX_LEASES_PER_REPLY = 256
 MAX_PROBED_BLOCKS = 8
 
 
+class _Jobs(NamedTuple):
+    """Jobs that can share a lease."""
+
+    block: int
+    jobs: BitMap
+    attempt: int = 1
+    loss_count: int = 0
+    resources: Resources = NO_RESOURCES
+
+    def select_first(self, job_count: int) -> "_Jobs":
+        return _Jobs(self.block, self.jobs[:job_count], self.attempt, self.loss_count, self.resources)
+
+
 @dataclass(slots=True)
 class GrantBuilder:
     campaign: SiteCampaign
@@ -27,9 +45,11 @@ class GrantBuilder:
     health: Sequence[StageHealth]  # Of the image stage and the patch stage.
     losses: LossCounter
     worker: str
+    resources: Resources  # Of the worker.
     budget: WorkerBudget
     now: float
     leases: list[Lease] = field(default_factory=list)
+    _full_demands: set[Resources] = field(default_factory=set)  # The worker has no room for more such jobs.
 
     def add_exclusions(self) -> None:
         """These need no slot, and do not wait for a running attempt, which may never end."""
@@ -40,7 +60,7 @@ class GrantBuilder:
             for excluded, reason in campaign.ledger.exclusions[block]:
                 if jobs := campaign.select_needed_jobs(block, epoch, excluded - leased):
                     leased |= jobs
-                    self._add_lease(block, jobs, attempt=1, loss_count=0, exclusion_reason=reason)
+                    self._add_lease(_Jobs(block, jobs), exclusion_reason=reason)
             if len(self.leases) > lease_count:
                 return  # Each block costs an expansion, so other workers take the next ones.
 
@@ -52,67 +72,84 @@ class GrantBuilder:
                 continue  # The machine may be what is slow.
             if health.is_quarantined(self.worker) and not health.is_probe_due(self.worker, self.now):
                 continue
+            if not self.resources.can_hold(straggler.resources):
+                continue
             uncopied = self.table.find_uncopied_jobs(straggler)
             needed = self.campaign.select_needed_jobs(block, straggler.epoch, uncopied)
             attempt, jobs = self.campaign.select_next_attempt(block, needed)
             if jobs:
-                if self.budget.size_lease(block, len(jobs)) == 0:
+                if self.budget.size_lease(block, straggler.resources, len(jobs)) == 0:
                     break
                 loss_count, _ = self.losses.select_most_lost_jobs(block, jobs)
                 attempt = max(attempt, straggler.attempt + 1)
-                self._add_lease(block, jobs, attempt, loss_count, straggler.generation + 1)
+                self._add_lease(
+                    _Jobs(block, jobs, attempt, loss_count, straggler.resources), straggler.generation + 1
+                )
             stragglers.remove(straggler)
 
     def add_queued_jobs(self) -> None:
+        """A large job is not skipped in favour of the smaller ones that occupy its room.
+
+        It is leased instead of them, and the worker starts it once they have finished.
+        """
         min_rank = skipped_count = 0
+        large_job: _Jobs | None = None
         while (
             len(self.leases) < MAX_LEASES_PER_REPLY
-            and (block := self.queue.find_next_block(min_rank)) is not None
+            and (block := self.queue.find_next_block(self._accepts_demand, min_rank)) is not None
         ):
             if self._get_health(block).is_quarantined(self.worker):
                 min_rank, skipped_count = self.queue.ranks[block] + 1, skipped_count + 1
                 if self._add_probe(block) or skipped_count == MAX_PROBED_BLOCKS:
                     return
                 continue
-            attempt, jobs = self.campaign.select_next_attempt(block, self.queue.unleased[block])
-            loss_count, jobs = self.losses.select_most_lost_jobs(block, jobs)
-            if not jobs:  # The last attempt failed on a worker that had timed out.
+            selected = self._select_jobs(block, self.queue.unleased[block])
+            if not selected.jobs:  # The last attempt failed on a worker that had timed out.
                 self.queue.refresh_block(block)
-            elif job_count := self.budget.size_lease(block, len(jobs)):
-                self._add_lease(block, jobs[:job_count], attempt, loss_count)
+            elif job_count := self.budget.size_lease(block, selected.resources, len(selected.jobs)):
+                if large_job and self.budget.fits_without_smaller_jobs(large_job.resources):
+                    selected, large_job = large_job, None
+                self._add_lease(selected.select_first(job_count))
+            elif selected.resources == NO_RESOURCES:
+                return  # No job is smaller.
             else:
-                return
+                self._full_demands.add(selected.resources)
+                large_job = large_job or selected.select_first(1)
+
+    def _accepts_demand(self, demand: Resources) -> bool:
+        return self.resources.can_hold(demand) and demand not in self._full_demands
+
+    def _select_jobs(self, block: int, candidates: BitMap) -> _Jobs:
+        """Return those of `candidates` to lease first. There may be none."""
+        for demand, jobs in self.queue.demands.split_jobs(block, candidates):
+            if self._accepts_demand(demand):
+                attempt, jobs = self.campaign.select_next_attempt(block, jobs)
+                loss_count, jobs = self.losses.select_most_lost_jobs(block, jobs)
+                return _Jobs(block, jobs, attempt, loss_count, demand)
+        return _Jobs(block, BitMap())
 
     def _add_probe(self, block: int) -> bool:
         """Lease one job that has never failed, if the worker's backoff has passed."""
         if not self._get_health(block).is_probe_due(self.worker, self.now):
             return False
         jobs, progress = self.queue.unleased[block], self.campaign.progress.get(block)
-        jobs = jobs - progress.find_failed_jobs() if progress else jobs
-        if not jobs or self.budget.size_lease(block, 1) == 0:
+        probe = self._select_jobs(block, jobs - progress.find_failed_jobs() if progress else jobs)
+        if not probe.jobs or self.budget.size_lease(block, probe.resources, 1) == 0:
             return False
-        loss_count, jobs = self.losses.select_most_lost_jobs(block, jobs[:1])
-        self._add_lease(block, jobs, 1, loss_count)
+        self._add_lease(probe.select_first(1))
         return True
 
     def _get_health(self, block: int) -> StageHealth:
         return self.health[self.campaign.graph.is_patch_block(block)]
 
-    def _add_lease(
-        self,
-        block: int,
-        jobs: BitMap,
-        attempt: int,
-        loss_count: int,
-        generation: int = 0,
-        exclusion_reason: str | None = None,
-    ) -> None:
+    def _add_lease(self, selected: _Jobs, generation: int = 0, exclusion_reason: str | None = None) -> None:
+        block, jobs, attempt, loss_count, resources = selected
         lease_id, epoch = next(self.lease_ids), self.campaign.ledger.records[block].epoch
         lease = ActiveLease(lease_id, self.worker, block, epoch, jobs, jobs, self.now, attempt)
-        lease.is_exclusion = exclusion_reason is not None
+        lease.is_exclusion, lease.resources = exclusion_reason is not None, resources
         if not lease.is_exclusion:
-            self.budget.add_jobs(block, len(jobs))
-        lease.queue_s, lease.generation = self.budget.queue_s, generation
+            self.budget.add_jobs(block, resources, len(jobs))
+        lease.queue_s, lease.generation = self.budget.estimate_queue_time(resources), generation
         self.table.add_lease(lease)
         self.queue.remove_jobs(block, jobs)
         self.leases.append(
@@ -126,5 +163,6 @@ class GrantBuilder:
                 is_urgent=attempt > 1,
                 exclusion_reason=exclusion_reason,
                 loss_count=loss_count,
+                resources=resources,
             )
         )

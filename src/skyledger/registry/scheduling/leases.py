@@ -1,10 +1,16 @@
 """Which worker holds which jobs. These are hints in the leader's memory, rebuilt from polls (R3)."""
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from skyledger.protocol.resources import (
+    NO_RESOURCES,
+    Resources,
+    count_concurrent_jobs,
+)
 from skyledger.protocol.work import PollRequest
 from skyledger.registry.scheduling.sessions import Session
 
@@ -26,6 +32,7 @@ class ActiveLease:
     is_confirmed: bool = False  # A poll has listed it.
     is_cancelled: bool = False
     is_exclusion: bool = False
+    resources: Resources = NO_RESOURCES  # Of each job.
 
 
 @dataclass(slots=True, eq=False)
@@ -33,6 +40,7 @@ class WorkerState:
     name: str
     sequence: int = -1
     slot_count: int = 0
+    resources: Resources = NO_RESOURCES
     pipeline_version: str | None = None
     problem: str | None = None  # Why it cannot run jobs.
     leases: dict[int, ActiveLease] = field(default_factory=dict)
@@ -53,6 +61,7 @@ class LeaseTable:
         self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
         self.slot_count = 0  # Of usable workers.
         self.idle_slot_count = 0  # Of usable workers.
+        self.worker_sizes = Counter[tuple[int, Resources]]()  # Usable workers, by slot count and resources.
         self.job_count = 0  # Of all leases.
         self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # Those that are not late.
         self.copies: dict[int, ActiveLease] = {}
@@ -72,12 +81,14 @@ class LeaseTable:
             worker = self.workers[request.worker] = WorkerState(request.worker)
         self._remove_from_totals(worker)
         worker.sequence, worker.slot_count = request.sequence, request.slot_count
+        worker.resources = request.resources
         worker.pipeline_version, worker.problem = request.pipeline_version, request.problem
         worker.late_since, worker.is_lost, worker.is_expired = None, False, False
         self.live_workers.setdefault((worker.problem, worker.pipeline_version), {})[worker.name] = None
         if worker.slot_count and worker.problem is None:
             self.usable_workers[worker.name] = worker.slot_count
             self.slot_count += worker.slot_count
+            self.worker_sizes[worker.slot_count, worker.resources] += 1
             self.idle_slot_count += max(0, worker.slot_count - worker.unfinished_count)
         return worker
 
@@ -118,6 +129,10 @@ class LeaseTable:
         if not self._by_block[block]:
             del self._by_block[block], self._repeated_leases[block], self._leased_jobs[block]
 
+    def count_concurrent_jobs(self, job: Resources) -> int:
+        """Return how many such jobs all usable workers can run at once."""
+        return sum(count * count_concurrent_jobs(*size, job) for size, count in self.worker_sizes.items())
+
     def is_leased(self, block: int) -> bool:
         return block in self._by_block
 
@@ -156,6 +171,10 @@ class LeaseTable:
     def _remove_from_totals(self, worker: WorkerState) -> None:
         slot_count = self.usable_workers.pop(worker.name, 0)
         self.slot_count -= slot_count
+        if slot_count:
+            self.worker_sizes[size := (slot_count, worker.resources)] -= 1
+            if not self.worker_sizes[size]:
+                del self.worker_sizes[size]
         self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
         names = self.live_workers.get(condition := (worker.problem, worker.pipeline_version), {})
         names.pop(worker.name, None)

@@ -2,12 +2,16 @@
 
 import bisect
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from pyroaring import BitMap
 
+from skyledger.protocol.resources import (
+    Resources,
+)
 from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.scheduling.demands import JobDemands
 from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.ordering import order_blocks
 
@@ -15,6 +19,12 @@ BLOCKS_PER_REBUILD_STEP = 4096
 # When workers outrun the registry, more leased jobs would only wait in the leader's memory, as rows.
 MAX_SURPLUS_JOBS = 2_000_000
 JOBS_PER_SLOT = 3  # One is queued, one is running and one is being reported.
+
+DemandFilter = Callable[[Resources], bool]
+
+
+def accept_any_demand(_demand: Resources) -> bool:
+    return True
 
 
 class RunQueue:
@@ -27,6 +37,7 @@ class RunQueue:
         self._campaign = campaign
         self._graph = campaign.graph
         self._leases = leases
+        self.demands = JobDemands(campaign)
         self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
         self.unleased: dict[int, BitMap] = {}
@@ -34,7 +45,8 @@ class RunQueue:
         self._withheld_blocks: frozenset[int] = frozenset()
         self.image_job_count = 0  # Unleased, in open and unopened blocks.
         self.patch_job_count = 0  # Unleased, in open blocks.
-        self._open: list[int] = []  # The keys of `unleased`, by rank.
+        self._min_demands: dict[int, Resources] = {}  # Among each block's `unleased` jobs.
+        self._open: dict[Resources, list[int]] = {}  # The keys of `unleased`, by that demand and then rank.
         self._unopened: deque[int] = deque()
         self._unopened_offsets: list[int] = []  # By rank: the jobs of earlier, initially unopened blocks.
         self._excludable: dict[int, None] = {}  # Blocks that may have an exclusion to record.
@@ -68,10 +80,17 @@ class RunQueue:
         is_open = block in self.unleased or self._leases.is_leased(block)
         return not is_open and self.ranks.get(block, -1) >= self.ranks[self._unopened[0]]
 
-    def can_lease(self) -> bool:
+    def can_lease(self, accept: DemandFilter = accept_any_demand) -> bool:
         if self.is_rebuilding:
             return False
-        return self.find_next_block() is not None or any(map(self._can_start, self._excludable))
+        return self.find_next_block(accept) is not None or any(map(self._can_start, self._excludable))
+
+    def list_waiting_demands(self) -> dict[Resources, int]:
+        """Return the least that each runnable block's jobs need, with one such block."""
+        demands = (
+            {self.demands.get_initial_demand(self._unopened[0]): self._unopened[0]} if self._unopened else {}
+        )
+        return demands | {demand: blocks[0] for demand, blocks in self._open.items()}
 
     def is_waiting_for_inputs(self) -> bool:
         """Return whether nothing can start, and a patch block lacks an input."""
@@ -90,7 +109,7 @@ class RunQueue:
         rank, offsets = self.ranks[block], self._unopened_offsets
         first_unopened_rank = self.ranks[self._unopened[0]] if self._unopened else rank
         return (
-            sum(len(self.unleased[other]) for other in self._open[: self._find_open_index(rank)])
+            sum(len(self.unleased[other]) for other in self.unleased if self.ranks[other] < rank)
             + max(0, offsets[rank] - offsets[first_unopened_rank])
             + (self.unleased[block].range_cardinality(0, job) if block in self.unleased else job)
         )
@@ -127,21 +146,29 @@ class RunQueue:
         if jobs := campaign.select_runnable_jobs(block, jobs):
             self.unleased[block] = jobs
             self._add_job_count(block, len(jobs))
-            bisect.insort(self._open, block, key=self.ranks.__getitem__)
+            self._index_block(block)
 
     def remove_jobs(self, block: int, jobs: BitMap) -> None:
         if (previous := self.unleased.get(block)) is not None:
             remaining = self.unleased[block] = previous - jobs
             self._add_job_count(block, len(remaining) - len(previous))
             if not remaining:
-                del self.unleased[block], self._open[self._find_open_index(self.ranks[block])]
+                del self.unleased[block]
+            self._index_block(block)
 
-    def find_next_block(self, min_rank: int = 0) -> int | None:
-        """Return the block whose `unleased` jobs should start next."""
+    def find_next_block(self, accept: DemandFilter = accept_any_demand, min_rank: int = 0) -> int | None:
+        """Return the block that should start next, among those with `unleased` jobs that pass `accept`."""
         while True:
-            indexes = range(self._find_open_index(min_rank) if min_rank else 0, len(self._open))
-            first = next(filter(self._can_start, map(self._open.__getitem__, indexes)), None)
-            if not self._should_open_block(first):
+            first = None
+            for demand in filter(accept, self._open):
+                blocks = self._open[demand]
+                indexes = range(self._find_rank(blocks, min_rank) if min_rank else 0, len(blocks))
+                found = next(filter(self._can_start, map(blocks.__getitem__, indexes)), None)
+                if found is not None and (first is None or self.ranks[found] < self.ranks[first]):
+                    first = found
+            if not (
+                self._should_open_block(first) and accept(self.demands.get_initial_demand(self._unopened[0]))
+            ):
                 return first
             block = self._unopened.popleft()
             self.image_job_count -= self._graph.job_counts[block]
@@ -158,7 +185,8 @@ class RunQueue:
     def _iterate_rebuild_steps(self) -> Iterator[None]:
         blocks = yield from order_blocks(self._campaign)
         self.ranks = {block: rank for rank, block in enumerate(blocks)}
-        self.unleased, self._open, self._unopened, self._excludable = {}, [], deque(), {}
+        self.unleased, self._open, self._unopened, self._excludable = {}, {}, deque(), {}
+        self._min_demands = {}
         self.image_job_count = self.patch_job_count = 0
         self._unopened_offsets, offset = [], 0
         for rank, block in enumerate(blocks):
@@ -185,8 +213,21 @@ class RunQueue:
     def _can_start(self, block: int) -> bool:
         return self._unreadable_blocks.isdisjoint(self._graph.inputs[block])
 
-    def _find_open_index(self, rank: int) -> int:
-        return bisect.bisect_left(self._open, rank, key=self.ranks.__getitem__)
+    def _index_block(self, block: int) -> None:
+        """Make `_open` and `_min_demands` agree with `unleased`."""
+        jobs, previous = self.unleased.get(block), self._min_demands.get(block)
+        demand = self.demands.split_jobs(block, jobs)[-1][0] if jobs else None
+        if previous is not None and previous != demand:
+            blocks = self._open[previous]
+            del blocks[self._find_rank(blocks, self.ranks[block])], self._min_demands[block]
+            if not blocks:
+                del self._open[previous]
+        if demand is not None and previous != demand:
+            self._min_demands[block] = demand
+            bisect.insort(self._open.setdefault(demand, []), block, key=self.ranks.__getitem__)
+
+    def _find_rank(self, blocks: list[int], rank: int) -> int:
+        return bisect.bisect_left(blocks, rank, key=self.ranks.__getitem__)
 
     def _add_job_count(self, block: int, job_count: int) -> None:
         if self._graph.is_patch_block(block):

@@ -9,6 +9,8 @@ from pyroaring import BitMap
 from skyledger.protocol.control import ExcludeJobs, RetryJobs, UpdatePipeline
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.operator import RefusedWorkers
+from skyledger.protocol.problems import Problem
+from skyledger.protocol.resources import get_stage_resources
 from skyledger.protocol.work import (
     MAX_FAILURE_MESSAGE_LENGTH,
     MIN_WORKER_TIMEOUT_S,
@@ -17,6 +19,7 @@ from skyledger.protocol.work import (
     Failure,
     HeldLease,
     Lease,
+    MemoryRequest,
 )
 from skyledger.registry.block_states import STATES_WITH_RESULTS, BlockState
 from skyledger.registry.campaign import SiteCampaign
@@ -26,7 +29,7 @@ from skyledger.registry.scheduling.grants import GrantBuilder
 from skyledger.registry.scheduling.health import StageHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.losses import LossCounter
-from skyledger.registry.scheduling.queue import RunQueue
+from skyledger.registry.scheduling.queue import DemandFilter, RunQueue, accept_any_demand
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget
 from skyledger.registry.scheduling.stragglers import find_overdue_leases, select_stragglers
 
@@ -69,6 +72,7 @@ class Scheduler:
                 self._follow_records(entry.base_sequence)
                 self._follow_actions()
                 self.losses.remove_unassigned_blocks()
+                self.queue.demands.remove_unassigned_blocks()
 
     def is_started(self, block: int, now: float) -> bool:
         """Return whether moving `block` would revoke a job that is done or may be running."""
@@ -83,6 +87,14 @@ class Scheduler:
             has_success[self.campaign.graph.is_patch_block(sample.block)] = True
         for stage, health in enumerate(self.health):
             health.record_poll(worker.name, now, has_success=has_success[stage])
+
+    def record_memory_requests(self, requests: Sequence[MemoryRequest]) -> None:
+        for request in requests:
+            self.queue.demands.raise_memory(
+                request.block, BitMap.deserialize(request.jobs), request.memory_mib
+            )
+            if request.block in self.queue.unleased:
+                self.queue.refresh_block(request.block)
 
     def remove_worker(self, worker: WorkerState, now: float) -> None:
         self.update_leases(worker, [], now)
@@ -101,11 +113,12 @@ class Scheduler:
                 lease = ActiveLease(
                     held.lease_id, worker.name, held.block, held.epoch, jobs, unfinished, now - held.age_s
                 )
-                lease.queue_s = MAX_WHOLE_BLOCK_S
+                lease.queue_s, lease.resources = MAX_WHOLE_BLOCK_S, held.resources
                 self._leases.add_lease(lease)
                 if self.campaign.is_assigned(lease.block, lease.epoch):
                     self.queue.remove_jobs(lease.block, jobs)
                     self.losses.record_return(lease)
+                    self.queue.demands.raise_memory(lease.block, jobs, lease.resources.memory_mib)
             lease.is_confirmed = True
         held_ids = {held.lease_id for held in held_leases}
         for lease, jobs in previous:
@@ -145,8 +158,31 @@ class Scheduler:
                 durations_s.append((worker.late_since or 0.0) - lease.granted_at - MIN_WORKER_TIMEOUT_S)
         return min(GRACE_SHARE * max(durations_s), MAX_GRACE_PERIOD_S)
 
-    def can_lease(self) -> bool:
-        return not self.queue.is_rebuilding and (bool(self._stragglers) or self.queue.can_lease())
+    def can_lease(self, accept: DemandFilter = accept_any_demand) -> bool:
+        if self.queue.is_rebuilding:
+            return False
+        return self.queue.can_lease(accept) or any(accept(lease.resources) for lease in self._stragglers)
+
+    def find_oversized_jobs(self) -> Iterator[Problem]:
+        site, sizes = self.campaign.site, [resources for _, resources in self._leases.worker_sizes]
+        for demand, block in self.queue.list_waiting_demands().items():
+            if sizes and not self._leases.count_concurrent_jobs(demand):
+                stage = "patch" if self.campaign.graph.is_patch_block(block) else "image"
+                largest = max(sizes, key=lambda size: (size.memory_mib, size.cores))
+                yield Problem(
+                    f"no worker at {site} fits {stage} jobs that need {demand}; the largest has {largest}",
+                    "start a larger worker, or lower the stage's needs with `skyledger pipeline update`",
+                )
+
+    def estimate_slot_seconds(self, stage_name: str) -> float | None:
+        """Return the mean slot time of a job, including the slots that its cores or memory leave unused."""
+        job_seconds = self.durations.patch_seconds if stage_name == "patch" else self.durations.image_seconds
+        job_count = self._leases.count_concurrent_jobs(
+            get_stage_resources(self.campaign.ledger.pipeline.stages[stage_name])
+        )
+        return (
+            job_seconds * (self._leases.slot_count / job_count) if job_seconds and job_count else job_seconds
+        )
 
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:
         """A worker that cannot run the current pipeline gets only exclusions."""
@@ -160,6 +196,7 @@ class Scheduler:
             health=self.health,
             losses=self.losses,
             worker=worker.name,
+            resources=worker.resources,
             budget=self.compute_budget(worker),
             now=now,
         )
@@ -227,9 +264,7 @@ class Scheduler:
                     self._refresh_blocks(itertools.filterfalse(self.queue.is_unopened, blocks))
                 case UpdatePipeline():
                     self.health = self._create_health()
-                    self._refresh_blocks(
-                        block for block, item in campaign.progress.items() if item.failed_by_attempt
-                    )
+                    self.queue.start_rebuild()  # Failed jobs get new attempts, and demands may differ.
         self._action_count = len(campaign.ledger.actions)
 
     def _refresh_blocks(self, blocks: Iterable[int]) -> None:

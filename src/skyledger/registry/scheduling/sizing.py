@@ -6,6 +6,10 @@ for a lease. That is thousands of 20 µs jobs per slot, or one three-hour job an
 
 import math
 
+from skyledger.protocol.resources import (
+    Resources,
+    WorkerCapacity,
+)
 from skyledger.registry.scheduling.durations import DurationModel
 from skyledger.registry.scheduling.leases import WorkerState
 
@@ -20,45 +24,65 @@ PATCH_LEASE_SHARE = 0.25  # Of the site's runnable time.
 
 
 class WorkerBudget:
-    """A worker's load, in slots that are busy for the next horizon."""
+    """A worker's load, in jobs that run for the next horizon.
+
+    A job with `cores` or `memory_gb` sees only as many slots as the worker can fill with such jobs.
+    """
 
     def __init__(self, worker: WorkerState, durations: DurationModel, runnable_s: float) -> None:
         """`runnable_s` is how long the site's unleased jobs would fill all its slots."""
-        self._slot_count = worker.slot_count
+        self._worker = worker
+        self._total = self._create_capacity()
+        self._free = self._create_capacity()
         self._durations = durations
         max_horizon_s = min(max((durations.image_seconds or 0.0) / 2, HORIZON_S), LONG_JOB_HORIZON_S)
         # Leases shrink as work runs out, so that all workers finish together.
         self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), max_horizon_s)
         self._whole_block_s = min(runnable_s, MAX_WHOLE_BLOCK_S)
         self._patch_lease_s = min(PATCH_LEASE_SHARE * runnable_s, MAX_PATCH_LEASE_S)
-        self._load = 0.0
+        self._loads: dict[Resources, float] = {}
         for lease in worker.leases.values():
-            self.add_jobs(lease.block, len(lease.unfinished))
+            self.add_jobs(lease.block, lease.resources, len(lease.unfinished))
 
-    @property
-    def queue_s(self) -> float:
-        """An upper estimate of the time until the last job that it holds starts."""
-        return self._load / self._slot_count * self._horizon_s
+    def estimate_queue_time(self, job: Resources) -> float:
+        """Return an upper estimate of the seconds until the last such job that the worker holds starts."""
+        return (
+            1 - self._free.count_fitting_jobs(job) / self._total.count_fitting_jobs(job)
+        ) * self._horizon_s
 
-    def add_jobs(self, block: int, job_count: int) -> None:
+    def add_jobs(self, block: int, job: Resources, job_count: int) -> None:
         estimate = self._durations.estimate_duration(block)
-        self._load += job_count * (min(1.0, estimate.mean_s / self._horizon_s) if estimate else 1.0)
+        load = job_count * (min(1.0, estimate.mean_s / self._horizon_s) if estimate else 1.0)
+        self._loads[job] = self._loads.get(job, 0.0) + load
+        self._free.add_jobs(job, load)
 
-    def size_lease(self, block: int, available_count: int) -> int:
+    def fits_without_smaller_jobs(self, job: Resources) -> bool:
+        capacity, count_jobs = self._create_capacity(), self._total.count_fitting_jobs
+        for other, load in self._loads.items():
+            if count_jobs(other) <= count_jobs(job):
+                capacity.add_jobs(other, load)
+        return capacity.count_fitting_jobs(job) >= 1
+
+    def size_lease(self, block: int, job: Resources, available_count: int) -> int:
         """Return how many of the block's `available_count` jobs to lease next; 0 if the worker is full."""
+        max_count = self._total.count_fitting_jobs(job)
+        slot_count, load = int(max_count), max_count - self._free.count_fitting_jobs(job)
         estimate = self._durations.estimate_duration(block)
         if estimate is None:
-            return min(available_count, max(0, math.ceil(self._slot_count - self._load)))
+            return min(available_count, max(0, math.ceil(slot_count - load)))
         jobs_per_slot = self._horizon_s / estimate.mean_s
-        prefetch = self._slot_count * min(1.0, jobs_per_slot)
-        free = self._slot_count + prefetch - self._load
+        prefetch = slot_count * min(1.0, jobs_per_slot)
+        free = slot_count + prefetch - load
         if free < prefetch / 4:
             return 0
         if jobs_per_slot <= 1:
             return min(available_count, int(free))
-        if available_count * estimate.mean_s <= self._whole_block_s * self._slot_count:
+        if available_count * estimate.mean_s <= self._whole_block_s * slot_count:
             return available_count
-        job_count = min(free, self._slot_count) * jobs_per_slot
+        job_count = min(free, slot_count) * jobs_per_slot
         if self._durations.graph.is_patch_block(block):
             job_count = max(job_count, self._patch_lease_s / estimate.mean_s)
         return min(available_count, max(1, int(job_count)))
+
+    def _create_capacity(self) -> WorkerCapacity:
+        return WorkerCapacity(self._worker.slot_count, self._worker.resources)

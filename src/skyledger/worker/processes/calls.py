@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 
 from skyledger.plan.arrays import IntArray
+from skyledger.protocol.resources import Resources
 from skyledger.system.concurrency import gather_results
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import ProcessError
@@ -19,10 +20,15 @@ class ChildCall(SlotCall):
     A worker may have thousands of such calls, so they share a process until it crashes.
     """
 
+    group: JobGroup
+
     def __init__(self, group: JobGroup, pool: FunctionPool, on_results: ResultsCallback) -> None:
         super().__init__(group, on_results)
         self._pool = pool
-        self._key = ProcessKey(group.pipeline, group.batch.stage_name)
+        resources = group.lease.grant.resources
+        if group.is_cooperative:  # One job's memory limit does not apply to a shared process.
+            resources = Resources(resources.cores)
+        self._key = ProcessKey(group.pipeline, group.batch.stage_name, resources)
 
     async def run(self) -> list[IntArray]:
         if self.group.stage.config.timeout_s:
@@ -54,6 +60,8 @@ class ChildCall(SlotCall):
         if len(rows) == 1 and (process.job_count == 1 or not group.is_cooperative):
             # Changed code may have failed to import.
             await asyncio.to_thread(self._key.pipeline.code.verify_digest)
+            if group.can_retry_with_more_memory(error):
+                raise error
             self._emit_error(rows, error)
             return []
         if len(rows) > 1 and not group.is_generator:

@@ -15,11 +15,12 @@ from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
+from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import OutputError, ProcessError
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.processes.arguments import ArgumentBuilder
-from skyledger.worker.processes.child import ChildProcess, ForkServer, describe_exit
+from skyledger.worker.processes.child import ChildProcess, ForkServer
 from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
@@ -27,6 +28,8 @@ DEFAULT_TIMEOUT_S = 24 * 3600.0
 
 class CommandCall(SlotCall):
     """A command reads its code from disk, so an outcome counts only if that code still matches."""
+
+    group: JobGroup
 
     def __init__(
         self, group: JobGroup, fork_server: ForkServer, outbox: Outbox, on_results: ResultsCallback
@@ -41,11 +44,14 @@ class CommandCall(SlotCall):
     async def run(self) -> list[IntArray]:
         await asyncio.to_thread(self._code.verify_digest)
         config, batch = self._stage.config, self.group.batch.select_jobs(self.group.indexes)
-        async with self._fork_server.open_child() as child:
+        name = Path(self._stage.program).name
+        async with self._fork_server.open_child(name, self.group.lease.grant.resources) as child:
             try:
-                log = await _run_program(self._stage, batch, child)
+                log, duration_s, peak_memory_mib = await _run_program(self._stage, batch, child)
             except (ProcessError, ExcludeJob) as error:
                 await asyncio.to_thread(self._code.verify_digest)
+                if self.group.can_retry_with_more_memory(error):
+                    raise
                 return self._isolate_error(error)
             await asyncio.to_thread(self._code.verify_digest)
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
@@ -54,30 +60,34 @@ class CommandCall(SlotCall):
             ):
                 results = await asyncio.to_thread(_read_results, config, batch, child, log)
                 results.indexes = self.group.indexes
+                results.duration_s, results.peak_memory_mib = duration_s, peak_memory_mib
                 await child.stop()  # The next job of this slot needs the directory's space.
                 self._emit_prefix(results)
         return []
 
 
-async def _run_program(stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess) -> str:
-    """Return the log. Raises `ProcessError` or `ExcludeJob` unless the program succeeded."""
-    config, name = stage.config, Path(stage.program).name
+async def _run_program(
+    stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess
+) -> tuple[str, float, int]:
+    """Return the log, the duration and the peak memory, or else raise `ProcessError` or `ExcludeJob`."""
+    config = stage.config
     timeout_s = config.timeout_s or DEFAULT_TIMEOUT_S
     arguments = await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory))
     child.start_program(arguments, config.max_file_bytes)
+    started_at = get_time()
     try:
         async with asyncio.timeout(timeout_s):
-            exit_code = await child.wait_for_exit()
+            outcome = await child.wait_for_exit()
     except TimeoutError:
         await child.stop()
-        raise child.build_error(f"{name} exceeded timeout_s = {timeout_s:g}", child.log.take_text()) from None
+        raise child.build_error(f"exceeded timeout_s = {timeout_s:g}", child.log.take_text()) from None
     log = child.log.take_text()
-    if exit_code != 0:
-        cause, last_line = f"{name} {describe_exit(exit_code)}", log.strip().rpartition("\n")[2].strip()
-        if exit_code == config.exclude_exit_code:
-            raise ExcludeJob(last_line or cause)
-        raise child.build_error(f"{cause}: {last_line}" if last_line and exit_code > 0 else cause, log)
-    return log
+    if outcome.code != 0:
+        last_line = log.strip().rpartition("\n")[2].strip()
+        if outcome.code == config.exclude_exit_code:
+            raise ExcludeJob(last_line or f"{child.name} exited with code {outcome.code}")
+        raise child.build_exit_error(outcome, log, last_line)
+    return log, get_time() - started_at, outcome.peak_memory_mib
 
 
 def _measure_outputs(config: StageSpec, child: ChildProcess) -> int:

@@ -1,17 +1,16 @@
 """The main loop of a child process that calls one stage's function for its worker.
 
-Messages are length-prefixed pickles on a private socket. The worker first sends a `Setup`, which the child
-answers with None after the import. Each later message is a `Request` or a `Reply`.
+The worker first sends a `Setup`, which the child answers with None after the import. Each later message is a
+`Request` or a `Reply`.
 """
 
 import asyncio
 import contextlib
 import os
-import pickle
 import shutil
 import signal
-import socket
-from typing import Any, NamedTuple
+import time
+from typing import NamedTuple
 
 import numpy as np
 import numpy.random
@@ -22,10 +21,9 @@ from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import StageSpec
 from skyledger.worker.calls import StageJobs
 from skyledger.worker.function_calls import AsyncCall, BlockingCall
-from skyledger.worker.processes.memory import read_resident_bytes
+from skyledger.worker.processes.channel import BlockingChannel
+from skyledger.worker.processes.memory import PeakMeter, read_resident_bytes
 from skyledger.worker.results import Results
-
-LENGTH_BYTES = 8
 
 
 class Setup(NamedTuple):
@@ -46,17 +44,12 @@ class Reply(NamedTuple):
     resident_bytes: int = 0  # Of the process, before the call.
 
 
-def encode_message(value: object) -> list[bytes]:
-    body = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
-    return [len(body).to_bytes(LENGTH_BYTES), body]
-
-
 def serve_calls(descriptor: int, _arguments: list[str]) -> None:
     # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
     signal.signal(signal.SIGTERM, lambda *_: None)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     numpy.random.seed()  # Every child inherits the same state.
-    channel = _Channel(descriptor)
+    channel = BlockingChannel(descriptor)
     setup: Setup = channel.read_message()
     scratch_directory = None if setup.working_directory else os.getcwd()
     if setup.working_directory:
@@ -68,24 +61,19 @@ def serve_calls(descriptor: int, _arguments: list[str]) -> None:
         server.run()
 
 
-class _Channel:
-    """Sending blocks while the worker's outbox is full, so outputs wait here and not in the worker."""
+class _CallMeter:
+    def __init__(self) -> None:
+        self.resident_bytes = read_resident_bytes(os.getpid())
+        self._peak = PeakMeter()
+        self._started_at = time.monotonic()
 
-    def __init__(self, descriptor: int) -> None:
-        os.set_inheritable(descriptor, False)
-        self._socket = socket.socket(fileno=descriptor)
-        self._reader = self._socket.makefile("rb")
-
-    def read_message(self) -> Any:
-        return pickle.loads(self._reader.read(int.from_bytes(self._reader.read(LENGTH_BYTES))))
-
-    def send_message(self, value: object) -> None:
-        for part in encode_message(value):
-            self._socket.sendall(part)
+    def record_usage(self, results: Results) -> None:
+        results.duration_s = (time.monotonic() - self._started_at) / len(results.indexes)
+        results.peak_memory_mib = self._peak.read_peak_mib()
 
 
 class _Server:
-    def __init__(self, channel: _Channel, stage: FunctionStage, scratch_directory: str | None) -> None:
+    def __init__(self, channel: BlockingChannel, stage: FunctionStage, scratch_directory: str | None) -> None:
         self._channel = channel
         self._stage = stage
         self._scratch_directory = scratch_directory
@@ -99,10 +87,10 @@ class _Server:
             self._run_blocking_call(*self._channel.read_message())
 
     def _run_blocking_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
-        resident_bytes = read_resident_bytes(self._pid)
+        meter = _CallMeter()
         results: list[Results] = []
         call = BlockingCall(StageJobs(self._stage, batch, np.arange(len(batch))), results.append)
-        self._end_call(call_id, results, call.run(), resident_bytes)
+        self._end_call(call_id, results, call.run(), meter)
 
     async def _serve_concurrent_calls(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -118,22 +106,24 @@ class _Server:
         def send_results(item: Results) -> None:
             self._channel.send_message(Reply(call_id, item, None))
 
-        resident_bytes = read_resident_bytes(self._pid)
+        meter = _CallMeter()
         results: list[Results] = []
         jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
         call = AsyncCall(jobs, send_results if jobs.is_generator else results.append)
-        self._end_call(call_id, results, await call.run(), resident_bytes)
+        self._end_call(call_id, results, await call.run(), meter)
         self._tasks.pop(call_id, None)
 
     def _end_call(
-        self, call_id: int, results: list[Results], unfinished: list[IntArray], resident_bytes: int
+        self, call_id: int, results: list[Results], unfinished: list[IntArray], meter: _CallMeter
     ) -> None:
         if os.getpid() != self._pid:  # The function forked, and returned in both processes.
             os._exit(0)
+        if results and not self._stage.is_cooperative:  # Concurrent calls cannot be told apart.
+            meter.record_usage(results[0])
         if self._scratch_directory:
             shutil.rmtree(self._scratch_directory, ignore_errors=True)
             os.makedirs(self._scratch_directory, exist_ok=True)
             os.chdir(self._scratch_directory)
         self._channel.send_message(
-            Reply(call_id, results[0] if results else None, unfinished, resident_bytes)
+            Reply(call_id, results[0] if results else None, unfinished, meter.resident_bytes)
         )

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import os
-import pickle
 import socket
 import sys
 from collections.abc import AsyncIterator, Callable
@@ -15,16 +14,19 @@ from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import Pipeline
 from skyledger.pipeline.versions import CodeMismatchError
 from skyledger.plan.arrays import IntArray
+from skyledger.protocol.resources import Resources
 from skyledger.system.errors import find_first_error
 from skyledger.worker.calls import ResultsCallback
 from skyledger.worker.failures import ProcessError
 from skyledger.worker.outbox import Outbox
-from skyledger.worker.processes.child import ChildProcess, ForkServer, describe_exit
-from skyledger.worker.processes.function_server import LENGTH_BYTES, Reply, Request, Setup, encode_message
+from skyledger.worker.processes.channel import AsyncChannel
+from skyledger.worker.processes.child import ChildProcess, ForkServer
+from skyledger.worker.processes.function_server import Reply, Request, Setup
 
 IMPORT_TIMEOUT_S = 600.0
 # A process is replaced once its memory between calls exceeds twice that after its first call, plus this.
 MAX_LEAKED_BYTES = 512 << 20
+MAX_LEAKED_SHARE = 0.1  # Of its memory limit, if it has one.
 
 
 class ProcessContext(NamedTuple):
@@ -38,6 +40,7 @@ class ProcessKey(NamedTuple):
 
     pipeline: Pipeline
     stage_name: str
+    resources: Resources
 
 
 class _PendingCall(NamedTuple):
@@ -103,54 +106,51 @@ class FunctionProcess:
 
     async def _run_child(self, stack: contextlib.AsyncExitStack) -> None:
         channel, child_channel = map(stack.enter_context, socket.socketpair())
-        child = await stack.enter_async_context(self._context.fork_server.open_child(child_channel))
+        resources, name = self.key.resources, str(self._config.function or self._config.batch_function)
+        child = await stack.enter_async_context(
+            self._context.fork_server.open_child(name, resources, child_channel)
+        )
         child_channel.close()
         child.start_program([], self._config.max_file_bytes)
-        reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=channel.detach()))
-        stack.callback(writer.close)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._exchange_messages(child, reader, writer, tasks))
-            raise self._build_error(child, describe_exit(await child.wait_for_exit()))
-
-    def _build_error(self, child: ChildProcess, event: str) -> ProcessError:
-        name = self._config.function or self._config.batch_function
-        return child.build_error(f"{name} {event}", child.log.take_text())
+            tasks.create_task(self._exchange_messages(child, AsyncChannel(channel), tasks))
+            raise child.build_exit_error(await child.wait_for_exit(), child.log.take_text())
 
     async def _exchange_messages(
-        self,
-        child: ChildProcess,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-        tasks: asyncio.TaskGroup,
+        self, child: ChildProcess, channel: AsyncChannel, tasks: asyncio.TaskGroup
     ) -> None:
         config, limit = self._config, f"IMPORT_TIMEOUT_S = {IMPORT_TIMEOUT_S:g}"
-        setup = Setup(self.key.stage_name, config, None if config.timeout_s else os.getcwd())
         try:
-            _write_message(writer, setup)
             async with asyncio.timeout(IMPORT_TIMEOUT_S), _block_on_disconnect():
-                await reader.readexactly(await _read_length(reader))
+                await channel.send_message(
+                    Setup(self.key.stage_name, config, None if config.timeout_s else os.getcwd())
+                )
+                await channel.wait_for_message()
+                await channel.read_message()
             await self._verify_code()
-            tasks.create_task(self._send_requests(writer))
+            tasks.create_task(self._send_requests(channel))
             limit = f"timeout_s = {config.timeout_s or 0:g}"
             async with self._deadline, _block_on_disconnect():
                 while True:
-                    await self._receive_reply(child, reader)
+                    await self._receive_reply(child, channel)
         except TimeoutError:
-            raise self._build_error(child, f"exceeded {limit}") from None
+            raise child.build_error(f"exceeded {limit}", child.log.take_text()) from None
 
-    async def _send_requests(self, writer: asyncio.StreamWriter) -> None:
+    async def _send_requests(self, channel: AsyncChannel) -> None:
         while True:
-            _write_message(writer, await self._requests.get())
+            request = await self._requests.get()
             if self._config.timeout_s:
                 self._deadline.reschedule(asyncio.get_running_loop().time() + self._config.timeout_s)
+            await channel.send_message(request)
+            del request  # It keeps the file of its inputs open.
 
-    async def _receive_reply(self, child: ChildProcess, reader: asyncio.StreamReader) -> None:
-        byte_count = await _read_length(reader)
+    async def _receive_reply(self, child: ChildProcess, channel: AsyncChannel) -> None:
+        byte_count = await channel.wait_for_message()
         self._deadline.reschedule(None)
         if self._config.timeout_s:
             await self._verify_code()
         async with self._context.outbox.reserve_capacity(byte_count):
-            self._accept_reply(pickle.loads(await reader.readexactly(byte_count)), child.log.take_text())
+            self._accept_reply(await channel.read_message(), child.log.take_text())
 
     def _accept_reply(self, reply: Reply, log: str) -> None:
         if not self._config.timeout_s:
@@ -159,14 +159,20 @@ class FunctionProcess:
             return
         if reply.unfinished is not None:
             self._calls.pop(reply.call_id).unfinished.set_result(reply.unfinished)
-            if reply.call_id <= 1:
-                self._baseline_bytes = reply.resident_bytes
-            self.is_leaking = reply.resident_bytes > 2 * self._baseline_bytes + MAX_LEAKED_BYTES
+            self._detect_leak(reply)
             if not self._calls:
                 self._on_idle(self)
         if reply.results is not None:
             reply.results.log = log if reply.results.failures else ""
             call.on_results(reply.results)
+
+    def _detect_leak(self, reply: Reply) -> None:
+        if reply.call_id <= 1:
+            self._baseline_bytes = reply.resident_bytes
+        allowed_bytes = self._baseline_bytes + MAX_LEAKED_BYTES
+        if limit_bytes := self.key.resources.memory_mib << 20:
+            allowed_bytes = min(allowed_bytes, int(MAX_LEAKED_SHARE * limit_bytes))
+        self.is_leaking = reply.resident_bytes > self._baseline_bytes + allowed_bytes
 
     async def _verify_code(self) -> None:
         await asyncio.to_thread(self.key.pipeline.code.verify_digest)
@@ -179,12 +185,3 @@ async def _block_on_disconnect() -> AsyncIterator[None]:
         yield
     except (ConnectionError, EOFError):
         await asyncio.Future()
-
-
-def _write_message(writer: asyncio.StreamWriter, value: object) -> None:
-    if not writer.is_closing():
-        writer.writelines(encode_message(value))
-
-
-async def _read_length(reader: asyncio.StreamReader) -> int:
-    return int.from_bytes(await reader.readexactly(LENGTH_BYTES))

@@ -3,8 +3,8 @@
 `fork_server` starts one for each child. Its stdin is a socket to the worker, with a JSON line per message:
 
 1. It sends the path of a new directory, in which the worker then writes the job's inputs.
-2. It receives the arguments and limits, and starts the program with its own stdout and stderr.
-3. When the program exits, it kills the remaining descendants and sends the exit code.
+2. It receives a `Launch`, and starts the program with its own stdout and stderr.
+3. When the program exits or exceeds its memory, it kills the remaining descendants and sends an `Exit`.
 4. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
 """
 
@@ -19,14 +19,31 @@ import sys
 import tempfile
 import traceback
 from collections.abc import Callable
+from typing import NamedTuple
+
+from skyledger.worker.processes.memory import do_descendants_exceed
 
 SCRATCH_NAME = "scratch"
 EXEC_FAILURE_EXIT_CODE = 127
+MEMORY_CHECK_INTERVAL_S = 0.05
 # A batch system signals every process of a pilot, and this one must still clean up.
 IGNORED_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
 Program = Callable[[list[str]], None]  # Runs in the new process, with the arguments from the worker.
+
+
+class Launch(NamedTuple):
+    arguments: list[str]
+    environment: dict[str, str]  # Added to the worker's.
+    max_file_bytes: int
+    max_memory_bytes: int  # Of all its processes together. 0 means unlimited.
+
+
+class Exit(NamedTuple):
+    code: int  # After a signal, its negated number.
+    peak_memory_mib: int = 0  # The largest resident set of the program, or of a process that it waited for.
+    has_exceeded_memory: bool = False
 
 
 def supervise_program(program: Program, parent_directory: str) -> None:
@@ -39,13 +56,14 @@ def supervise_program(program: Program, parent_directory: str) -> None:
         _send_message(directory)
         if not (line := sys.stdin.readline()):
             return
+        launch = Launch(*json.loads(line))
         if (pid := os.fork()) == 0:
-            _run_program(program, line, scratch_directory)
+            _run_program(program, launch, scratch_directory)
         try:
-            exit_code = _wait_for_exit(pid)
+            outcome = _wait_for_exit(pid, launch.max_memory_bytes)
         finally:
             _kill_descendants()
-        _send_message(exit_code)
+        _send_message(outcome)
         sys.stdin.read()
 
 
@@ -53,23 +71,22 @@ def _send_message(value: object) -> None:
     os.write(sys.stdin.fileno(), json.dumps(value).encode() + b"\n")
 
 
-def _run_program(program: Program, request: str, scratch_directory: str) -> None:
+def _run_program(program: Program, launch: Launch, scratch_directory: str) -> None:
     try:
-        arguments, max_file_bytes = json.loads(request)
         os.setsid()  # Its signals to its own process group must not reach the supervisor.
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
             signal.signal(signal_number, signal.SIG_DFL)
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would be deleted with the directory.
         with contextlib.suppress(ValueError):  # The site's own limit is lower.
-            resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_bytes, max_file_bytes))
+            resource.setrlimit(resource.RLIMIT_FSIZE, (launch.max_file_bytes, launch.max_file_bytes))
         with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
             file.write("1000")  # When memory runs out, the kernel kills a job rather than the worker.
         os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
         os.chdir(scratch_directory)
-        os.environ.update(TMPDIR=scratch_directory, PWD=scratch_directory)
+        os.environ.update(launch.environment, TMPDIR=scratch_directory, PWD=scratch_directory)
         tempfile.tempdir = None
-        program(arguments)
+        program(launch.arguments)
     except (OSError, ValueError) as error:
         print(f"cannot start the program: {error}", file=sys.stderr)
     except BaseException:
@@ -78,15 +95,18 @@ def _run_program(program: Program, request: str, scratch_directory: str) -> None
         os._exit(EXEC_FAILURE_EXIT_CODE)
 
 
-def _wait_for_exit(pid: int) -> int | None:
-    """Return the exit code, which is negative after a signal, or None if the socket closed first."""
+def _wait_for_exit(pid: int, max_memory_bytes: int) -> Exit | None:
+    """Return None if the socket closes first."""
+    interval_s = MEMORY_CHECK_INTERVAL_S if max_memory_bytes else None
     signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK)
     signal.set_wakeup_fd(signal_writer, warn_on_full_buffer=False)
     while True:
-        exited_pid, status = os.waitpid(-1, os.WNOHANG)
+        exited_pid, status, usage = os.wait4(-1, os.WNOHANG)
         if exited_pid == pid:
-            return os.waitstatus_to_exitcode(status)
-        if sys.stdin in select.select([sys.stdin, signal_reader], [], [], 0 if exited_pid else None)[0]:
+            return Exit(os.waitstatus_to_exitcode(status), usage.ru_maxrss >> 10)
+        if max_memory_bytes and do_descendants_exceed(os.getpid(), max_memory_bytes):
+            return Exit(-signal.SIGKILL, has_exceeded_memory=True)
+        if sys.stdin in select.select([sys.stdin, signal_reader], [], [], 0 if exited_pid else interval_s)[0]:
             os.kill(pid, signal.SIGKILL)  # Usually the only descendant, which saves a scan of /proc.
             os.waitpid(pid, 0)
             return None

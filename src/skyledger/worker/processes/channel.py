@@ -1,0 +1,105 @@
+"""Messages between a worker and a function's process, on a private socket.
+
+A message is a header of two sizes, a pickle, and then the pickle's out-of-band buffers. Outputs travel as
+such buffers, which only the kernel copies.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import pickle
+import socket
+import struct
+from typing import Any
+
+import numpy as np
+
+from skyledger.system.disk import Buffer
+
+MIN_BUFFER_BYTES = 64 << 10
+_HEADER = struct.Struct("QQ")  # The bytes that follow, and the number of parts. Each part's size comes first.
+
+
+def encode_message(value: object) -> list[Buffer]:
+    def collect_buffer(buffer: pickle.PickleBuffer) -> bool:
+        view = buffer.raw()
+        # A numpy array would lose its alignment.
+        is_in_band = len(view) < MIN_BUFFER_BYTES or not isinstance(view.obj, bytes)
+        if not is_in_band:
+            views.append(view)
+        return is_in_band
+
+    views: list[memoryview] = []
+    body = pickle.dumps(value, pickle.HIGHEST_PROTOCOL, buffer_callback=collect_buffer)
+    sizes = [len(body), *map(len, views)]
+    table = struct.pack(f"{len(sizes)}Q", *sizes)
+    return [_HEADER.pack(len(table) + sum(sizes), len(sizes)) + table + body, *views]
+
+
+def _decode_message(contents: memoryview, part_count: int) -> Any:
+    offsets = itertools.accumulate(struct.unpack_from(f"{part_count}Q", contents), initial=8 * part_count)
+    body, *buffers = (contents[start:stop] for start, stop in itertools.pairwise(offsets))
+    return pickle.loads(body, buffers=buffers)
+
+
+def _allocate_buffer(byte_count: int) -> memoryview:
+    return np.empty(byte_count, np.uint8).data
+
+
+class BlockingChannel:
+    """The child's end. Sending blocks while the worker's outbox is full, so outputs wait in the child."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._socket = socket.socket(fileno=descriptor)
+        self._socket.set_inheritable(False)
+
+    def send_message(self, value: object) -> None:
+        for part in encode_message(value):
+            self._socket.sendall(part)
+
+    def read_message(self) -> Any:
+        """Raises `EOFError` if the worker has closed its end."""
+        byte_count, part_count = _HEADER.unpack(self._read_bytes(_HEADER.size))
+        return _decode_message(self._read_bytes(byte_count), part_count)
+
+    def _read_bytes(self, byte_count: int) -> memoryview:
+        remaining = contents = _allocate_buffer(byte_count)
+        while remaining:
+            remaining = _skip_received(remaining, self._socket.recv_into(remaining))
+        return contents
+
+
+class AsyncChannel:
+    """The worker's end. It learns the size of a message before it spends memory on it."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._socket = connection
+        self._socket.setblocking(False)
+        self._loop = asyncio.get_running_loop()
+        self._header = (0, 0)
+
+    async def send_message(self, value: object) -> None:
+        """A closed connection is reported by reads."""
+        with contextlib.suppress(ConnectionError):
+            await self._loop.sock_sendall(self._socket, b"".join(encode_message(value)))
+
+    async def wait_for_message(self) -> int:
+        """Return the size of the message that `read_message` returns next. Both raise `EOFError`."""
+        self._header = _HEADER.unpack(await self._read_bytes(_HEADER.size))
+        return self._header[0]
+
+    async def read_message(self) -> Any:
+        byte_count, part_count = self._header
+        return _decode_message(await self._read_bytes(byte_count), part_count)
+
+    async def _read_bytes(self, byte_count: int) -> memoryview:
+        remaining = contents = _allocate_buffer(byte_count)
+        while remaining:
+            remaining = _skip_received(remaining, await self._loop.sock_recv_into(self._socket, remaining))
+        return contents
+
+
+def _skip_received(buffer: memoryview, byte_count: int) -> memoryview:
+    if not byte_count:
+        raise EOFError
+    return buffer[byte_count:]
