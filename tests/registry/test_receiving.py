@@ -9,7 +9,7 @@ from skyledger.protocol.ledger import AddHolder, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.protocol.storage import Purpose
 from skyledger.protocol.store import CHUNK_BYTES
-from skyledger.registry.leader.receiving import Receiver, _rank_offer
+from skyledger.registry.leader.receiving import Receiver, rank_offer
 from tests.ledger.fixtures import (
     BORDER,
     CAMPAIGN,
@@ -28,7 +28,7 @@ def test_steady_flow_of_large_outputs_does_not_starve_the_frontier():
     queue = DownloadQueue()
 
     def enqueue_offer(offer):
-        priorities = {Purpose.CHECKPOINT: _rank_offer(offer)}
+        priorities = {Purpose.CHECKPOINT: rank_offer(offer)}
         queue.add_download(Download(offer.seal.manifest, [], priorities, BitMap([0])))
 
     enqueue_offer(Offer(build_seal(BORDER), with_inputs=True))

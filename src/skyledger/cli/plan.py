@@ -57,7 +57,7 @@ def show_plan(
 def summarize_campaign(config: CampaignConfig) -> PlanSummary:
     survey = load_survey(config.exposures, config.camera, config.shares)
     plan = plan_survey(survey, config)
-    sizes = _resolve_output_sizes(config)
+    sizes = resolve_output_sizes(config)
     sites, links = predict_workload(plan.graph, plan.pipeline, config.shares, sizes)
     ra = (convert_to_degrees(plan.exposures.ra) % 360).round(6)
     dec = convert_to_degrees(plan.exposures.dec).round(6)
@@ -85,7 +85,7 @@ def summarize_campaign(config: CampaignConfig) -> PlanSummary:
     )
 
 
-def _resolve_output_sizes(config: CampaignConfig) -> OutputSizes:
+def resolve_output_sizes(config: CampaignConfig) -> OutputSizes:
     sizes, synthetic = config.output_bytes, config.pipeline.synthetic
     if synthetic is None:
         return sizes

@@ -26,6 +26,7 @@ class StatusMonitor:
     def __init__(self, operators: Mapping[str, OperatorClient], log_path: Path) -> None:
         self.statuses: dict[str, Status] = {}  # The last answer of each site.
         self.errors: dict[str, RpcError] = {}  # For the sites whose last poll failed.
+        self.peak_unaccepted_job_count = 0
         self._operators = operators
         self._log_path = log_path
         self._updated = asyncio.Event()
@@ -80,6 +81,8 @@ class StatusMonitor:
             else:
                 self.statuses[site] = status
                 self.errors.pop(site, None)
+                unaccepted_count = status.done_job_count - status.accepted_job_count
+                self.peak_unaccepted_job_count = max(self.peak_unaccepted_job_count, unaccepted_count)
                 if status.campaign and (
                     status.state != logged_state or get_time() >= logged_at + LOG_INTERVAL_S
                 ):

@@ -47,6 +47,7 @@ class Report(msgspec.Struct, kw_only=True):
     catalog_row_count: int = 0
     dropped_row_count: int | None = 0
     accepted_job_count: int = 0
+    peak_unaccepted_job_count: int = 0
     excluded_job_count: int = 0
     reassigned_job_count: int = 0
     rebalanced_job_count: int = 0

@@ -111,6 +111,7 @@ class ScenarioRun:
         """Call this after the testbed has stopped."""
         if latest := self.monitor.get_latest_status():
             self.report.record_statuses(latest, self.monitor.statuses)
+        self.report.peak_unaccepted_job_count = self.monitor.peak_unaccepted_job_count
         self.report.record_rates(self._scenario)
         self.report.record_resources(self._testbed)
         self.report.faults = self._injector.records

@@ -138,7 +138,7 @@ class Receiver:
 
     async def _transfer_block(self, campaign: SiteCampaign, offer: Offer, purpose: Purpose) -> Availability:
         seal, block = offer.seal, offer.seal.manifest.block
-        priority = self._get_priority(block) if purpose == Purpose.INPUT else _rank_offer(offer)
+        priority = self._get_priority(block) if purpose == Purpose.INPUT else rank_offer(offer)
         self._started_at[purpose, offer] = get_time()
         try:
             result = await self._replicator.replicate_block(
@@ -202,7 +202,7 @@ class Receiver:
             self._missing[Purpose.REPAIR][key] = Offer(record.seal, with_inputs=bool(readers))
 
 
-def _rank_offer(offer: Offer) -> float:
+def rank_offer(offer: Offer) -> float:
     """Return the priority of `offer` within the checkpoints' share of a link.
 
     Frontier packs may become unnecessary, so they follow manifests. They precede large published outputs,
