@@ -9,6 +9,7 @@ from prov.model import ProvDocument, ProvElement, ProvRelation, ProvUsage
 
 from skyledger.cli.main import main
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.rows import ExposureRows
 from skyledger.release.trace import geometry
 from skyledger.release.trace.directory import open_tracer
 from skyledger.release.trace.tracer import Page
@@ -109,3 +110,12 @@ def test_bad_arguments_exit_with_2(run_trace, last_object, tmp_path):
     ]:
         exit_code, output = run_trace(*arguments)
         assert exit_code == 2 and message in output
+
+
+def test_exposure_row_is_declared_and_not_verified(run_trace, monkeypatch):
+    monkeypatch.setattr(ExposureRows, "get_row", lambda *_: {"checksum": "ab12"})
+    arguments = ("--exposure", 11, "--limit", 1)
+    assert "declared by the exposure table, not verified: checksum=ab12" in run_trace(*arguments)[1]
+    assert json.loads(run_trace(*arguments, "--json")[1])["images"][0]["is_exposure_verified"] is False
+    entities = json.loads(run_trace(*arguments, "--format", "prov-json")[1])["entity"].values()
+    assert [entity["skyledger:verified"] for entity in entities if "column:checksum" in entity] == [False]
