@@ -24,7 +24,11 @@ _lock = threading.Lock()  # Reinstalling a filter removes it for a moment, and a
 
 class _ScopedCategory(type):
     def __subclasscheck__(cls, category: type) -> bool:
-        return _is_strict.get() and not issubclass(category, _CODE_WARNINGS)
+        # Astropy's deprecation warnings do not derive from the built-in ones.
+        is_about_code = issubclass(category, _CODE_WARNINGS) or category.__name__.endswith(
+            "DeprecationWarning"
+        )
+        return _is_strict.get() and not is_about_code
 
 
 class _DataWarning(Warning, metaclass=_ScopedCategory):
