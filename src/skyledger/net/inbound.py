@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
+import math
+import resource
 import ssl
 from collections import deque
 from dataclasses import dataclass, field
-from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.net import liveness
@@ -13,24 +14,31 @@ from skyledger.net.admission import Admission, Hello
 from skyledger.net.codec import encode_error
 from skyledger.net.dispatch import Dispatcher
 from skyledger.net.frames import Frame, FrameError, FrameKind
-from skyledger.net.handshakes import WORKER_PROTOCOL, HandshakeQueue, compute_connection_limit
 from skyledger.net.limited_log import RateLimitedLog
+from skyledger.net.listener import HANDSHAKE_TIMEOUT_S
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.net.stream import FrameStream
 from skyledger.net.tasks import TaskSet
 from skyledger.net.tls import Credentials
+from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
 
-HANDSHAKE_TIMEOUT_S = 30.0
+CONNECTION_DESCRIPTOR_SHARE = 0.8  # The rest is for files, and for callers other than workers.
+EVICTION_INTERVAL_S = 1.0
+EVICTION_SHARE = 0.125
 # A connection starts no further request while it is at one of these limits.
 MAX_RUNNING_REQUESTS = 1024
 MAX_RUNNING_REQUEST_BYTES = 128 << 20
 MAX_QUEUED_REPLY_BYTES = 32 << 20
 
 
-@dataclass(frozen=True)
+def _compute_connection_limit() -> int:
+    return int(CONNECTION_DESCRIPTOR_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+
+
+@dataclass
 class ServerState:
     """What all inbound connections of a node share."""
 
@@ -40,8 +48,8 @@ class ServerState:
     relay: Relay
     tasks: TaskSet
     connections: set["InboundConnection"] = field(default_factory=set)
-    handshakes: HandshakeQueue = field(default_factory=HandshakeQueue)
-    max_connection_count: int = field(default_factory=compute_connection_limit)
+    evicted_at: float = -math.inf
+    max_connection_count: int = field(default_factory=_compute_connection_limit)
     rejection_log: RateLimitedLog = field(default_factory=lambda: RateLimitedLog(logger))
 
     def close_connections(self, reason: str, *, inactive_since: float) -> None:
@@ -52,13 +60,17 @@ class ServerState:
             if endpoint.active_at <= inactive_since:
                 endpoint.close()
 
-    def make_room(self) -> bool:
+    def can_admit_worker(self) -> bool:
         """Return whether another worker may connect, after closing idle ones' connections if necessary."""
-        if len(self.connections) > self.max_connection_count and self.handshakes.start_eviction():
+        if (
+            len(self.connections) > self.max_connection_count
+            and get_time() > self.evicted_at + EVICTION_INTERVAL_S
+        ):
+            self.evicted_at = get_time()
             idle = sorted(
                 (item for item in self.connections if item.is_idle_worker), key=lambda item: item.active_at
             )
-            for connection in idle[: self.max_connection_count // 8 + 1]:
+            for connection in idle[: math.ceil(EVICTION_SHARE * self.max_connection_count)]:
                 connection.close("too many connections")
         return len(self.connections) <= self.max_connection_count
 
@@ -71,7 +83,6 @@ class InboundConnection(FrameStream):
         self._server = server
         self._waiting_requests: deque[tuple[Hello, Frame]] = deque()
         self._held_calls: set[asyncio.Task[None]] = set()
-        self._has_received_data = False
         self._running_count = 0
         self._running_bytes = 0
         self._pause_timer: asyncio.TimerHandle | None = None  # Set while reading is paused.
@@ -86,25 +97,6 @@ class InboundConnection(FrameStream):
     def is_idle_worker(self) -> bool:
         is_worker = self.peer is not None and self.peer.role == Role.WORKER
         return is_worker and not (self._running_count or self.queued_bytes)
-
-    def data_received(self, data: bytes) -> None:
-        is_client_hello, self._has_received_data = not self._has_received_data, True
-        if is_client_hello and WORKER_PROTOCOL.encode() in data:
-            self._server.handshakes.add_handshake(partial(self._admit_worker, data), self._refuse_worker)
-        else:
-            super().data_received(data)
-
-    def _admit_worker(self, client_hello: bytes) -> bool:
-        if is_admitted := self._server.make_room():
-            super().data_received(client_hello)
-        return is_admitted
-
-    def _refuse_worker(self) -> None:
-        server = self._server
-        server.rejection_log.log_warning(
-            "overloaded: refusing a worker at %d connections", len(server.connections)
-        )
-        self.close("overloaded")
 
     def resume_writing(self) -> None:
         super().resume_writing()
@@ -129,7 +121,8 @@ class InboundConnection(FrameStream):
                 raise FrameError(f"unexpected {frame.kind.name} frame from a client")
             self.has_received_frame = True
         self._start_requests()
-        if not frames or self._running_count != len(self._held_calls) or not self._held_calls:
+        has_only_held_calls = frames and 0 < self._running_count == len(self._held_calls)
+        if not has_only_held_calls:
             self._send_keepalive()
 
     def _handle_flush(self) -> None:

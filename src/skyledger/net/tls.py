@@ -7,7 +7,7 @@ from typing import Any
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.expiry import Expiry, ExpiryTracker, describe_certificate
-from skyledger.net.handshakes import WORKER_PROTOCOL
+from skyledger.net.listener import WORKER_PROTOCOL
 from skyledger.net.rpc import Identity
 from skyledger.system.errors import InputError
 

@@ -16,6 +16,7 @@ from skyledger.net.dialer import Dialer
 from skyledger.net.dispatch import Dispatcher
 from skyledger.net.frames import FrameKind
 from skyledger.net.inbound import InboundConnection, ServerState
+from skyledger.net.listener import Listener
 from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
@@ -24,7 +25,6 @@ from skyledger.net.tasks import TaskSet
 from skyledger.net.tls import Credentials
 from skyledger.system.errors import InputError, SkyledgerError
 
-LISTEN_BACKLOG = 4096
 IDLE_TIMEOUT_S = 60.0
 
 _PROCESS_NAME = re.compile(r"[!-~]{1,255}")  # It is sent to proxies in an HTTP header.
@@ -122,12 +122,15 @@ class TlsNetwork:
     ) -> None:
         self._dispatcher.receivers[method.name.encode()] = (method, receiver)
 
-    async def start_listener(self, node: Node) -> asyncio.Server:
+    async def start_listener(self, node: Node) -> Listener:
+        listener = Listener(
+            self._tasks, partial(InboundConnection, self._server), self._server.can_admit_worker
+        )
         try:
-            return await self._loop.create_server(
-                lambda: InboundConnection(self._server), node.host, node.port, backlog=LISTEN_BACKLOG
-            )
+            await listener.listen(node.host, node.port)
+            return listener
         except OSError as error:
+            listener.close()
             raise SkyledgerError(f"{node.name} cannot listen on {node.address}: {error}") from error
 
     async def close(self) -> None:

@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 
 MIN_POLL_INTERVAL_S = 0.1
 MIN_REPLY_TIMEOUT_S = 2.0  # After the hold.
-MAX_RETRY_DELAY_S = 4.0
+MAX_RETRY_DELAY_S = 8.0
 
 
 class Poller:
