@@ -6,7 +6,7 @@ import pytest
 from cryptography.hazmat.primitives import hashes, serialization
 
 from skyledger.config.cluster import Role
-from skyledger.net import certificates, codec, inbound
+from skyledger.net import certificates, codec
 from skyledger.net.frames import HEADER, MAGIC, VERSION, FrameDecoder, FrameKind, encode_prefix
 from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Identity, Method
 from skyledger.net.tls import AUTHORITY, Credentials, format_dns_name, get_certificate_path, get_key_path
@@ -147,7 +147,7 @@ async def test_relay_connects_only_to_named_nodes_of_its_role_at_other_sites(har
 
 @run_on_loop
 async def test_connection_without_a_handshake_is_closed(harness, monkeypatch):
-    monkeypatch.setattr(inbound, "HANDSHAKE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("skyledger.net.listener.HANDSHAKE_TIMEOUT_S", 0.05)
     await harness.start_process(SERVER)
     node = harness.cluster.nodes[SERVER]
     reader, writer = await asyncio.open_connection(node.host, node.port)

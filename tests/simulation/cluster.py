@@ -254,7 +254,7 @@ def run_cluster(
         "skyledger.worker.leases.LOSSES_TO_ISOLATE_WORKER": float("inf"),
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.node.registry.RaftGroup": partial(RaftGroup, limits=RAFT_LIMITS),
-        "skyledger.worker.preparation.get_shared_expander": lambda _: build_shared_expander(cluster.plan),
+        "skyledger.worker.loading.PlanExpander": lambda _: build_shared_expander(cluster.plan),
         "tests.simulation.pipeline.behavior": cluster.pipeline,
     }
     with contextlib.ExitStack() as patches:

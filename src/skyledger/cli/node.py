@@ -153,6 +153,7 @@ def serve_worker(
     if core is not None:
         pin_process(core)
     faulthandler.enable()  # The log then shows where a pipeline function crashed.
+    from skyledger.worker.loading import CampaignLoader
     from skyledger.worker.packing import WorkerPack
     from skyledger.worker.service import run_worker
 
@@ -173,7 +174,7 @@ def serve_worker(
         core_count or detect_core_count(os.environ),
         convert_to_mib(memory_gb) or detect_memory_mib(os.environ),
     )
-    identity, drain = Identity(site, Role.WORKER), asyncio.Event()
+    identity, drain, loader = Identity(site, Role.WORKER), asyncio.Event(), CampaignLoader()
 
     async def run_named_worker(worker_name: str, network: Network) -> None:
         work = partial(
@@ -185,6 +186,7 @@ def serve_worker(
             slot_count or (1 if worker_count else resources.cores),
             resources=resources,
             drain=drain,
+            loader=loader,
             pipeline_path=pipeline_path,
             home_store=home_store,
         )

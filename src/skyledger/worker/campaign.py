@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.loader import Pipeline
 from skyledger.plan.arrays import IntArray
+from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.protocol.resources import convert_to_mib
 from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest
@@ -43,6 +44,7 @@ class CampaignRunner:
         context: WorkerContext,
         name: str,
         plan: Plan,
+        expander: PlanExpander,
         versions: VersionTracker,
         tasks: asyncio.TaskGroup,
     ) -> None:
@@ -55,7 +57,7 @@ class CampaignRunner:
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
         self._memory_requests: list[MemoryRequest] = []
-        self._preparer = LeasePreparer(plan, context.site, context.stores)
+        self._preparer = LeasePreparer(plan, expander, context.site, context.stores)
         self._stager = InputStager(context)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, name, self._table)

@@ -11,6 +11,7 @@ from skyledger.protocol.resources import (
 from skyledger.specs.pipeline import AllowedPipeline
 from skyledger.store.client import StoreClient
 from skyledger.worker.faults import LocalFaults
+from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.polling import Poller
 
 
@@ -29,6 +30,7 @@ class WorkerContext:
     near_store: str  # Its position in the tree that distributes the plan.
     poller: Poller
     faults: LocalFaults
+    loader: CampaignLoader
 
     def count_concurrent_jobs(self, job: Resources) -> int:
         return count_concurrent_jobs(self.slot_count, self.resources, job)

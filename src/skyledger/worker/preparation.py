@@ -11,13 +11,12 @@ from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.inputs import InputColumn, InputTable, PatchInputs
 from skyledger.pipeline.rows import RowColumn
 from skyledger.plan.arrays import IntArray
-from skyledger.plan.expansion import ShardInputs
+from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.healpix import compute_centers
 from skyledger.plan.plan import Plan
 from skyledger.store.client import StoreClient
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.locations import locate_outputs
-from skyledger.worker.plans import get_shared_expander
 from skyledger.worker.staging import LeaseInputs
 
 MAX_CONCURRENT_PATCH_LEASES = 4
@@ -33,11 +32,11 @@ class _InputGraph(NamedTuple):
 
 
 class LeasePreparer:
-    def __init__(self, plan: Plan, site: str, stores: StoreClient) -> None:
+    def __init__(self, plan: Plan, expander: PlanExpander, site: str, stores: StoreClient) -> None:
         self._plan = plan
         self._site = site
         self._stores = stores
-        self._expander = get_shared_expander(plan)
+        self._expander = expander
         self._image_lock = asyncio.Lock()  # Keeps image leases in the leader's order.
         self._patch_limit = asyncio.Semaphore(MAX_CONCURRENT_PATCH_LEASES)
 

@@ -8,6 +8,7 @@ from random import Random
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
+from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.resources import (
@@ -22,7 +23,7 @@ from skyledger.system.errors import InputError, unwrap_exception_groups
 from skyledger.worker.campaign import CampaignRunner
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.faults import LocalFaults
-from skyledger.worker.plans import decode_shared_plan
+from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.polling import Poller
 from skyledger.worker.versions import VersionTracker
 
@@ -41,6 +42,7 @@ async def run_worker(
     home_store: str | None = None,
     *,
     drain: asyncio.Event | None = None,
+    loader: CampaignLoader | None = None,
     pipeline_path: Path | None = None,
     resources: Resources = NO_RESOURCES,
 ) -> None:
@@ -70,6 +72,7 @@ async def run_worker(
         near_store=front_end.target,
         poller=Poller(front_end, faults),
         faults=faults,
+        loader=loader or CampaignLoader(),
     )
     with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:
@@ -134,22 +137,24 @@ class _Worker:
             self._campaign_task = self._tasks.create_task(self._run_campaign(plan_file, pipeline))
 
     async def _run_campaign(self, plan_file: FileRef, pipeline: PipelineSpec | None) -> None:
-        plan = await self._load_plan(plan_file)
+        plan, expander = await self._load_plan(plan_file)
         versions = VersionTracker(self._context, pipeline or plan.pipeline)
         await versions.load_version()
         async with asyncio.TaskGroup() as tasks:
-            runner = self._runner = CampaignRunner(self._context, plan_file.campaign, plan, versions, tasks)
+            runner = self._runner = CampaignRunner(
+                self._context, plan_file.campaign, plan, expander, versions, tasks
+            )
             logger.info("%s loaded campaign %s", self._context.worker_id, plan_file.campaign)
             self._context.poller.request_poll(0.0)
             await runner.run()
 
-    async def _load_plan(self, plan_file: FileRef) -> Plan:
+    async def _load_plan(self, plan_file: FileRef) -> tuple[Plan, PlanExpander]:
         backoff = Backoff(*PLAN_RETRY_DELAYS_S)
         while True:
             try:
                 contents = await self._context.stores.read_document(plan_file, self._context.near_store)
                 self._context.faults.end_suspension()
-                return await asyncio.to_thread(decode_shared_plan, plan_file.digest, contents)
+                return await self._context.loader.decode_plan(plan_file.digest, contents)
             except RpcError as error:
                 self._context.faults.suspend_worker(f"cannot read the plan of {plan_file.campaign}: {error}")
             except ValueError as error:

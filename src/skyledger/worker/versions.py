@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from skyledger.pipeline.loader import Pipeline, load_pipeline
+from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import wait_for_event
@@ -25,6 +25,7 @@ class VersionTracker:
         self.problem: str | None = None
 
     def reload_pipeline(self, spec: PipelineSpec) -> None:
+        self._context.loader.discard_pipeline(self.pipeline)
         self.spec, self.pipeline, self.problem = spec, None, None
         self._needs_load.set()
 
@@ -41,8 +42,8 @@ class VersionTracker:
         """Set `pipeline` or `problem`, unless `spec` changes meanwhile."""
         context, spec = self._context, self.spec
         try:
-            pipeline = await asyncio.to_thread(
-                load_pipeline, spec, context.allowed_pipelines, context.pipeline_path
+            pipeline = await context.loader.load_pipeline(
+                spec, context.allowed_pipelines, context.pipeline_path
             )
         except (InputError, OSError) as error:
             problem = truncate_text(str(error), MAX_FAILURE_MESSAGE_LENGTH)

@@ -1,0 +1,37 @@
+"""Loads a plan and a pipeline version once for all workers of a process."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+
+from skyledger.pipeline.loader import Pipeline, load_pipeline
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.plan import Plan, decode_plan
+from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec
+
+
+class CampaignLoader:
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()  # Concurrent imports would also unload each other's modules.
+        self._plans: dict[bytes, tuple[Plan, PlanExpander]] = {}  # Only the latest, by digest.
+        self._pipeline: Pipeline | None = None
+
+    async def decode_plan(self, digest: bytes, contents: bytes) -> tuple[Plan, PlanExpander]:
+        async with self._lock:
+            if digest not in self._plans:
+                self._plans.clear()
+                plan = await asyncio.to_thread(decode_plan, contents)
+                self._plans[digest] = plan, PlanExpander(plan)
+            return self._plans[digest]
+
+    async def load_pipeline(
+        self, spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None
+    ) -> Pipeline:
+        async with self._lock:
+            if self._pipeline is None or self._pipeline.spec != spec:
+                self._pipeline = await asyncio.to_thread(load_pipeline, spec, allowed, directory)
+            return self._pipeline
+
+    def discard_pipeline(self, pipeline: Pipeline | None) -> None:
+        if pipeline is self._pipeline:
+            self._pipeline = None

@@ -1,0 +1,48 @@
+"""Admission control for workers, and held calls (R15)."""
+
+import asyncio
+import dataclasses
+
+from skyledger.net import listener
+from skyledger.net.rpc import ErrorCode
+from tests.net.harness import WAIT, expect_error, run_on_loop, wait_until
+
+STORE = "a-store-0"
+
+
+@run_on_loop
+async def test_a_full_handshake_queue_refuses_only_workers(harness, monkeypatch):
+    worker, peer, _ = await harness.start_processes("a-worker", "b-store-0", STORE)
+    monkeypatch.setattr(listener, "MAX_QUEUED_HANDSHAKES", 0)
+    with expect_error(ErrorCode.UNREACHABLE):
+        await worker.start_call(STORE)
+    await peer.check_echo(STORE)
+
+
+@run_on_loop
+async def test_the_connection_limit_closes_idle_connections_and_spares_busy_ones(harness):
+    worker, store = await harness.start_processes("a-worker", STORE)
+    server = store.network._server
+    server.max_connection_count = 1
+    call = worker.start_call(STORE, WAIT)
+    await wait_until(lambda: store.started_count)
+    for lane in (1, 2):
+        await worker.check_echo(STORE, lane=lane)
+    assert len(server.connections) == 2
+    store.may_finish.set()
+    await call
+
+
+@run_on_loop
+async def test_only_a_held_call_is_cancelled_when_its_caller_disconnects(harness):
+    worker, store = await harness.start_processes("a-worker", STORE)
+    held_method = dataclasses.replace(WAIT, name="test.held", is_held=True)
+    store.network.register_handler(held_method, store._wait_for_event)
+    calls = [worker.start_call(STORE, method) for method in (WAIT, held_method)]
+    await wait_until(lambda: store.started_count == 2)
+    await worker.stop()
+    await asyncio.gather(*calls, return_exceptions=True)
+    await wait_until(lambda: not store.network._server.connections)
+    store.may_finish.set()
+    await wait_until(lambda: store.finished_count)
+    assert store.finished_count == 1
