@@ -1,11 +1,15 @@
 """Workers behind front ends: heartbeats, silence, and the failure of a front end (R15)."""
 
 import asyncio
+from unittest import mock
+
+import pytest
 
 from skyledger.config.campaign import Policy
-from skyledger.net.rpc import ErrorCode
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.frontend import RELAY_POLLS, RELAY_REPORTS
-from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, POLL_WORK
+from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, POLL_WORK, REPORT_WORK, ReportRequest
+from skyledger.worker.polling import Poller
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.hosts import Host
 from tests.simulation.scripting import count_done_jobs, simulate_cluster
@@ -86,3 +90,16 @@ async def test_workers_leave_a_front_end_that_cannot_reach_the_leader(cluster: S
     cluster.fabric.refusals.append((is_relayed, ErrorCode.UNREACHABLE))
     assert count_done_jobs(cluster) < 8
     await cluster.wait_for_acceptance()
+
+
+@simulate_cluster(**LONG_JOBS)
+async def test_an_idle_worker_stays_known_after_a_failed_report(cluster: SimulatedCluster) -> None:
+    with mock.patch("skyledger.worker.service.Poller", wraps=Poller) as create_poller:
+        cluster.add_worker(LYRA, 4)
+        await asyncio.sleep(3)
+    front_end = create_poller.call_args.args[0]
+    cluster.fabric.refusals.append((lambda event: event.method is REPORT_WORK, ErrorCode.UNREACHABLE))
+    with pytest.raises(RpcError):  # A report of a cancelled lease's slot time changes no poll.
+        await front_end.call_once(REPORT_WORK, ReportRequest([], [], 1.0), timeout_s=1)
+    await asyncio.sleep(MIN_WORKER_TIMEOUT_S + 2)
+    assert await count_workers(cluster) == 1

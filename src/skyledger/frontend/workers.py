@@ -72,8 +72,10 @@ class WorkerTable:
         if (record := self.records.get(relayed.worker)) is None:
             return False
         if isinstance(relayed.reply, str):
-            if is_current := relayed.sequence == record.request.sequence:
-                self._remove_worker(relayed.worker)
+            is_current = relayed.sequence == record.request.sequence
+            # The leader may have received a later heartbeat, and must then also receive the next timeout.
+            if is_current and record.has_timed_out and relayed.worker not in self.changed_at:
+                del self.records[relayed.worker]
         elif is_current := relayed.sequence >= record.request.first_sequence:
             record.reply = relayed.reply
         return is_current
@@ -103,11 +105,6 @@ class WorkerTable:
     def _set_deadline(self, record: WorkerRecord, deadline: float) -> None:
         record.deadline = deadline
         heapq.heappush(self._deadlines, (deadline, record.request.worker))
-
-    def _remove_worker(self, name: str) -> None:
-        del self.records[name]
-        self.changed_at.pop(name, None)
-        self.unsent_workers.discard(name)
 
 
 def _merge_events(previous: PollRequest, request: PollRequest) -> PollRequest:

@@ -42,7 +42,7 @@ class PollBatch(Message, frozen=True):
 class RelayedReply(Message, frozen=True):
     worker: str
     sequence: int  # Of the poll.
-    reply: PollReply | str  # A string says why the front end must forget the worker.
+    reply: PollReply | str  # A string is a refusal, on which the front end forgets a silent worker.
 
 
 class ReplyBatch(Message, frozen=True):

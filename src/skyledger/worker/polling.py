@@ -27,6 +27,7 @@ class Poller:
         self._faults = faults
         self._sequence = 0
         self._open_poll: PollRequest | None = None
+        self._target = front_end.target  # Of the open poll.
         self._hold_s = MIN_HOLD_S
         self._sent_at = self._revision_due_at = 0.0
         self._revision_timer: asyncio.TimerHandle | None = None
@@ -96,6 +97,9 @@ class Poller:
         """Return the open poll itself if `state` has nothing new."""
         self._cancel_revision()
         self._wakeup.clear()
+        if self._target != self._front_end.target:
+            # Only a higher sequence makes the leader ignore the previous front end's timeout.
+            self._target, self._open_poll = self._front_end.target, None
         if (previous := self._open_poll) and _remove_times(previous) == _remove_times(state):
             return previous
         self._sequence, self._sent_at = self._sequence + 1, get_time()

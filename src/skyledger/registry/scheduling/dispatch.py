@@ -129,7 +129,10 @@ class DispatchMachine:
         previous = self.leases.workers.get(request.worker)
         if refusal := self._find_refusal(request, previous, scheduler):
             self._send_reply(session, request.worker, request.sequence, refusal)
-            return None
+            if previous is None or request.sequence < previous.sequence:
+                return None
+            self._record_silence(previous, now)  # Its timeout would carry the same invalid poll.
+            return previous
         is_new = previous is None or request.sequence > previous.sequence
         is_silent = poll.status in (WorkerStatus.LATE, WorkerStatus.LOST)
         if not is_silent and (previous is None or previous.late_since is not None):
