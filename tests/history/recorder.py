@@ -206,7 +206,7 @@ def _describe_status(status: operator.Status) -> dict[str, Any]:
             for name, site in status.sites.items()
         },
         "shows_shortage": any(f"{status.campaign} is short of copies" in item for item in status.problems),
-        "problem_count": len(status.problems),
+        "problem_count": sum("no response for" not in item for item in status.problems),
         "store_count": own_site.store_count,
         "received_bytes": {
             source: sum(

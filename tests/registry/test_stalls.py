@@ -4,9 +4,10 @@ from skyledger.ledger.view import build_status
 from skyledger.protocol.operator import RefusedWorkers, Transfer
 from skyledger.protocol.sites import Activity, AgedReport, Capacity, RunningLease, SiteReport
 from skyledger.registry.stalls import StallDetector
-from tests.ledger.fixtures import LYRA, NORTHMOOR, SITES, LedgerHarness
+from tests.ledger.fixtures import CAMPAIGN, LYRA, NORTHMOOR, SITES, LedgerHarness
 
 HOUR_S = 3600
+RECORDS = LedgerHarness().campaign.records.values()
 TRANSFERS = (Transfer(4, 100.0, 7, LYRA, NORTHMOOR, 1000),)
 
 
@@ -30,6 +31,11 @@ def describe_lease(age_s, expected_s=0.0, has_unreported_jobs=False):
     return {"activity": Activity(lease=lease if age_s >= 0 else None)}
 
 
+def describe_done_jobs(job_count):
+    block = next(record.block for record in RECORDS if record.owner == NORTHMOOR)
+    return {"campaign": CAMPAIGN, "done_blocks": ((block, 1, job_count),)}
+
+
 def describe_transfer(**counters):
     return {"slow_transfers": TRANSFERS, "inbound_links": {LYRA: counters}}
 
@@ -41,8 +47,10 @@ def describe_transfer(**counters):
         (lambda now: describe_lease(now - 50, expected_s=0.1), 3 * HOUR_S),
         (lambda now: describe_lease(now, expected_s=10 * HOUR_S), 10 * HOUR_S),
         (lambda now: describe_transfer(input_bytes=now), HOUR_S),
+        (lambda now: describe_done_jobs(now % HOUR_S), 2 * HOUR_S),
+        (lambda now: describe_done_jobs(now // 10 + now % 30), HOUR_S),
     ],
-    ids=["first job", "late start after short jobs", "ten-hour jobs", "slow link"],
+    ids=["first job", "late start", "ten-hour jobs", "slow link", "one revocation", "net progress"],
 )
 def test_slow_work_is_no_problem(describe_report, duration_s):
     assert find_first_problem(describe_report, duration_s) is None
@@ -76,3 +84,8 @@ def test_new_leader_reports_a_long_silence_at_once(is_frozen):
     detector = StallDetector(dict.fromkeys(SITES, 2))
     (problem,) = detector.update_problems(status, dict.fromkeys(SITES, Activity()), 0)
     assert "northmoor has been silent for 50 s" in problem.cause
+
+
+def test_jobs_that_are_revoked_and_redone_are_no_progress():
+    time_s, cause = find_first_problem(lambda now: describe_done_jobs(now % 40 // 10), HOUR_S)
+    assert time_s == 180 and "northmoor's results were revoked 4 times" in cause

@@ -29,6 +29,7 @@ SMALL_CONSTANTS = {
     "skyledger.ledger.server.ENTRIES_PER_SNAPSHOT": 6,
     "skyledger.registry.compaction.MIN_BYTES_PER_SNAPSHOT": 4096,
     "skyledger.registry.compaction.LOG_TO_SNAPSHOT_RATIO": 1,
+    "skyledger.registry.leader.node_health.SILENCE_TIMEOUT_S": 8.0,
     "skyledger.registry.leader.relocation.INTERVAL_S": 2.0,
     "skyledger.registry.leader.relocation.MIN_GARBAGE_BYTES": 4096,
     "skyledger.registry.leader.relocation.MAX_LOG_TO_ROWS_RATIO": 2,

@@ -86,3 +86,22 @@ async def test_jobs_that_outlast_the_stall_timeout_are_no_problem(cluster: Simul
     while (status := await cluster.operators[LYRA].get_status()).state == "running":
         assert status.problems == []
         await asyncio.sleep(0.5)
+
+
+@simulate_cluster(worker_count=0)
+async def test_nodes_that_start_on_a_hung_disk_are_named(cluster: SimulatedCluster) -> None:
+    async def wait_for_names(expected: list[str]) -> None:
+        async with asyncio.timeout(cluster.settings.liveness_timeout_s):
+            while True:
+                text = str((await cluster.operators[LYRA].get_status()).problems)
+                if sorted(name for name in cluster.hosts if name in text) == expected:
+                    return
+                await asyncio.sleep(0.5)
+
+    registry, store = (cluster.list_hosts(NORTHMOOR, role)[0] for role in (Role.REGISTRY, Role.STORE))
+    with registry.hang_disk(), store.hang_disk():
+        for host in (registry, store):
+            host.kill()
+            host.start()
+        await wait_for_names([registry.name, store.name])
+    await wait_for_names([])

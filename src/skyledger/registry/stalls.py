@@ -1,6 +1,7 @@
 """Names the cause and the remedy when a running campaign, or one site's part of it, makes no progress."""
 
 from collections.abc import Hashable, Iterator, Mapping
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from skyledger.protocol.operator import SiteStatus, Status
@@ -13,6 +14,7 @@ MIN_LONG_JOB_S = 30.0  # Above the worker timeout, so that a lease of a dead wor
 # No observation distinguishes a hung job from a long one, and a healthy patch job can take three hours.
 MIN_HUNG_JOB_S = 6 * 3600.0
 HUNG_JOB_RATIO = 2  # To `RunningLease.expected_s`.
+MIN_REVOCATION_COUNT = 3  # A fault or two may revoke the same jobs.
 
 
 class _Condition(NamedTuple):
@@ -26,10 +28,31 @@ class _Condition(NamedTuple):
     problem: Problem
 
 
+@dataclass(slots=True)
+class _RevocationCounter:
+    """Counts the times that a site's done jobs rose and then fell, since its last lasting progress."""
+
+    count: int = 0
+    _accepted_count: int = 0
+    _done_count: int = 0
+    _max_done_count: int = 0
+    _has_risen: bool = False
+
+    def record_status(self, site: SiteStatus) -> None:
+        done_count = site.done_job_count
+        if site.accepted_job_count != self._accepted_count or done_count > self._max_done_count:
+            self.count, self._accepted_count, self._max_done_count = 0, site.accepted_job_count, done_count
+        elif done_count < self._done_count:
+            self.count += self._has_risen
+        if done_count != self._done_count:
+            self._has_risen, self._done_count = done_count > self._done_count, done_count
+
+
 class StallDetector:
     def __init__(self, pack_copies: Mapping[str, int]) -> None:
         self._pack_copies = pack_copies  # By site.
         self._first_seen_at: dict[Hashable, float] = {}
+        self._revocations: dict[tuple[str | None, str], _RevocationCounter] = {}  # By campaign and site.
         self._leased_progress: Hashable = None  # The counters at the latest update that had a lease.
 
     def update_problems(
@@ -60,6 +83,12 @@ class StallDetector:
             yield _Condition("quorum", OUTAGE_TIMEOUT_S, Problem(cause, remedy))
         is_isolated = len(activities) == 1
         for name, site in status.sites.items():
+            revocations = self._revocations.setdefault((status.campaign, name), _RevocationCounter())
+            revocations.record_status(site)
+            if revocations.count >= MIN_REVOCATION_COUNT and _has_unaccepted_jobs(site):
+                cause = f"{name}'s results were revoked {revocations.count} times, and none was accepted"
+                remedy = "check its stores' disks and its links with `skyledger cluster check`"
+                yield _Condition(("revocations", name), STALL_TIMEOUT_S, Problem(cause, remedy))
             if (
                 site.age_s >= OUTAGE_TIMEOUT_S
                 and not (is_isolated or site.fenced)

@@ -17,7 +17,8 @@ class StallChecker:
         links = [site.inbound_links for site in status.sites.values()]
         counts = term, status.campaign, status.done_job_count, status.accepted_job_count, links
         previous_counts, start = self._idle_periods.pop(status.observer, (None, 0.0))
-        if status.state != "running" or status.problems:
+        # One silent node does not explain a stall.
+        if status.state != "running" or any("no response for" not in text for text in status.problems):
             return
         if counts != previous_counts or pipeline.behavior.running_job_count:
             start = get_time()

@@ -1,4 +1,4 @@
-"""Names the site's registry nodes whose disks fail, and the certificates that need renewal."""
+"""Names the site's silent nodes, its registry nodes whose disks fail, and the certificates to renew."""
 
 from collections.abc import Iterator
 from functools import partial
@@ -8,20 +8,25 @@ from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.protocol.operator import GET_NODE_STATUS
 from skyledger.protocol.problems import Problem
 from skyledger.registry.leader.context import LeaderContext, attempt_step
+from skyledger.registry.leader.stores import StoreMonitor, format_stores
+from skyledger.system.clock import get_time
 
 POLL_INTERVAL_S = 2.0
 POLL_TIMEOUT_S = 4.0
+SILENCE_TIMEOUT_S = 30.0  # A restart is shorter.
 
 
 class NodeHealthMonitor:
-    def __init__(self, context: LeaderContext) -> None:
+    def __init__(self, context: LeaderContext, stores: StoreMonitor) -> None:
         self._context = context
+        self._stores = stores
+        self._heard_at = dict.fromkeys(context.cluster.list_nodes(context.site, Role.REGISTRY), get_time())
         self._network = context.network
         self._disk_failures: dict[str, str | None] = {}  # By node.
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
-        for node in self._context.cluster.list_nodes(self._context.site, Role.REGISTRY):
+        for node in self._heard_at:
             self._context.run_on_events(partial(self._poll_node, node))
 
     async def _poll_node(self, node: str) -> float:
@@ -29,9 +34,19 @@ class NodeHealthMonitor:
             lambda: self._network.call(node, GET_NODE_STATUS, None, timeout_s=POLL_TIMEOUT_S)
         )
         self._disk_failures[node] = status.disk_failure if status else None
+        if status:
+            self._heard_at[node] = get_time()
         return POLL_INTERVAL_S
 
     def _find_problems(self) -> Iterator[Problem]:
+        # A node that starts on a hung disk, or is refused, cannot report the cause itself.
+        oldest = get_time() - SILENCE_TIMEOUT_S
+        registries = [node for node, heard_at in self._heard_at.items() if heard_at < oldest]
+        if nodes := registries + self._stores.list_silent_stores(oldest):
+            yield Problem(
+                f"{format_stores(nodes)}: no response for over {SILENCE_TIMEOUT_S:g} s",
+                "check each node's process, log and disk, or run `skyledger cluster replace-node`",
+            )
         for node, failure in sorted(self._disk_failures.items()):
             if failure:
                 remedy = f"repair its disk, or stop it and run `skyledger cluster replace-node {node}`"

@@ -73,7 +73,7 @@ class LeaderServices:
         self.receiver.start(peers.reports_received)
         self.queries.start()
         DocumentFetcher(context, replicator).start()
-        NodeHealthMonitor(context).start()
+        NodeHealthMonitor(context, self.monitor).start()
         SchemaProposer(context, link).start()
         BorderPusher(context, peers).start()
         Reassigner(context, link, peers, self.dispatcher, self.reporter).start()

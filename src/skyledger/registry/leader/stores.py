@@ -102,6 +102,11 @@ class StoreMonitor:
         failed = {store for store, heartbeat in self._heartbeats.items() if heartbeat.disk_failure}
         return [store for store, heard_at in self._heard_at.items() if heard_at < oldest or store in failed]
 
+    def list_silent_stores(self, since: float) -> list[str]:
+        """Omit the stores that have reported a disk failure, which is a problem of its own."""
+        failed = {store for store, heartbeat in self._heartbeats.items() if heartbeat.disk_failure}
+        return [name for name, heard_at in self._heard_at.items() if heard_at < since and name not in failed]
+
     def count_writable_stores(self) -> int:
         down_stores = set(self.list_down_stores())
         return sum(item.is_writable and store not in down_stores for store, item in self._heartbeats.items())
