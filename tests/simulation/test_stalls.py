@@ -98,6 +98,8 @@ async def test_nodes_that_start_on_a_hung_disk_are_named(cluster: SimulatedClust
                     return
                 await asyncio.sleep(0.5)
 
+    registries = cluster.list_hosts(role=Role.REGISTRY)
+    await cluster.wait_until(lambda: all(host.is_voter for host in registries), "the cluster has formed")
     registry, store = (cluster.list_hosts(NORTHMOOR, role)[0] for role in (Role.REGISTRY, Role.STORE))
     with registry.hang_disk(), store.hang_disk():
         for host in (registry, store):
