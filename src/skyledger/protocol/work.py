@@ -52,6 +52,10 @@ class HeldLease(Message, frozen=True):
     unreported_jobs: bytes  # Finished, with the report not yet answered.
     age_s: float
     resources: Resources = NO_RESOURCES
+    # Those of `unfinished_jobs` that wait for a slot. A job that waits only for its inputs counts as running.
+    queued_jobs: bytes | None = None
+    last_start_s: float = 0.0  # The lease's age when its youngest running job started.
+    jobs_per_slot: float = 1.0  # Of the running jobs. One call may run several in turn.
 
 
 class MemoryRequest(Message, frozen=True):
@@ -100,6 +104,7 @@ class PollReply(Message, frozen=True):
     leases: list[Lease]
     cancelled_lease_ids: list[int]  # Revoked, or all their unfinished jobs are done elsewhere.
     pipeline: PipelineSpec | None = None  # The current version, unless the request named it.
+    recalled_lease_ids: tuple[int, ...] = ()  # Give back their unstarted jobs.
 
 
 class FrontEndReply(Message, frozen=True):

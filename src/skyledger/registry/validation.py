@@ -52,6 +52,10 @@ def validate_poll(request: PollRequest, graph: BlockGraph | None) -> None:
         for lease in request.leases:
             decode_jobs(graph, lease.block, lease.unfinished_jobs)
             decode_jobs(graph, lease.block, lease.unreported_jobs)
+            if lease.queued_jobs is not None:
+                decode_jobs(graph, lease.block, lease.queued_jobs)
+            if not 1 <= lease.jobs_per_slot < math.inf:
+                raise ValueError(f"jobs_per_slot is {lease.jobs_per_slot}")
         for sample in request.samples:
             check_block(graph, sample.block)
             _check_seconds(sample.slot_seconds)

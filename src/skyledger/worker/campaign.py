@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -84,7 +85,9 @@ class CampaignRunner:
             request,
             campaign=self._name,
             leases=self._table.describe_leases(
-                get_time(), with_unreported=not self._context.faults.is_stalled
+                get_time(),
+                with_unreported=not self._context.faults.is_stalled,
+                is_worker_full=self._slots.is_full,
             ),
             samples=self._durations.take_samples(),
             unreadable_blocks=unreadable_blocks,
@@ -99,6 +102,8 @@ class CampaignRunner:
                 self._cancel_lease(lease)
         if reply.cancelled_lease_ids:
             self._slots.drop_cancelled_jobs()
+        if recalled := set(filter(None, map(self._table.leases.get, reply.recalled_lease_ids))):
+            self._return_unstarted_jobs(recalled.__contains__)
         versions = self._versions
         if reply.pipeline is not None and reply.pipeline.version != versions.spec.version:
             versions.reload_pipeline(reply.pipeline)
@@ -150,11 +155,14 @@ class CampaignRunner:
             self._versions.reload_pipeline(pipeline.spec)
             self._return_unstarted_jobs()
 
-    def _return_unstarted_jobs(self) -> None:
-        for lease in self._preparations:
+    def _return_unstarted_jobs(self, is_selected: Callable[[LeaseState], bool] = lambda _: True) -> None:
+        for lease in filter(is_selected, self._preparations):
             self._return_waiting_jobs(lease)
         for group in self._slots.take_queued_jobs():
-            self.return_jobs(group)
+            if is_selected(group.lease):
+                self.return_jobs(group)
+            else:
+                self._slots.enqueue_jobs(group, is_first=False)
 
     def _return_waiting_jobs(self, lease: LeaseState) -> None:
         self._return_indexes(lease, lease.take_waiting_jobs(len(lease.jobs)))

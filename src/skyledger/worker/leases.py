@@ -25,6 +25,7 @@ from skyledger.specs.pipeline import PipelineSpec
 
 # Durations within 19% of each other share a sample, which is enough for the leader's percentiles.
 _BUCKETS_PER_OCTAVE = 4
+_START_RESOLUTION_S = 0.25  # A job that starts promptly does not cause a revision of the poll.
 
 
 class _JobState(enum.IntEnum):
@@ -47,6 +48,9 @@ class LeaseState:
         self.inputs_digest = hash_manifests(grant.inputs)
         self.jobs = np.array(BitMap.deserialize(grant.jobs).to_array(), np.int64)
         self.job_states = np.zeros(len(self.jobs), np.int8)
+        self.start_times = np.full(len(self.jobs), math.inf)  # Infinite unless a call has taken the job.
+        self.last_started_at = now
+        self.slot_count = 0  # That its calls hold.
         self.unfinished_count = len(self.jobs)
         self.unreported_count = 0
         self.is_cancelled = False
@@ -71,13 +75,28 @@ class LeaseState:
             is_active[indexes] = True
         return np.flatnonzero(is_active)
 
-    def describe_jobs(self, now: float, *, with_unreported: bool) -> HeldLease:
-        grant = self.grant
-        unfinished = encode_jobs(self.jobs[self.job_states == _JobState.UNFINISHED.value])
-        unreported = encode_jobs(self.jobs[(self.job_states == _JobState.UNREPORTED.value) & with_unreported])
-        age_s = now - self.received_at
+    def describe_jobs(self, now: float, *, with_unreported: bool, is_worker_full: bool) -> HeldLease:
+        grant, is_unfinished = self.grant, self.job_states == _JobState.UNFINISHED.value
+        unfinished, start_times = self.jobs[is_unfinished], self.start_times[is_unfinished]
+        is_started = start_times < math.inf
+        started_count = np.count_nonzero(is_started)
+        has_unstarted_jobs = started_count < len(unfinished)
+        last_started_at = self.last_started_at  # If jobs wait for inputs, this is their latest progress.
+        if started_count and (is_worker_full or not has_unstarted_jobs):
+            last_started_at = float(start_times[is_started].max())
         return HeldLease(
-            grant.lease_id, grant.block, grant.epoch, unfinished, unreported, age_s, grant.resources
+            grant.lease_id,
+            grant.block,
+            grant.epoch,
+            encode_jobs(unfinished),
+            encode_jobs(self.jobs[(self.job_states == _JobState.UNREPORTED.value) & with_unreported]),
+            age_s=now - self.received_at,
+            resources=grant.resources,
+            queued_jobs=encode_jobs(unfinished[~is_started])
+            if is_worker_full and has_unstarted_jobs
+            else None,
+            last_start_s=(last_started_at - self.received_at) // _START_RESOLUTION_S * _START_RESOLUTION_S,
+            jobs_per_slot=max(1.0, int(started_count) / max(1, self.slot_count)),
         )
 
 
@@ -92,10 +111,10 @@ class LeaseTable:
     def has_unfinished_jobs(self, block: int) -> bool:
         return block in self._unfinished_counts
 
-    def describe_leases(self, now: float, *, with_unreported: bool) -> list[HeldLease]:
+    def describe_leases(self, now: float, *, with_unreported: bool, is_worker_full: bool) -> list[HeldLease]:
         """Unless `with_unreported`, the leader leases the finished jobs again. The first report wins (R3)."""
         return [
-            lease.describe_jobs(now, with_unreported=with_unreported)
+            lease.describe_jobs(now, with_unreported=with_unreported, is_worker_full=is_worker_full)
             for lease in self.leases.values()
             if with_unreported or lease.unfinished_count
         ]

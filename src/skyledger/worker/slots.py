@@ -1,6 +1,7 @@
 """Starts queued jobs as slots become free."""
 
 import asyncio
+import math
 from collections import deque
 from contextlib import closing
 from copy import copy
@@ -80,6 +81,10 @@ class SlotPool:
     def queue_length(self) -> int:
         return len(self._urgent_queue) + len(self._normal_queue)
 
+    @property
+    def is_full(self) -> bool:
+        return self.queue_length > 0 or self._capacity.count_fitting_jobs(NO_RESOURCES) < 1
+
     def enqueue_jobs(self, group: JobGroup, *, is_first: bool) -> None:
         queue = self._urgent_queue if group.lease.grant.is_urgent else self._normal_queue
         queue.insert(0 if is_first else len(queue), group)
@@ -152,9 +157,12 @@ class SlotPool:
         return max(1, min(len(group.indexes) // slot_count, int(TIME_SLICE_S / job_seconds)))
 
     def _start_call(self, allocation: _Allocation) -> None:
-        self._capacity.add_jobs(allocation.group.lease.grant.resources, allocation.slot_count)
+        lease = allocation.group.lease
+        self._capacity.add_jobs(lease.grant.resources, allocation.slot_count)
+        lease.slot_count += allocation.slot_count
+        lease.start_times[allocation.group.indexes] = lease.last_started_at = allocation.started_at
         if allocation.is_generator:
-            allocation.group.lease.open_batches[allocation] = allocation.group.indexes
+            lease.open_batches[allocation] = allocation.group.indexes
         task = self._calls[allocation] = self._tasks.create_task(self._run_call(allocation))
         # Unlike `finally`, a callback also runs if the task is cancelled before its first step.
         task.add_done_callback(partial(self._end_call, allocation))
@@ -172,6 +180,7 @@ class SlotPool:
         return_jobs = self._listener.return_jobs
         try:
             for indexes in reversed(await call.run()):
+                group.lease.start_times[indexes] = math.inf
                 self._listener.enqueue_jobs(group.select_jobs(indexes), is_first=True)
             return
         except OutOfMemoryError:
@@ -205,6 +214,7 @@ class SlotPool:
     def _free_slots(self, allocation: _Allocation, slot_count: int) -> float:
         """Return the slot-seconds for which the call held them."""
         allocation.slot_count -= slot_count
+        allocation.group.lease.slot_count -= slot_count
         self._capacity.add_jobs(allocation.group.lease.grant.resources, -slot_count)
         self._has_changed.set()
         return slot_count * max(get_time() - allocation.started_at, MIN_CALL_S)

@@ -208,8 +208,14 @@ class DispatchMachine:
             return PollReply(request.sequence, ledger.spec.plan, [], [], pipeline) if pipeline else None
         if self.knows_all_leases and not self.is_paused:
             leases = scheduler.grant_leases(worker, now)
-        if (cancelled_ids := scheduler.cancel_leases(worker)) or leases or pipeline:
-            return PollReply(request.sequence, ledger.spec.plan, leases, cancelled_ids, pipeline)
+        cancelled_ids, recalled_ids = (
+            scheduler.cancel_leases(worker),
+            scheduler.list_recalled_leases(worker, now),
+        )
+        if leases or cancelled_ids or pipeline or recalled_ids:
+            return PollReply(
+                request.sequence, ledger.spec.plan, leases, cancelled_ids, pipeline, recalled_ids
+            )
         if not worker.is_idle and not self._can_lease(worker.resources.can_hold):
             worker.is_idle = True
             self._idle_workers.setdefault(worker.resources, deque()).append(worker)

@@ -1,6 +1,7 @@
 """Estimates of job durations, from what workers have recently observed."""
 
 import functools
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ class Estimate(NamedTuple):
 
     mean_s: float
     p90_s: float
+    job_count: float = math.inf  # The stage's finished jobs.
 
 
 class _StageDurations:
@@ -27,14 +29,18 @@ class _StageDurations:
         self.mean_depth = 1.0
         self._samples: deque[tuple[float, float, int]] = deque(maxlen=MAX_SAMPLES)
         self._jobs_until_update = 0.0
+        self._job_count = 0
 
     def add_sample(self, slot_seconds: float, depth: float, job_count: int) -> None:
         self._samples.append((slot_seconds, depth, job_count))
         self._jobs_until_update -= job_count
+        self._job_count += job_count
         if self._jobs_until_update <= 0:
             seconds, depths, counts = np.array(self._samples).T
             p90_s = np.quantile(seconds, 0.9, weights=counts, method="inverted_cdf")
-            self.estimate = Estimate(float(np.average(seconds, weights=counts)), float(p90_s))
+            self.estimate = Estimate(
+                float(np.average(seconds, weights=counts)), float(p90_s), self._job_count
+            )
             self.mean_depth = float(np.average(depths, weights=counts))
             self._jobs_until_update = counts.sum() / 4
 
@@ -76,4 +82,4 @@ class DurationModel:
         else:
             scale = max(1.0, self._get_depth(block) / self._patches.mean_depth)
         # A shard's first jobs to finish are its fastest, so they never lower the percentile.
-        return Estimate(stage.mean_s * scale, stage.p90_s * max(1.0, scale))
+        return Estimate(stage.mean_s * scale, stage.p90_s * max(1.0, scale), stage.job_count)

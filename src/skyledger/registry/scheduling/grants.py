@@ -78,13 +78,15 @@ class GrantBuilder:
             needed = self.campaign.select_needed_jobs(block, straggler.epoch, uncopied)
             attempt, jobs = self.campaign.select_next_attempt(block, needed)
             if jobs:
-                if self.budget.size_lease(block, straggler.resources, len(jobs)) == 0:
+                if not (job_count := self.budget.size_lease(block, straggler.resources, len(jobs))):
                     break
                 loss_count, _ = self.losses.select_most_lost_jobs(block, jobs)
-                attempt = max(attempt, straggler.attempt + 1)
-                self._add_lease(
-                    _Jobs(block, jobs, attempt, loss_count, straggler.resources), straggler.generation + 1
+                copy = _Jobs(
+                    block, jobs, max(attempt, straggler.attempt + 1), loss_count, straggler.resources
                 )
+                self._add_lease(copy.select_first(job_count), straggler.generation + 1)
+                if job_count < len(jobs):
+                    break
             stragglers.remove(straggler)
 
     def add_queued_jobs(self) -> None:
@@ -150,6 +152,7 @@ class GrantBuilder:
         if not lease.is_exclusion:
             self.budget.add_jobs(block, resources, len(jobs))
         lease.queue_s, lease.generation = self.budget.estimate_queue_time(resources), generation
+        lease.is_patch = self.campaign.graph.is_patch_block(block)
         self.table.add_lease(lease)
         self.queue.remove_jobs(block, jobs)
         self.leases.append(

@@ -33,6 +33,10 @@ class ActiveLease:
     is_cancelled: bool = False
     is_exclusion: bool = False
     resources: Resources = NO_RESOURCES  # Of each job.
+    is_patch: bool = False
+    running: BitMap = field(default_factory=BitMap)  # `unfinished`, without the jobs that wait for a slot.
+    slot_count: float = 0.0  # That `running` occupies.
+    last_start_s: float = 0.0  # After `granted_at`, of the youngest running job.
 
 
 @dataclass(slots=True, eq=False)
@@ -63,6 +67,7 @@ class LeaseTable:
         self.idle_slot_count = 0  # Of usable workers.
         self.worker_sizes = Counter[tuple[int, Resources]]()  # Usable workers, by slot count and resources.
         self.job_count = 0  # Of all leases.
+        self.unfinished_counts = [0, 0]  # Of the image stage and the patch stage.
         self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # Those that are not late.
         self.copies: dict[int, ActiveLease] = {}
         self._leased_jobs: dict[int, BitMap] = {}  # By block: all that were leased since it had no lease.
@@ -112,17 +117,22 @@ class LeaseTable:
             self.copies[lease_id] = lease
         self._leased_jobs[block] |= lease.jobs
         self.job_count += len(lease.jobs)
-        self._add_unfinished_jobs(lease.worker, len(lease.unfinished))
+        self._add_unfinished_jobs(lease, len(lease.unfinished))
+        self.set_running_jobs(lease, lease.unfinished)
+
+    def set_running_jobs(self, lease: ActiveLease, jobs: BitMap, jobs_per_slot: float = 1.0) -> None:
+        max_slot_count = self.workers[lease.worker].slot_count or len(jobs)  # 0 while it drains.
+        lease.running, lease.slot_count = jobs, min(len(jobs) / jobs_per_slot, max_slot_count)
 
     def update_lease(self, lease: ActiveLease, jobs: BitMap, unfinished: BitMap) -> None:
         self.job_count += len(jobs) - len(lease.jobs)
-        self._add_unfinished_jobs(lease.worker, len(unfinished) - len(lease.unfinished))
+        self._add_unfinished_jobs(lease, len(unfinished) - len(lease.unfinished))
         lease.jobs, lease.unfinished = jobs, unfinished
 
     def remove_lease(self, lease: ActiveLease) -> None:
         block, lease_id = lease.block, lease.lease_id
         self.job_count -= len(lease.jobs)
-        self._add_unfinished_jobs(lease.worker, -len(lease.unfinished))
+        self._add_unfinished_jobs(lease, -len(lease.unfinished))
         del self.workers[lease.worker].leases[lease_id], self._by_block[block][lease_id]
         self._repeated_leases[block].pop(lease_id, None)
         self.copies.pop(lease_id, None)
@@ -151,7 +161,7 @@ class LeaseTable:
         )
 
     def find_uncopied_jobs(self, lease: ActiveLease) -> BitMap:
-        """Return the unfinished jobs of `lease` that no later lease holds. A copy may fail or be lost."""
+        """Return the running jobs of `lease` that no later lease holds. A copy may fail or be lost."""
         leases = self._by_block.get(lease.block, {})
         if lease.lease_id not in leases:
             return BitMap()
@@ -160,10 +170,11 @@ class LeaseTable:
             for other in self._repeated_leases[lease.block].values()
             if other.lease_id > lease.lease_id
         )
-        return lease.unfinished - BitMap.union(BitMap(), *later_jobs)
+        return lease.running - BitMap.union(BitMap(), *later_jobs)
 
-    def _add_unfinished_jobs(self, name: str, job_count: int) -> None:
-        worker, slot_count = self.workers[name], self.usable_workers.get(name, 0)
+    def _add_unfinished_jobs(self, lease: ActiveLease, job_count: int) -> None:
+        worker, slot_count = self.workers[lease.worker], self.usable_workers.get(lease.worker, 0)
+        self.unfinished_counts[lease.is_patch] += job_count
         self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
         worker.unfinished_count += job_count
         self.idle_slot_count += max(0, slot_count - worker.unfinished_count)

@@ -31,7 +31,11 @@ from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, Worker
 from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import DemandFilter, RunQueue, accept_any_demand
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget
-from skyledger.registry.scheduling.stragglers import find_overdue_leases, select_stragglers
+from skyledger.registry.scheduling.stragglers import (
+    find_blocked_leases,
+    find_overdue_leases,
+    select_stragglers,
+)
 
 MAX_LISTED_PROBLEMS = 8
 MAX_LISTED_WORKERS = 8
@@ -114,12 +118,15 @@ class Scheduler:
                     held.lease_id, worker.name, held.block, held.epoch, jobs, unfinished, now - held.age_s
                 )
                 lease.queue_s, lease.resources = MAX_WHOLE_BLOCK_S, held.resources
+                lease.is_patch = self.campaign.graph.is_patch_block(held.block)
                 self._leases.add_lease(lease)
                 if self.campaign.is_assigned(lease.block, lease.epoch):
                     self.queue.remove_jobs(lease.block, jobs)
                     self.losses.record_return(lease)
                     self.queue.demands.raise_memory(lease.block, jobs, lease.resources.memory_mib)
-            lease.is_confirmed = True
+            running = unfinished - BitMap.deserialize(held.queued_jobs) if held.queued_jobs else unfinished
+            self._leases.set_running_jobs(lease, running, held.jobs_per_slot)
+            lease.is_confirmed, lease.last_start_s = True, held.last_start_s
         held_ids = {held.lease_id for held in held_leases}
         for lease, jobs in previous:
             if lease.lease_id in held_ids:
@@ -137,10 +144,13 @@ class Scheduler:
             )
         return [lease.lease_id for lease in worker.leases.values() if lease.is_cancelled]
 
+    def list_recalled_leases(self, worker: WorkerState, now: float) -> tuple[int, ...]:
+        return tuple(lease.lease_id for lease in find_blocked_leases(worker, self.estimate_duration, now))
+
     def detect_stragglers(self, workers: Iterable[WorkerState], now: float) -> bool:
         """Add the overdue leases of `workers` to those to copy. Return whether there are any."""
         is_busy = self.queue.has_jobs
-        overdue = find_overdue_leases(workers, self.estimate_duration, now, is_busy=is_busy)
+        overdue = find_overdue_leases(self._leases, workers, self.estimate_duration, now, is_busy=is_busy)
         stragglers = select_stragglers(
             self._leases, dict.fromkeys((*self._stragglers, *overdue)), is_busy=is_busy
         )
@@ -197,7 +207,7 @@ class Scheduler:
             losses=self.losses,
             worker=worker.name,
             resources=worker.resources,
-            budget=self.compute_budget(worker),
+            budget=self.compute_budget(worker, now),
             now=now,
         )
         if self.can_run_jobs(worker):
@@ -224,10 +234,10 @@ class Scheduler:
             RefusedWorkers(text, len(items), tuple(items[:MAX_LISTED_WORKERS])) for text, items in groups
         )
 
-    def compute_budget(self, worker: WorkerState) -> WorkerBudget:
+    def compute_budget(self, worker: WorkerState, now: float) -> WorkerBudget:
         slot_seconds = self.queue.image_job_count * (self.durations.image_seconds or 0.0)
         slot_seconds += self.queue.patch_job_count * (self.durations.patch_seconds or 0.0)
-        return WorkerBudget(worker, self.durations, slot_seconds / max(1, self._leases.slot_count))
+        return WorkerBudget(worker, self.durations, slot_seconds / max(1, self._leases.slot_count), now)
 
     def estimate_duration(self, block: int) -> Estimate | None:
         """A new leader has no samples, and gets none if only stragglers remain, so it uses the site's log."""

@@ -12,6 +12,7 @@ from skyledger.protocol.resources import (
 )
 from skyledger.registry.scheduling.durations import DurationModel
 from skyledger.registry.scheduling.leases import WorkerState
+from skyledger.registry.scheduling.stragglers import compute_lateness
 
 HORIZON_S = 0.5
 LONG_JOB_HORIZON_S = 2.0  # Also covers a failover. With shorter jobs, it would lengthen the tail.
@@ -29,7 +30,7 @@ class WorkerBudget:
     A job with `cores` or `memory_gb` sees only as many slots as the worker can fill with such jobs.
     """
 
-    def __init__(self, worker: WorkerState, durations: DurationModel, runnable_s: float) -> None:
+    def __init__(self, worker: WorkerState, durations: DurationModel, runnable_s: float, now: float) -> None:
         """`runnable_s` is how long the site's unleased jobs would fill all its slots."""
         self._worker = worker
         self._total = self._create_capacity()
@@ -41,8 +42,14 @@ class WorkerBudget:
         self._whole_block_s = min(runnable_s, MAX_WHOLE_BLOCK_S)
         self._patch_lease_s = min(PATCH_LEASE_SHARE * runnable_s, MAX_PATCH_LEASE_S)
         self._loads: dict[Resources, float] = {}
+        self._late_slot_count = 0.0  # The estimate does not say when these become free.
         for lease in worker.leases.values():
-            self.add_jobs(lease.block, lease.resources, len(lease.unfinished))
+            job_count = len(lease.unfinished)
+            if compute_lateness(lease, durations.estimate_duration(lease.block), now) > 1:
+                self._late_slot_count += lease.slot_count
+                self._add_load(lease.resources, lease.slot_count)
+                job_count -= len(lease.running)
+            self.add_jobs(lease.block, lease.resources, job_count)
 
     def estimate_queue_time(self, job: Resources) -> float:
         """Return an upper estimate of the seconds until the last such job that the worker holds starts."""
@@ -52,9 +59,7 @@ class WorkerBudget:
 
     def add_jobs(self, block: int, job: Resources, job_count: int) -> None:
         estimate = self._durations.estimate_duration(block)
-        load = job_count * (min(1.0, estimate.mean_s / self._horizon_s) if estimate else 1.0)
-        self._loads[job] = self._loads.get(job, 0.0) + load
-        self._free.add_jobs(job, load)
+        self._add_load(job, job_count * (min(1.0, estimate.mean_s / self._horizon_s) if estimate else 1.0))
 
     def fits_without_smaller_jobs(self, job: Resources) -> bool:
         capacity, count_jobs = self._create_capacity(), self._total.count_fitting_jobs
@@ -71,9 +76,9 @@ class WorkerBudget:
         if estimate is None:
             return min(available_count, max(0, math.ceil(slot_count - load)))
         jobs_per_slot = self._horizon_s / estimate.mean_s
-        prefetch = slot_count * min(1.0, jobs_per_slot)
+        prefetch = max(0.0, slot_count - self._late_slot_count) * min(1.0, jobs_per_slot)
         free = slot_count + prefetch - load
-        if free < prefetch / 4:
+        if free <= prefetch / 4:
             return 0
         if jobs_per_slot <= 1:
             return min(available_count, int(free))
@@ -83,6 +88,10 @@ class WorkerBudget:
         if self._durations.graph.is_patch_block(block):
             job_count = max(job_count, self._patch_lease_s / estimate.mean_s)
         return min(available_count, max(1, int(job_count)))
+
+    def _add_load(self, job: Resources, load: float) -> None:
+        self._loads[job] = self._loads.get(job, 0.0) + load
+        self._free.add_jobs(job, load)
 
     def _create_capacity(self) -> WorkerCapacity:
         return WorkerCapacity(self._worker.slot_count, self._worker.resources)

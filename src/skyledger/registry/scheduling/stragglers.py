@@ -1,4 +1,4 @@
-"""Which leases deserve a speculative copy."""
+"""Which leases are late. Their running jobs get a speculative copy, and their queued jobs are recalled."""
 
 from collections.abc import Callable, Iterable, Iterator
 
@@ -10,11 +10,23 @@ MIN_DELAY_S = 0.5
 # While copies displace other jobs, they start later and take a bounded share of the slots.
 BUSY_DELAY_FACTOR = 2.0
 BUSY_SLOT_SHARE = 0.05
+MAX_CENSORING_FACTOR = 20.0
+
+DurationEstimator = Callable[[int], Estimate | None]
+
+
+def compute_lateness(lease: ActiveLease, estimate: Estimate | None, now: float) -> float:
+    """Return the age of the lease's youngest running job, as a multiple of its expected duration."""
+    if estimate is None or not (lease.is_confirmed and lease.running):
+        return 0.0
+    expected_s = estimate.p90_s + (len(lease.running) / lease.slot_count - 1) * estimate.mean_s
+    return (now - lease.granted_at - lease.last_start_s) / (MIN_DELAY_S + expected_s)
 
 
 def find_overdue_leases(
+    leases: LeaseTable,
     workers: Iterable[WorkerState],
-    estimate_duration: Callable[[int], Estimate | None],
+    estimate_duration: DurationEstimator,
     now: float,
     *,
     is_busy: bool,
@@ -24,8 +36,28 @@ def find_overdue_leases(
         estimate = estimate_duration(lease.block)
         if estimate is None or lease.is_cancelled or lease.generation >= MAX_GENERATION:
             continue
-        expected_s = MIN_DELAY_S + 2 * lease.queue_s + estimate.p90_s
-        if now - lease.granted_at > expected_s * delay_factor * 2**lease.generation:
+        # The first jobs to finish are the fastest, so the estimate is too low while most are unfinished.
+        censoring_factor = 1 + leases.unfinished_counts[lease.is_patch] / estimate.job_count
+        threshold = delay_factor * min(censoring_factor, MAX_CENSORING_FACTOR) * 2**lease.generation
+        if compute_lateness(lease, estimate, now) > threshold:
+            yield lease
+
+
+def find_blocked_leases(
+    worker: WorkerState, estimate_duration: DurationEstimator, now: float
+) -> Iterator[ActiveLease]:
+    """Yield the leases whose queued jobs have waited for a slot much longer than their grant assumed."""
+    leases = worker.leases.values()
+    if not (queued := [lease for lease in leases if len(lease.running) < len(lease.unfinished)]):
+        return
+    estimates = filter(None, map(estimate_duration, {lease.block for lease in leases}))
+    if (p90_s := max((estimate.p90_s for estimate in estimates), default=None)) is None:
+        return
+    demands = {lease.resources for lease in leases}
+    for lease in queued:
+        # A large job would lose the room that smaller ones have freed for it.
+        is_reserving = len(lease.unfinished) == 1 and len(demands) > 1
+        if not is_reserving and now - lease.granted_at > 2 * (MIN_DELAY_S + lease.queue_s) + p90_s:
             yield lease
 
 
@@ -39,15 +71,11 @@ def select_stragglers(
 
 def _limit_copies(leases: LeaseTable, stragglers: list[ActiveLease]) -> list[ActiveLease]:
     """Return the oldest `stragglers`, until their copies and the running ones fill BUSY_SLOT_SHARE."""
-
-    def count_slots(lease: ActiveLease) -> int:
-        return min(len(lease.unfinished), leases.workers[lease.worker].slot_count)
-
-    free_slots = BUSY_SLOT_SHARE * leases.slot_count - sum(map(count_slots, leases.copies.values()))
+    free_slots = BUSY_SLOT_SHARE * leases.slot_count - sum(item.slot_count for item in leases.copies.values())
     selected = []
     for lease in sorted(stragglers, key=lambda item: item.granted_at):
         if free_slots < 0:
             break
         selected.append(lease)
-        free_slots -= count_slots(lease)
+        free_slots -= lease.slot_count
     return selected

@@ -1,0 +1,74 @@
+import heapq
+import math
+from random import Random
+
+from pyroaring import BitMap
+
+from skyledger.protocol.work import DurationSample, HeldLease
+from tests.ledger.fixtures import I0, NORTHMOOR, LedgerHarness
+from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
+
+
+def build_site(interior_jobs=1000):
+    graph = build_strip_graph(2, interior_jobs)
+    return SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
+
+
+def report_running_jobs(site, worker, lease, running_count, now, **fields):
+    queued, empty = decode_jobs(lease)[running_count:].serialize(), BitMap().serialize()
+    held = HeldLease(lease.lease_id, lease.block, 1, lease.jobs, empty, now, queued_jobs=queued, **fields)
+    site.scheduler.update_leases(site.leases.workers[worker], [held], now)
+    site.polled_at = now
+
+
+def test_queued_jobs_are_recalled_and_only_running_ones_are_copied():
+    site = build_site()
+    site.scheduler.durations.add_sample(DurationSample(I0, 0.001, 100_000))
+    lease = site.poll_work("a", 2)[0]
+    report_running_jobs(site, "a", lease, 2, now=0.5)
+    assert site.scheduler.list_recalled_leases(site.leases.workers["a"], 0.5) == ()
+    report_running_jobs(site, "a", lease, 2, now=5.0)
+    assert site.scheduler.list_recalled_leases(site.leases.workers["a"], 5.0) == (lease.lease_id,)
+    assert site.detect_stragglers()
+    (copy,) = [item for item in site.poll_work("b", 8, now=5.0) if item.attempt > 1]
+    assert decode_jobs(copy) == decode_jobs(lease)[:2]
+
+
+def test_job_that_started_late_is_no_straggler():
+    site = build_site()
+    site.observe_duration(I0, 4.0)
+    (lease,) = site.poll_work("a", 1)
+    report_running_jobs(site, "a", lease, 1, now=60.0, last_start_s=58.0)
+    assert not site.detect_stragglers()
+    report_running_jobs(site, "a", lease, 1, now=80.0, last_start_s=58.0)
+    assert site.detect_stragglers()
+
+
+def test_no_job_is_queued_behind_late_jobs():
+    site = build_site()
+    held = site.poll_work("a", 4)
+    site.observe_duration(I0, 0.001)
+    assert site.poll_work("a", 4, held, now=2.0) == []
+
+
+def test_first_results_of_a_stage_do_not_make_the_other_jobs_stragglers():
+    site = build_site()
+    held = site.poll_work("a", 100)
+    site.poll_work("a", 100, held, now=5.0, samples=[DurationSample(I0, 0.001, 5)])
+    assert not site.detect_stragglers()
+
+
+def test_lognormal_jobs_get_few_copies_from_the_first_wave_on():
+    site, random, worker_count = build_site(interior_jobs=10_000), Random(0), 500
+    events, attempts = [(0.0, f"worker-{index}", []) for index in range(worker_count)], []
+    heapq.heapify(events)
+    while len(attempts) < 3 * worker_count:
+        now, worker, samples = heapq.heappop(events)
+        (lease,) = site.poll_work(worker, 1, now=now, samples=samples)
+        site.poll_work(worker, 1, [lease], now=now)
+        attempts.append(lease.attempt)
+        duration_s = random.lognormvariate(math.log(40), 0.4)
+        heapq.heappush(events, (now + duration_s, worker, [DurationSample(lease.block, duration_s, 1)]))
+        if len(attempts) % 20 == 0:
+            site.detect_stragglers()
+    assert attempts.count(1) > 0.995 * len(attempts)
