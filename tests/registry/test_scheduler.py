@@ -28,7 +28,7 @@ def test_patch_block_runs_before_the_next_shard_once_its_inputs_are_sealed():
 
 
 @pytest.mark.parametrize(
-    ("slot_seconds", "slot_count", "expected"), [(20e-6, 1, 50_000), (4.0, 5000, 7500), (10_800.0, 8, 8)]
+    ("slot_seconds", "slot_count", "expected"), [(20e-6, 1, 50_000), (4.0, 5000, 5625), (10_800.0, 8, 8)]
 )
 def test_leases_fill_the_slots_and_a_reserve(slot_seconds, slot_count, expected):
     graph = build_strip_graph(2, interior_jobs=1_000_000)

@@ -15,7 +15,6 @@ from skyledger.registry.scheduling.leases import WorkerState
 from skyledger.registry.scheduling.stragglers import compute_lateness
 
 HORIZON_S = 0.5
-LONG_JOB_HORIZON_S = 2.0  # Also covers a failover. With shorter jobs, it would lengthen the tail.
 MIN_HORIZON_S = 0.1
 # A worker pays once per block for expanding it and reading its input manifests, so short blocks stay whole.
 MAX_WHOLE_BLOCK_S = 2.0
@@ -36,9 +35,8 @@ class WorkerBudget:
         self._total = self._create_capacity()
         self._free = self._create_capacity()
         self._durations = durations
-        max_horizon_s = min(max((durations.image_seconds or 0.0) / 2, HORIZON_S), LONG_JOB_HORIZON_S)
         # Leases shrink as work runs out, so that all workers finish together.
-        self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), max_horizon_s)
+        self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), HORIZON_S)
         self._whole_block_s = min(runnable_s, MAX_WHOLE_BLOCK_S)
         self._patch_lease_s = min(PATCH_LEASE_SHARE * runnable_s, MAX_PATCH_LEASE_S)
         self._loads: dict[Resources, float] = {}
