@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
-from skyledger.store.inventory import Inventory
+from skyledger.store.local_inventory import LocalInventory
 from tests.simulation.loop import get_current_process
 from tests.store.harness import MEGABYTE, measure_duration, simulate_test, start_cluster, wait_for_heartbeats
 
@@ -93,13 +93,13 @@ async def test_slow_replica_is_hedged(monkeypatch):
     cluster = await start_linked_sites(20 * MEGABYTE)
     files = await cluster.put_many_files(20, 200_000)
     slow_store = cluster.list_holders(files[0])[0]
-    read_ranges = Inventory.read_ranges
+    read_ranges = LocalInventory.read_ranges
 
     async def read_with_delay(inventory, requests):
         await asyncio.sleep(20 if get_current_process().name == slow_store else 0)
         return await read_ranges(inventory, requests)
 
-    monkeypatch.setattr(Inventory, "read_ranges", read_with_delay)
+    monkeypatch.setattr(LocalInventory, "read_ranges", read_with_delay)
     assert await time_transfer(cluster, files) < 4
     await asyncio.sleep(25)
     assert 0 < cluster.sum_link_counter("repeated_bytes") < MEGABYTE

@@ -11,6 +11,7 @@ from random import Random
 from typing import TypeVar
 from unittest import mock
 
+from skyledger.blobs.filesystem import SharedBlobStore
 from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import Role
 from skyledger.net.leader import RETRYABLE_CODES
@@ -23,7 +24,8 @@ from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.release.publish import publish_release
 from skyledger.system.clock import get_time
 from skyledger.system.errors import ReleaseRefusedError
-from tests.simulation.hosts import Host, RegistryHost, StoreHost, WorkerHost
+from tests.simulation.disk import SimulatedDisk
+from tests.simulation.hosts import CLUSTER_ID, Host, RegistryHost, StoreHost, WorkerHost
 from tests.simulation.invariants.files import StoreDisk
 from tests.simulation.invariants.ledger import CampaignFacts
 from tests.simulation.invariants.monitor import Monitor
@@ -32,6 +34,7 @@ from tests.simulation.invariants.replicas import ReplicaChecker
 from tests.simulation.invariants.stalls import StallChecker
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.loop import SimulatedProcess, run_simulation
+from tests.simulation.mount import Mount, SharedFilesystem
 from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNetwork
 from tests.simulation.pipeline import PipelineBehavior
 from tests.simulation.settings import (
@@ -52,6 +55,7 @@ ResultT = TypeVar("ResultT")
 _answer_poll = DispatchMachine._answer_poll
 
 CAMPAIGN = "dr1"
+SITE_STORAGE_COPY_COUNT = 3  # R16: one file there satisfies any `pack_copies`.
 POLL_INTERVAL_S = 0.25
 SIMULATION_TIMEOUT_S = 900.0
 
@@ -66,6 +70,13 @@ class SimulatedCluster:
         self.fabric = SimulatedFabric(self.config, Random(f"network-{settings.seed}"))
         self.fabric.observers.append(self._observe_event)
         self.hosts: dict[str, Host] = {}
+        self.filesystems = {
+            site: SharedFilesystem(
+                self.monitor.files.create_disk(f"{site}-storage", SITE_STORAGE_COPY_COUNT),
+                Random(f"storage-{site}-{settings.seed}"),
+            )
+            for site in settings.storage_sites
+        }
         self.operators: dict[str, OperatorClient] = {}
         self.surviving_sites = list(SITES)
         self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
@@ -111,7 +122,11 @@ class SimulatedCluster:
 
     def _list_serving_disks(self) -> list[StoreDisk]:
         hosts = self.list_hosts(role=Role.STORE)
-        return [host.disk for host in hosts if host.process and not host.disk_hang_count]
+        return [
+            self.filesystems.get(host.site, host).disk
+            for host in hosts
+            if host.process and not host.disk_hang_count
+        ]
 
     def find_leader(self, site: str) -> RegistryHost | None:
         hosts = self.list_hosts(site, Role.REGISTRY)
@@ -132,11 +147,16 @@ class SimulatedCluster:
         self.monitor.view.silent_since.setdefault(site, get_time())
         for host in self.list_hosts(site):
             host.destroy()
+        if filesystem := self.filesystems.get(site):
+            filesystem.disk.wipe()
 
     def wipe_stores(self, site: str) -> None:
         """Exceed the fault budget: the site loses every copy of its files, and keeps its registry."""
         self.lost_sites.append(site)
         self.monitor.allowed_moves.add(MoveReason.LOSS)
+        if filesystem := self.filesystems.get(site):  # An operator confirms the loss with a new marker.
+            SharedBlobStore(empty_disk := SimulatedDisk()).put_blob(f"{CLUSTER_ID}/{site}/marker", [], 0)
+            filesystem.disk.restore(empty_disk)
         for host in self.list_hosts(site, Role.STORE):
             host.wipe_disk()
             host.start()
@@ -255,6 +275,7 @@ def run_cluster(
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.node.registry.RaftGroup": partial(RaftGroup, limits=RAFT_LIMITS),
         "skyledger.worker.loading.PlanExpander": lambda _: build_shared_expander(cluster.plan),
+        "skyledger.blobs.backends.SharedDisk": lambda root: Mount(cluster.filesystems[root.name]),
         "tests.simulation.pipeline.behavior": cluster.pipeline,
     }
     with contextlib.ExitStack() as patches:

@@ -102,6 +102,13 @@ class FaultInjector:
             self.remove_workers: 1,
             self.crash_function: 1.5,
         }
+        if cluster.filesystems:
+            self._weights |= {
+                self.fail_storage: 5,
+                self.unmount_storage: 5,
+                self.fill_storage: 3,
+                self.hang_storage: 2,
+            }
 
     async def inject_faults(self, fault_count: int, window_s: float) -> None:
         """Start `fault_count` faults within about `window_s`, and return once all are undone."""
@@ -255,6 +262,36 @@ class FaultInjector:
     async def hang_site_stores(self, host: Host, duration_s: float) -> None:
         hosts = self._cluster.list_hosts(host.site, Role.STORE)
         await asyncio.gather(*(self.hang_disk(target, duration_s) for target in hosts))
+
+    async def fail_storage(self, host: Host, duration_s: float) -> None:
+        """Some or all calls fail, and then the file server loses power."""
+        filesystem = self._cluster.filesystems[self._choose_storage_site(host)]
+        filesystem.failure_probabilities.append(probability := self._random.choice((0.02, 0.1, 1.0)))
+        await asyncio.sleep(duration_s)
+        filesystem.failure_probabilities.remove(probability)
+        filesystem.disk.lose_power(self._random)
+
+    async def unmount_storage(self, host: Host, duration_s: float) -> None:
+        site = self._choose_storage_site(host)
+        probability = self._random.choice((0.4, 1.0))
+        names = [each.name for each in self._cluster.list_hosts(site) if self._random.random() < probability]
+        self._cluster.filesystems[site].unmount_counts.update(names)
+        await asyncio.sleep(duration_s)
+        self._cluster.filesystems[site].unmount_counts.subtract(names)
+
+    async def fill_storage(self, host: Host, duration_s: float) -> None:
+        await self.fill_disk(self._cluster.filesystems[self._choose_storage_site(host)], duration_s)
+
+    async def hang_storage(self, host: Host, duration_s: float) -> None:
+        with contextlib.ExitStack() as hangs:
+            for target in self._cluster.list_hosts(self._choose_storage_site(host)):
+                if target.role != Role.REGISTRY:
+                    hangs.enter_context(target.hang_disk())
+            await asyncio.sleep(1.5 * duration_s)
+
+    def _choose_storage_site(self, host: Host) -> str:
+        sites = self._cluster.settings.storage_sites
+        return host.site if host.site in sites else self._random.choice(sites)
 
     async def isolate_node(self, host: Host, duration_s: float) -> None:
         self._fabric.isolate_node(host.name)

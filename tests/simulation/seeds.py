@@ -15,6 +15,7 @@ from tests.simulation.pipeline import build_conflicting_columns
 from tests.simulation.settings import SITES, Settings
 
 PLAN_COUNT = 8
+STORAGE_SITE_COUNTS = (0, 1, 0, 2, 0, 0, 3)  # By `seed % 7`: the sites with a shared filesystem.
 CAMPAIGN_WINDOW_S = 8.0
 PUBLICATION_WINDOW_S = 1.2
 # By `seed % 16`: the seeds in which operators act during the faults, with two variants.
@@ -63,6 +64,7 @@ def draw_settings(seed: int) -> Settings:
             "is_deterministic": random.random() < 0.15,
             **({"build_columns": build_conflicting_columns} if seed % 16 in SCHEMA_CONFLICT_SEEDS else {}),
         },
+        storage_sites=tuple(Random(f"storage-{seed}").sample(SITES, STORAGE_SITE_COUNTS[seed % 7])),
     )
 
 

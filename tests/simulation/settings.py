@@ -17,6 +17,7 @@ from skyledger.plan.plan import Plan
 from skyledger.plan.synthetic import generate_exposures
 from skyledger.raft.group import Limits
 from tests.simulation import pipeline
+from tests.simulation.mount import LOOKUP_CACHE_S
 
 SITES = LYRA, WESTHAVEN, NORTHMOOR = ("lyra", "westhaven", "northmoor")
 ONLY_LYRA = (1, 0, 0)  # A value of `Settings.shares`.
@@ -25,6 +26,7 @@ SKY = SkyConfig(patch_order=6, shard_order=5, shard_jobs=1000)
 # Small enough that a tiny campaign compacts, relocates, scrubs and sweeps. Protocol timeouts are unchanged.
 RAFT_LIMITS = Limits(batch_bytes=2048, window_bytes=32 << 10, cache_bytes=8 << 10, segment_bytes=8 << 10)
 SMALL_CONSTANTS = {
+    "skyledger.blobs.filesystem.NFS_CACHE_LIFETIME_S": LOOKUP_CACHE_S,
     "skyledger.ledger.server.COMPACTION_CHECK_INTERVAL_S": 2.0,
     "skyledger.ledger.server.ENTRIES_PER_SNAPSHOT": 6,
     "skyledger.registry.compaction.MIN_BYTES_PER_SNAPSHOT": 4096,
@@ -40,6 +42,9 @@ SMALL_CONSTANTS = {
     "skyledger.registry.stalls.OUTAGE_TIMEOUT_S": 2.0,
     "skyledger.registry.stalls.STALL_TIMEOUT_S": 7.0,
     "skyledger.registry.stalls.MIN_LONG_JOB_S": 6.0,
+    "skyledger.store.cleanup.LISTING_INTERVAL_S": 4.0,
+    "skyledger.store.cleanup.LISTING_PAUSE_S": 0.01,
+    "skyledger.store.scrub.SITE_PASS_INTERVAL_S": 6.0,
     "skyledger.store.cleanup.SWEEP_INTERVAL_S": 3.0,
     "skyledger.store.scrub.PASS_INTERVAL_S": 6.0,
     "skyledger.store.staging.PROBE_BYTES": 4096,
@@ -59,6 +64,7 @@ class Settings:
     policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0, reassign="all"))
     shares: tuple[float, ...] = (40, 35, 25)
     site_sets: tuple[tuple[str, ...], ...] = ()  # Image blocks take turns at being readable only there.
+    storage_sites: tuple[str, ...] = ()  # Those with a shared filesystem.
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
 
     def build_cluster_config(self) -> ClusterConfig:
@@ -70,6 +76,7 @@ class Settings:
                     ),
                     stores=tuple(f"store{index}.{site}.invalid:1" for index in range(self.store_count)),
                     allowed_pipelines=(pipeline.__name__,),
+                    storage=f"file:///{site}" if site in self.storage_sites else None,
                 )
                 for site in SITES
             }

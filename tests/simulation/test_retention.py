@@ -13,7 +13,7 @@ from skyledger.protocol.control import Cancel
 from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.protocol.storage import SEND_HEARTBEAT
 from skyledger.protocol.store import PUT_PIECES, FileState, Piece
-from skyledger.store.inventory import Inventory
+from skyledger.store.local_inventory import LocalInventory
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.invariants.outcome import check_accepted_manifests
 from tests.simulation.scripting import count_done_jobs, simulate_cluster
@@ -78,6 +78,6 @@ def test_superseded_campaigns_keep_no_entries_and_still_refuse_files(monkeypatch
         await asyncio.sleep(0.1)
         await check_late_packs(cluster)
 
-    load_index = mock.create_autospec(Inventory.load_index, side_effect=Inventory.load_index)
-    monkeypatch.setattr(Inventory, "load_index", load_index)
+    load_index = mock.create_autospec(LocalInventory.load_index, side_effect=LocalInventory.load_index)
+    monkeypatch.setattr(LocalInventory, "load_index", load_index)
     run_script()

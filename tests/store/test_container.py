@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from skyledger.protocol.store import CHUNK_BYTES
 from skyledger.store.container import CorruptFileError, encode_header, open_container
-from skyledger.store.layout import format_partial_path, format_path, parse_path
+from skyledger.store.layout import format_path, parse_name
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import SkyledgerError
 from tests.simulation.disk import SimulatedDisk
@@ -19,7 +19,9 @@ POSITIONS = st.integers(0, FILE.size) | st.sampled_from([CHUNK_BYTES, 2 * CHUNK_
 def test_ranges_in_any_order_match_the_contents(bounds):
     with open_container(SimulatedDisk(), "file", FILE, create=True) as container:
         container.write_chunks(0, CONTENTS)
-        data = container.read_ranges([start for start, _ in bounds], [end - start for start, end in bounds])
+        data = b"".join(
+            container.read_buffers([start for start, _ in bounds], [end - start for start, end in bounds])
+        )
     assert data == b"".join(CONTENTS[start:end] for start, end in bounds)
 
 
@@ -50,6 +52,7 @@ def test_other_version_is_an_error_but_not_corruption():
 
 
 def test_paths_encode_the_file_and_other_paths_are_ignored():
-    assert parse_path(format_path(FILE)) == parse_path(format_partial_path(FILE)) == FILE
-    assert parse_path(format_path(FILE) + ".backup") is None
-    assert parse_path(format_path(FILE).replace("+1+", "+01+")) is None
+    name = format_path(FILE).removeprefix("files/")
+    assert parse_name(name) == FILE
+    assert parse_name(name + ".backup") is None
+    assert parse_name(name.replace("+1+", "+01+")) is None

@@ -6,7 +6,7 @@ import pytest
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.storage import Availability
 from skyledger.store.container import open_container
-from skyledger.store.layout import FILES_DIRECTORY, format_path, parse_path
+from skyledger.store.layout import FILES_DIRECTORY, format_path, parse_name
 from tests.store.harness import LOCAL, MEGABYTE, make_file, simulate_test, start_cluster, wait_for_heartbeats
 
 
@@ -35,8 +35,9 @@ async def test_power_loss_keeps_acknowledged_files_and_exposes_no_partial_file(s
     for disk in cluster.disks.values():
         for path in disk.list_files():
             if path.startswith(FILES_DIRECTORY):
-                with open_container(disk, path, parse_path(path)) as container:
-                    assert container.compute_digest() == parse_path(path).digest
+                stored_file = parse_name(path.rpartition("/")[2])
+                with open_container(disk, path, stored_file) as container:
+                    assert container.compute_digest() == stored_file.digest
 
 
 @pytest.mark.parametrize("seed", range(4))

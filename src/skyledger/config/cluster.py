@@ -12,6 +12,7 @@ import tomlkit
 from skyledger.config.hosts import expand_ranges, split_address, validate_address, validate_host
 from skyledger.config.loading import load_toml
 from skyledger.config.schema import SITE_NAME, SITE_NAME_RULE, CoreCount, Gigabytes, PositiveInt, Section
+from skyledger.config.storage import parse_storage_url
 from skyledger.specs.pipeline import AllowedPipeline
 from skyledger.system.errors import InputError
 
@@ -67,6 +68,7 @@ class SiteConfig(Section, frozen=True, omit_defaults=True):
     pipeline_path: str | None = None  # A directory of pipeline modules, relative to the cluster file.
     workers: tuple[WorkerGroup, ...] = ()
     dashboard: DashboardConfig | None = None
+    storage: str | None = None  # A file:// or s3:// URL. Default: the stores' own disks.
 
 
 class ProxyConfig(Section, frozen=True):
@@ -117,6 +119,8 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
 
     def get_pack_copies(self, site: str) -> int:
         config = self.sites[site]
+        if config.storage:
+            return 1
         return config.pack_copies or (3 if len(config.stores) >= 5 else 2)
 
     def get_link_cap(self, site: str, peer_site: str) -> float | None:
@@ -169,8 +173,13 @@ def _expand_site(key: str, config: SiteConfig) -> SiteConfig:
     if dashboard := config.dashboard:
         validate_host(f"{key}.dashboard.host", dashboard.host)
         dashboard = msgspec.structs.replace(dashboard, host=dashboard.host.strip("[]"))
+    try:
+        storage = None if config.storage is None else parse_storage_url(config.storage).format_url()
+    except ValueError as error:
+        raise ValueError(f"{key}.storage: {error}") from error
     return msgspec.structs.replace(
         config,
+        storage=storage,
         dashboard=dashboard,
         registry=expand_ranges(f"{key}.registry", config.registry),
         stores=expand_ranges(f"{key}.stores", config.stores),
@@ -193,6 +202,8 @@ def _validate_sites(cluster: ClusterConfig) -> None:
         for peer_site in config.link_mbit_s if isinstance(config.link_mbit_s, dict) else ():
             if peer_site == site or peer_site not in cluster.sites:
                 raise ValueError(f"{key}.link_mbit_s: {peer_site!r} is not one of the other sites")
+        if config.pack_copies is not None and config.storage:
+            raise ValueError(f"{key}.pack_copies: remove it; a site with storage keeps one copy of each file")
         if config.pack_copies is not None and not MIN_PACK_COPIES <= config.pack_copies <= store_count:
             raise ValueError(
                 f"{key}.pack_copies: expected {MIN_PACK_COPIES} to {store_count} (the number of stores), "

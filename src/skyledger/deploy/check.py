@@ -151,7 +151,7 @@ class ClusterChecker:
         if description.build_id != self._build_id:
             yield f"the version is {description.build_id}, but this machine has {self._build_id}"
         if description.cluster_digest != self._cluster_digest:
-            yield "the cluster file differs from this machine's in its nodes, addresses or pack_copies"
+            yield "the cluster file differs from this machine's in nodes, addresses, pack_copies or storage"
         if description.free_bytes is not None and description.free_bytes < MIN_FREE_BYTES:
             yield f"the disk has less than {MIN_FREE_BYTES / 1e9:g} GB free"
         yield from filter(

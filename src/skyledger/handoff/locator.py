@@ -30,7 +30,9 @@ class Locator:
 
     async def find_likely_holders(self, files: Sequence[FileRef], copy_count: int) -> list[list[str]]:
         """Ask each file's first `copy_count` local stores, and the next few if one of them lacks it."""
-        candidates = [self._peers.list_likely_holders(file, self._peers.site) for file in files]
+        site = self._peers.site
+        count = 1 if self._peers.cluster.sites[site].storage else None  # All would give the same answer.
+        candidates = [self._peers.list_likely_holders(file, site, count) for file in files]
         holders: list[list[str]] = [[] for _ in files]
         for selection in (slice(copy_count), slice(copy_count, None)):
             by_store: dict[str, list[int]] = {}

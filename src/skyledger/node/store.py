@@ -13,13 +13,20 @@ from skyledger.handoff.fetcher import Fetcher
 from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Network, RpcError
-from skyledger.protocol.storage import SEND_HEARTBEAT, StoreHeartbeat, compute_heartbeat_interval
+from skyledger.protocol.storage import (
+    SEND_HEARTBEAT,
+    RetentionUpdate,
+    StoreHeartbeat,
+    compute_heartbeat_interval,
+)
 from skyledger.protocol.store import (
     CACHE_DOCUMENT,
     ENSURE_BLOCK_REPLICAS,
     ENSURE_REPLICAS,
+    LOCATE_STORAGE,
     READ_LOCATIONS,
     SEAL_BLOCK,
+    StorageAddress,
 )
 from skyledger.protocol.trace import EXTRACT_ROWS
 from skyledger.release.service import ReleaseService
@@ -29,20 +36,26 @@ from skyledger.store.client import StoreClient
 from skyledger.store.documents import DocumentCache
 from skyledger.store.inventory import Inventory
 from skyledger.store.layout import MONITOR_PROBE_PATH
+from skyledger.store.local_inventory import LocalInventory
 from skyledger.store.locations import LocationServer
 from skyledger.store.network import StoreNetwork
 from skyledger.store.pack_lists import PackLists
+from skyledger.store.placement import Placement
 from skyledger.store.receiver import FileReceiver
 from skyledger.store.scrub import run_scrub
 from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
+from skyledger.store.site_inventory import SiteInventory
+from skyledger.store.site_monitor import StorageMonitor
+from skyledger.store.site_storage import SiteStorage
 from skyledger.system.disk import Disk
-from skyledger.system.disk_monitor import DiskMonitor
+from skyledger.system.disk_monitor import DiskMonitor, MonitorGroup
 from skyledger.system.errors import NodeRefusedError
 
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_TIMEOUT_S = 3.0
+STORAGE_THREAD_COUNT = 32
 
 
 async def run_store(
@@ -57,16 +70,27 @@ async def run_store(
     async with asyncio.TaskGroup() as tasks:
         registry_nodes = cluster.list_nodes(network.identity.site, Role.REGISTRY)
         tasks.create_task(FrontEnd(name, network, LeaderClient(network, registry_nodes), random).run())
-        monitor = DiskMonitor(disk, MONITOR_PROBE_PATH)
-        monitor.listeners.append(lambda: report_disk_failure(monitor.failure))
-        tasks.create_task(monitor.run())
-        inventory = Inventory(tasks, monitor.disk, random)
-        receiver = FileReceiver(monitor.disk, inventory)
-        await inventory.load_index()
-        await receiver.load_partial_files()
+        disk_monitor = DiskMonitor(disk, MONITOR_PROBE_PATH)
+        storage_monitor = await _open_storage(name, cluster, network)
+        monitors = MonitorGroup([disk_monitor, storage_monitor] if storage_monitor else [disk_monitor])
+        monitors.add_listener(lambda: report_disk_failure(monitors.failure))
+        tasks.create_task(disk_monitor.run())
+        inventory: Inventory
+        if storage_monitor:
+            tasks.create_task(storage_monitor.run())
+            placement = Placement(cluster, network.identity.site)
+            inventory = SiteInventory(name, placement, storage_monitor, disk_monitor.disk, random)
+        else:
+            inventory = LocalInventory(tasks, disk_monitor.disk, random)
+        receiver = FileReceiver(disk_monitor.disk, inventory)
+        await receiver.recover_directory()
+        if isinstance(inventory, LocalInventory):
+            await inventory.load_index()
 
-        network = StoreNetwork(tasks, network, name, monitor)
-        client = StoreClient(network, cluster)
+        network = StoreNetwork(tasks, network, name, monitors)
+        if isinstance(inventory, SiteInventory):
+            network.register_handler(LOCATE_STORAGE, inventory.locate_storage)
+        client = StoreClient(network, cluster, name)
         pack_lists = PackLists(tasks, client)
         cleaner = Cleaner(inventory, receiver, pack_lists)
         fetcher = Fetcher(tasks, cluster, network, inventory, receiver)
@@ -88,48 +112,60 @@ async def run_store(
         fetcher.start_links(name)
         tasks.create_task(cleaner.run_deletions())
         tasks.create_task(cleaner.run_sweeps())
-        tasks.create_task(run_scrub(inventory, monitor, random))
+        if inventory.is_site_wide:
+            tasks.create_task(cleaner.run_listings())
+        tasks.create_task(run_scrub(inventory, monitors, random))
         tasks.create_task(releases.evict_idle_plans())
         leader = LeaderClient(network, registry_nodes)
         interval_s = compute_heartbeat_interval(len(cluster.sites[network.identity.site].stores))
         incarnation = cluster.get_incarnation(name)
-        await _send_heartbeats(
-            name, incarnation, interval_s, leader, inventory, receiver, fetcher, cleaner, monitor
-        )
+
+        def build_heartbeat() -> StoreHeartbeat:
+            storage = storage_monitor.get_status() if storage_monitor else None
+            if storage:
+                report_disk_failure(monitors.failure or storage.write_failure)
+            return StoreHeartbeat(
+                store=name,
+                contents_token=inventory.contents_token,
+                ledger_sequence=inventory.retention.ledger_sequence,
+                is_writable=receiver.is_writable and (storage is None or storage.is_writable),
+                refused_file_count=inventory.refused_file_count,
+                links={site: link.get_counters() for site, link in fetcher.links.items()},
+                incarnation=incarnation,
+                requested_blocks=inventory.retention.list_requested_blocks(),
+                disk_failure=monitors.failure,
+                unreadable_file_count=len(inventory.unreadable_files),
+                storage=storage,
+            )
+
+        while True:
+            update = await _send_heartbeat(leader, build_heartbeat())
+            if storage_monitor:
+                storage_monitor.may_create_marker = update is not None and update.may_create_marker
+            if update:
+                cleaner.apply_update(update)
+                if update.blocks or update.superseded_campaigns:
+                    fetcher.cancel_refused()
+            await asyncio.sleep(interval_s)
 
 
-async def _send_heartbeats(
-    name: str,
-    incarnation: int,
-    interval_s: float,
-    leader: LeaderClient,
-    inventory: Inventory,
-    receiver: FileReceiver,
-    fetcher: Fetcher,
-    cleaner: Cleaner,
-    monitor: DiskMonitor,
-) -> None:
-    while True:
-        heartbeat = StoreHeartbeat(
-            store=name,
-            contents_token=inventory.contents_token,
-            ledger_sequence=inventory.retention.ledger_sequence,
-            is_writable=receiver.is_writable,
-            refused_file_count=inventory.refused_file_count,
-            links={site: link.get_counters() for site, link in fetcher.links.items()},
-            incarnation=incarnation,
-            requested_blocks=inventory.retention.list_requested_blocks(),
-            disk_failure=monitor.failure,
-            unreadable_file_count=len(inventory.unreadable_files),
-        )
-        try:
-            update = await leader.call(SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S)
-        except RpcError as error:
-            if error.code == ErrorCode.REVOKED:
-                raise NodeRefusedError(str(error)) from error
-            logger.debug("the heartbeat failed: %s", error)
-        else:
-            cleaner.apply_update(update)
-            if update.blocks or update.superseded_campaigns:
-                fetcher.cancel_refused()
-        await asyncio.sleep(interval_s)
+async def _open_storage(name: str, cluster: ClusterConfig, network: Network) -> StorageMonitor | None:
+    site = network.identity.site
+    if (url := cluster.sites[site].storage) is None:
+        return None
+    address = StorageAddress(url, f"{network.admission.hello.cluster_id}/{site}")
+    others = [store for store in cluster.list_nodes(site, Role.STORE) if store != name]
+    witnesses = [store for store in others if cluster.nodes[store].host != cluster.nodes[name].host] or others
+    return StorageMonitor(
+        name, await asyncio.to_thread(SiteStorage, address, STORAGE_THREAD_COUNT), witnesses
+    )
+
+
+async def _send_heartbeat(leader: LeaderClient, heartbeat: StoreHeartbeat) -> RetentionUpdate | None:
+    try:
+        return await leader.call(SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S)
+    except RpcError as error:
+        if error.code == ErrorCode.REVOKED:
+            raise NodeRefusedError(str(error)) from error
+        logger.debug("the heartbeat failed: %s", error)
+        return None

@@ -83,6 +83,19 @@ class LinkCounters(Message, frozen=True):
     repeated_bytes: int = 0  # Received more than once, through hedging or retries.
 
 
+class StorageStatus(Message, frozen=True):
+    """One store's view of its site's storage."""
+
+    url: str
+    has_marker: bool
+    failure: str | None
+    write_failure: str | None
+
+    @property
+    def is_writable(self) -> bool:
+        return self.has_marker and self.write_failure is None
+
+
 class StoreHeartbeat(Message, frozen=True):
     store: str
     # Random; drawn again at each start and whenever a file is found corrupt, missing or unreadable.
@@ -96,6 +109,7 @@ class StoreHeartbeat(Message, frozen=True):
     requested_blocks: tuple[BlockKey, ...] = ()  # Of superseded campaigns; at most MAX_REQUESTED_BLOCKS.
     disk_failure: str | None = None  # While it is set, the store fails every call as UNREACHABLE.
     unreadable_file_count: int = 0
+    storage: StorageStatus | None = None
 
 
 class Retention(Message, frozen=True):
@@ -123,6 +137,7 @@ class RetentionUpdate(Message, frozen=True):
     ledger_sequence: int
     blocks: list[Retention]
     superseded_campaigns: tuple[CampaignRetention, ...] = ()
+    may_create_marker: bool = False  # The site's storage has never been used.
 
 
 MAX_REQUESTED_BLOCKS = 32

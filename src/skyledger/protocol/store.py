@@ -23,6 +23,7 @@ class FileState(enum.IntEnum):
     IN_FLIGHT = 2  # Not held, but the store is receiving or sending a copy.
     REFUSED = 3  # Revoked or dropped (R8).
     UNREADABLE = 4  # An I/O error. It neither counts as a copy nor proves a loss.
+    NOT_VISIBLE = 5  # Site storage does not show it, but a cache may be the cause (R16.2).
 
 
 class Piece(Message, frozen=True):
@@ -48,6 +49,12 @@ class CheckReply(Message, frozen=True):
     states: list[FileState]
     # None until the store has its first `RetentionUpdate`: it cannot tell ABSENT from REFUSED before.
     contents_token: int | None
+    is_site_wide: bool = False  # The states are those on the site's storage, not on one store's disk.
+
+
+class StorageAddress(Message, frozen=True):
+    url: str
+    prefix: str  # CLUSTER_ID/SITE (R16.1)
 
 
 class ReplicaRequest(Message, frozen=True):
@@ -86,6 +93,7 @@ CHECK_FILES = Method(
     "store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMOTE_READERS, allows_readers=True
 )
 READ_LOCATIONS = Method("store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES)
+LOCATE_STORAGE = Method("store.locate_storage", type(None), StorageAddress, (Role.WORKER,))
 CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES)
 # None: the file must be fetched, and this store's disk is full.
 ENSURE_REPLICAS = Method(

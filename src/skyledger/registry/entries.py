@@ -69,6 +69,13 @@ class SilenceObserved(Message, frozen=True, tag="silence"):
     silent_seconds: dict[str, int]
 
 
+class StorageBound(Message, frozen=True, tag="storage"):
+    """Where the site keeps its files."""
+
+    url: str | None = None  # None: on the stores' own disks.
+    has_marker: bool = False  # Once it is true, a missing marker is a fault, and no store creates one.
+
+
 Entry = (
     Completion
     | Failure
@@ -85,6 +92,7 @@ Entry = (
     | Relocation
     | SitePause
     | SilenceObserved
+    | StorageBound
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, {1: migrate_version_1_entry})
 

@@ -24,6 +24,7 @@ class _Snapshot(StoredArray):
     audited_tokens: dict[str, int]
     is_paused: bool
     silent_seconds: Annotated[dict[str, int], AddedIn(2)] = {}
+    storage: Annotated[entries.StorageBound, AddedIn(2)] = entries.StorageBound()
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -39,6 +40,7 @@ class RegistryMachine:
         self.audited_tokens: dict[str, int] = {}
         self.is_paused = False  # By the site's own operator, for every campaign.
         self.silent_seconds: dict[str, int] = {}  # By silent site.
+        self.storage = entries.StorageBound()
         self.observers: list[Callable[[Entry], None]] = []
 
     @property
@@ -82,6 +84,8 @@ class RegistryMachine:
                 self.audited_tokens = tokens
             case entries.SilenceObserved(silent_seconds):
                 self.silent_seconds = silent_seconds
+            case entries.StorageBound():
+                self.storage = entry
             case entries.ViewFrozen():
                 self.campaigns[entry.campaign].state.frozen_view = entry
             case entries.ViewUnfrozen(campaign):
@@ -106,6 +110,7 @@ class RegistryMachine:
             self.audited_tokens,
             self.is_paused,
             self.silent_seconds,
+            self.storage,
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -122,6 +127,7 @@ class RegistryMachine:
         self.audited_tokens = state.audited_tokens
         self.is_paused = state.is_paused
         self.silent_seconds = state.silent_seconds
+        self.storage = state.storage
 
     def _copy_ledger(self, delta: LedgerDelta) -> None:
         for change in delta.campaigns:

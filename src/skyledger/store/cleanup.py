@@ -3,19 +3,26 @@
 import asyncio
 import contextlib
 import logging
+from itertools import chain
 
 from skyledger.net.rpc import RpcError
+from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import BlockKey, RetentionUpdate
 from skyledger.protocol.store import PACK_KINDS
+from skyledger.store.concurrency import split_batches
 from skyledger.store.inventory import Inventory
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.receiver import FileReceiver
 from skyledger.system.clock import wait_for_event
+from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
 CLEANUP_INTERVAL_S = 1.0
+DELETE_BATCH_BLOCKS = 8
+LISTING_INTERVAL_S = 60.0
+LISTING_PAUSE_S = 0.2  # After each block.
 SWEEP_INTERVAL_S = 10.0
 SWEEP_PAUSE_S = 0.02  # After each manifest.
 FAILED_SWEEP_PAUSE_S = 1.0  # A search for an absent manifest involves every store of the site.
@@ -27,6 +34,7 @@ class Cleaner:
         self._receiver = receiver
         self._pack_lists = pack_lists
         self._changed_blocks: dict[BlockKey, None] = {}
+        self._superseded_campaigns: set[str] = set()  # Whose blocks are not yet in `_changed_blocks`.
         self._has_changes = asyncio.Event()
 
     def apply_update(self, update: RetentionUpdate) -> None:
@@ -34,22 +42,42 @@ class Cleaner:
         if not self._inventory.retention.apply_update(update):
             return
         blocks = [(facts.campaign, facts.block) for facts in update.blocks]
-        if campaigns := {summary.campaign for summary in update.superseded_campaigns}:
-            blocks += [block for block in self._inventory.list_blocks() if block[0] in campaigns]
-        if blocks:
-            self._inventory.schedule_sweeps(blocks)
-            self._changed_blocks.update(dict.fromkeys(blocks))
-            self._has_changes.set()
+        self._superseded_campaigns.update(summary.campaign for summary in update.superseded_campaigns)
+        if blocks or update.superseded_campaigns:
+            self._schedule_cleanup(blocks)
+
+    def _schedule_cleanup(self, blocks: list[BlockKey]) -> None:
+        self._inventory.schedule_sweeps(blocks)
+        self._changed_blocks.update(dict.fromkeys(filter(self._inventory.maintains_block, blocks)))
+        self._has_changes.set()
 
     async def run_deletions(self) -> None:
         while True:
             await wait_for_event(self._has_changes, CLEANUP_INTERVAL_S)
-            blocks, self._changed_blocks = self._changed_blocks, {}
-            await self._inventory.delete_refused(
-                file for block in blocks for file in self._inventory.list_files(block)
-            )
+            with contextlib.suppress(OSError):  # The storage's monitor reports it. The blocks stay queued.
+                await self._delete_refused_files()
             await self._receiver.discard_stale_files()
             await self._receiver.probe_disk()
+
+    async def _delete_refused_files(self) -> None:
+        if campaigns := self._superseded_campaigns.copy():
+            blocks = await self._inventory.list_blocks()
+            self._schedule_cleanup([block for block in blocks if block[0] in campaigns])
+            self._superseded_campaigns -= campaigns
+        for blocks in split_batches(list(self._changed_blocks), DELETE_BATCH_BLOCKS):
+            listings = await gather_results(map(self._inventory.list_files, blocks))
+            for block in blocks:
+                del self._changed_blocks[block]
+            await self._inventory.delete_refused(chain.from_iterable(listings))
+
+    async def run_listings(self) -> None:
+        """R16.3: find the files that workers have written to site storage after their block's cleanup."""
+        while True:
+            await asyncio.sleep(LISTING_INTERVAL_S)
+            with contextlib.suppress(OSError):
+                for block in await self._inventory.list_blocks():
+                    self._schedule_cleanup([block])
+                    await asyncio.sleep(LISTING_PAUSE_S)
 
     async def run_sweeps(self) -> None:
         """Delete the packs of duplicate and unreported completions from accepted blocks."""
@@ -61,7 +89,7 @@ class Cleaner:
                 del self._inventory.unswept_blocks[block]
                 try:
                     await self._sweep_block(block)
-                except RpcError as error:
+                except (OSError, RpcError) as error:
                     logger.debug("cannot sweep block %s yet: %s", block, error)
                     self._inventory.schedule_sweeps([block])
                     await asyncio.sleep(FAILED_SWEEP_PAUSE_S)
@@ -69,12 +97,16 @@ class Cleaner:
                     self._inventory.retention.evict_if_superseded(block)
 
     async def _sweep_block(self, block: BlockKey) -> None:
+        files = await self._inventory.list_files(block)
         manifest = self._inventory.retention.get_accepted_manifest(block)
-        packs = [file for file in self._inventory.list_files(block) if file.kind in PACK_KINDS]
         self._inventory.retention.request_if_evicted(block)  # It may have been evicted while it was queued.
-        if manifest is None or not packs:
+        if manifest is None:
             return
-        named_packs = set(await self._pack_lists.list_packs(manifest, at_any_site=True))
-        self._inventory.retention.refuse_unnamed_packs(pack for pack in packs if pack not in named_packs)
-        await self._inventory.delete_refused(packs)
-        await asyncio.sleep(SWEEP_PAUSE_S)
+        permanent_files = {manifest}
+        if packs := [file for file in files if file.kind in PACK_KINDS]:
+            named_packs = set(await self._pack_lists.list_packs(manifest, at_any_site=True))
+            permanent_files.update(pack for pack in named_packs if pack.kind == FileKind.PUBLISHED)
+            self._inventory.retention.refuse_unnamed_packs(pack for pack in packs if pack not in named_packs)
+            await self._inventory.delete_refused(packs)
+            await asyncio.sleep(SWEEP_PAUSE_S)
+        self._inventory.record_permanent_files(block, len(permanent_files.intersection(files)))

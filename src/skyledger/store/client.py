@@ -6,7 +6,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-from skyledger.config.cluster import ClusterConfig
+from skyledger.blobs.backends import check_client_library
+from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.operator import PublishReply
@@ -17,15 +18,18 @@ from skyledger.protocol.store import (
     ENSURE_BLOCK_REPLICAS,
     ENSURE_REPLICAS,
     FIRST_BULK_LANE,
+    LOCATE_STORAGE,
     MAX_REQUEST_FILES,
     READ_LOCATIONS,
     SEAL_BLOCK,
     LocationsReply,
     LocationsRequest,
     ReplicaRequest,
+    StorageAddress,
 )
 from skyledger.store.concurrency import split_batches
-from skyledger.store.peers import StorePeers
+from skyledger.store.direct import DirectAccess
+from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
 from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_key, get_file_key
 from skyledger.store.reader import READ_TIMEOUT_S, RangeReader
 from skyledger.store.writer import Upload, write_copies
@@ -46,23 +50,37 @@ MAX_INLINE_HASH_BYTES = 128 << 10  # Hashing this much costs about as much as a 
 
 
 class StoreClient:
-    def __init__(self, network: Network, cluster: ClusterConfig) -> None:
+    def __init__(self, network: Network, cluster: ClusterConfig, store: str | None = None) -> None:
+        """`store` names the calling process, if it is one."""
         self.peers = StorePeers(network, cluster)
         self._reader = RangeReader(self.peers)
         self._copy_count = cluster.get_pack_copies(network.identity.site)
+        storage_url = cluster.sites[network.identity.site].storage
+        self._nearest_holders = [store] if store and storage_url else []
+        self._direct: DirectAccess | None = None
+        if storage_url and network.identity.role == Role.WORKER:
+            check_client_library(storage_url)
+            self._direct = DirectAccess(self._locate_storage)
+
+    async def _locate_storage(self, key: PlacementKey) -> StorageAddress:
+        return await self._call_first_store(key, LOCATE_STORAGE, None, CHECK_TIMEOUT_S, CONTROL_LANE)
 
     async def put_files(self, files: Sequence[tuple[FileRef, Buffer]]) -> None:
-        """Return once every file is fsynced on `pack_copies` stores of this site (R2).
+        """Return once every file is durable at this site: on its storage, or on `pack_copies` stores (R16).
 
         Raises UNAVAILABLE if too few stores took a file, or else REVOKED if one is refused under R8.
         The other files are stored in both cases.
         """
-        uploads = []
-        for file, contents in files:
-            view = memoryview(contents).cast("B")
+        views = [(file, memoryview(contents).cast("B")) for file, contents in files]
+        for file, view in views:
             if len(view) != file.size:
                 raise RpcError(ErrorCode.INVALID, f"{file} has size {file.size}, but {len(view)} bytes")
-            uploads.append(Upload(file, partial(_slice_view, view)))
+        if self._direct and views:
+            await self._direct.put_files(views)
+        else:
+            await self._upload_copies([Upload(file, partial(_slice_view, view)) for file, view in views])
+
+    async def _upload_copies(self, uploads: list[Upload]) -> None:
         await write_copies(self.peers, uploads, self._copy_count)
         for upload in uploads:
             if len(upload.holders) < self._copy_count and not upload.is_refused:
@@ -89,6 +107,10 @@ class StoreClient:
 
     async def read_document(self, file: FileRef, near_store: str) -> bytes:
         """Read a document that many processes need at once, from the parent of `near_store` in a tree."""
+        if self._direct:
+            await self._direct.open_storage(self.peers.placements[self.peers.site].get_home(near_store))
+        if self._direct or self._nearest_holders:
+            return await self.read_file(file)
         ranking = self.peers.placements[self.peers.site].rank_stores(get_file_key(file))
         parents = []
         if file.size >= SMALL_FILE_BYTES and (rank := ranking.index(near_store)) >= self._copy_count:
@@ -111,7 +133,13 @@ class StoreClient:
 
         Raises NOT_FOUND if no store has a file, and UNREACHABLE if one that may have it did not answer.
         """
-        return await self._reader.read_ranges(ranges, sites, first_site=first_site)
+        for file, offset, size in ranges:
+            if not 0 <= offset <= offset + size <= file.size:
+                raise RpcError(ErrorCode.INVALID, f"offset {offset} and size {size} are outside {file}")
+        if self._direct and (buffers := await self._direct.read_ranges(ranges)) is not None:
+            return buffers
+        holders = self._nearest_holders if first_site is None else []
+        return await self._reader.read_ranges(ranges, sites, holders, first_site)
 
     async def ensure_replicas(self, files: Sequence[FileRef], options: FetchOptions) -> list[Availability]:
         """Make this site hold the required copies of `files`. Waits as long as transfers progress."""

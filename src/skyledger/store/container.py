@@ -8,6 +8,7 @@ from contextlib import closing, contextmanager
 
 from xxhash import xxh3_64_digest
 
+from skyledger.blobs.interface import Blob
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHUNK_BYTES
 from skyledger.system.disk import Buffer, Disk, File
@@ -37,24 +38,24 @@ def encode_header(version: int) -> bytes:
     return _HEADER.pack(MAGIC, version, zlib.crc32(MAGIC, version))
 
 
+def encode_prefix(file: FileRef, data: Buffer) -> bytes:
+    """Return the header, and the checksums of `data`, which starts at offset 0 of `file`."""
+    return encode_header(VERSION) + _compute_checksums(file, 0, data)
+
+
+def _compute_checksums(file: FileRef, first_chunk: int, data: Buffer) -> bytes:
+    # Seeding by digest and chunk index also detects intact bytes at the wrong position.
+    view, first_seed = memoryview(data), int.from_bytes(file.digest[:7], "little") + first_chunk
+    starts = enumerate(range(0, len(view), CHUNK_BYTES), first_seed)
+    return b"".join([xxh3_64_digest(view[start : start + CHUNK_BYTES], seed) for seed, start in starts])
+
+
 class Container:
-    def __init__(self, handle: File, file: FileRef) -> None:
+    def __init__(self, handle: Blob, file: FileRef) -> None:
         self.handle = handle
         self._file = file
         self._chunk_count = count_chunks(file.size)
         self._data_offset = _HEADER.size + CHECKSUM_BYTES * self._chunk_count
-        # Seeding by digest and chunk index also detects intact bytes at the wrong position.
-        self._seed = int.from_bytes(file.digest[:7], "little")
-
-    def write_chunks(self, offset: int, data: Buffer) -> None:
-        """Write whole chunks from `offset`, which is a chunk boundary. Chunk 0 includes the header."""
-        first_chunk = offset // CHUNK_BYTES
-        checksums = self._compute_checksums(first_chunk, data)
-        if first_chunk == 0:
-            self.handle.write(0, encode_header(VERSION) + checksums)
-        else:
-            self.handle.write(_HEADER.size + CHECKSUM_BYTES * first_chunk, checksums)
-        self.handle.write(self._data_offset + offset, data)
 
     def verify_header(self) -> None:
         header = self.handle.read(0, _HEADER.size)
@@ -75,21 +76,23 @@ class Container:
         checksums = self.handle.read(
             _HEADER.size + CHECKSUM_BYTES * chunks.start, CHECKSUM_BYTES * len(chunks)
         )
-        if len(data) != size or self._compute_checksums(chunks.start, data) != checksums:
+        if len(data) != size or _compute_checksums(self._file, chunks.start, data) != checksums:
             raise CorruptFileError(f"{self._file} is corrupt in the {size} bytes at offset {offset}")
         return data
 
-    def read_ranges(self, offsets: Sequence[int], sizes: Sequence[int]) -> bytes:
-        """Return the ranges concatenated. Ranges inside one chunk share its read and its verification."""
-        parts = [b""] * len(offsets)
+    def read_buffers(self, offsets: Sequence[int], sizes: Sequence[int]) -> list[Buffer]:
+        """Return each range. Ranges inside one chunk share its read and its verification."""
+        parts: list[Buffer] = [b""] * len(offsets)
         data, data_offset = b"", 0
         for index in sorted(range(len(offsets)), key=offsets.__getitem__):
             offset, size = offsets[index], sizes[index]
             if offset + size > data_offset + len(data):
                 chunks = get_chunk_range(offset, size)
                 data, data_offset = self.read_chunks(chunks), chunks.start * CHUNK_BYTES
-            parts[index] = data[offset - data_offset : offset - data_offset + size]
-        return b"".join(parts)
+            # A view of a small range would keep whole chunks in memory.
+            source = memoryview(data) if CHUNK_BYTES <= size < len(data) else data
+            parts[index] = source[offset - data_offset : offset - data_offset + size]
+        return parts
 
     def compute_digest(self) -> bytes:
         digest = hashlib.sha256()
@@ -107,13 +110,24 @@ class Container:
             except SkyledgerError:
                 yield chunk
 
-    def _compute_checksums(self, first_chunk: int, data: Buffer) -> bytes:
-        view = memoryview(data)
-        starts = enumerate(range(0, len(view), CHUNK_BYTES), self._seed + first_chunk)
-        return b"".join([xxh3_64_digest(view[start : start + CHUNK_BYTES], seed) for seed, start in starts])
+
+class WritableContainer(Container):
+    handle: File
+
+    def write_chunks(self, offset: int, data: Buffer) -> None:
+        """Write whole chunks from `offset`, which is a chunk boundary. Chunk 0 includes the header."""
+        first_chunk = offset // CHUNK_BYTES
+        if first_chunk == 0:
+            self.handle.write(0, encode_prefix(self._file, data))
+        else:
+            checksums = _compute_checksums(self._file, first_chunk, data)
+            self.handle.write(_HEADER.size + CHECKSUM_BYTES * first_chunk, checksums)
+        self.handle.write(self._data_offset + offset, data)
 
 
 @contextmanager
-def open_container(disk: Disk, path: str, file: FileRef, *, create: bool = False) -> Iterator[Container]:
+def open_container(
+    disk: Disk, path: str, file: FileRef, *, create: bool = False
+) -> Iterator[WritableContainer]:
     with closing(disk.open_file(path, create=create)) as handle:
-        yield Container(handle, file)
+        yield WritableContainer(handle, file)

@@ -50,21 +50,20 @@ def format_partial_path(file: FileRef) -> str:
     return format_path(file, PARTIAL_DIRECTORY)
 
 
-def parse_path(path: str) -> FileRef | None:
-    """Invert `format_path`. Return None for any other path."""
-    directory, _, name = path.partition("/")
-    name, _, home = name.partition("@")
+def parse_name(name: str) -> FileRef | None:
+    """Invert the last component of `format_path`. Return None for any other name."""
+    stem, _, home = name.partition("@")
     try:
-        campaign, block, epoch, kind, digest, size = name.split("+")
+        campaign, block, epoch, kind, digest, size = stem.split("+")
         contents = (FileKind[kind.upper()], bytes.fromhex(digest), int(size))
         file = FileRef(campaign, int(block), int(epoch), *contents, int(home) if home else None)
     except (KeyError, ValueError):
         return None
-    return file if path == format_path(file, directory) else None
+    return file if format_path(file, "") == f"/{name}" else None
 
 
 def list_files(disk: Disk, directory: str) -> list[FileRef]:
-    return [file for name in disk.list_directory(directory) if (file := parse_path(f"{directory}/{name}"))]
+    return [file for name in disk.list_directory(directory) if (file := parse_name(name))]
 
 
 def create_directories(disk: Disk) -> None:

@@ -7,25 +7,25 @@ from typing import Any
 
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.store.concurrency import fail_future, start_call
-from skyledger.system.disk_monitor import DiskMonitor
+from skyledger.system.disk_monitor import MonitorGroup
 from skyledger.system.errors import SkyledgerError
 
 
 class StoreNetwork:
     """A `Network` on which calls to the store `name` run its handlers directly, without encoding or TLS.
 
-    While the disk has failed, running and new calls to the store end as UNREACHABLE. Callers therefore treat
+    While a device has failed, running and new calls to the store end as UNREACHABLE. Callers therefore treat
     it like a stopped store, and need no timeout that would also end the calls to a busy one.
     """
 
-    def __init__(self, tasks: asyncio.TaskGroup, network: Network, name: str, monitor: DiskMonitor) -> None:
+    def __init__(self, tasks: asyncio.TaskGroup, network: Network, name: str, monitors: MonitorGroup) -> None:
         self._tasks = tasks
         self._network = network
         self._name = name
         self._handlers: dict[str, Callable[[Identity, Any], Awaitable[Any]]] = {}
-        self._monitor = monitor
+        self._monitors = monitors
         self._running_calls: dict[asyncio.Future[Any], None] = {}
-        monitor.listeners.append(self._fail_running_calls)
+        monitors.add_listener(self._fail_running_calls)
         self.identity = network.identity
         self.expiry_tracker = network.expiry_tracker
         self.admission = network.admission
@@ -57,7 +57,7 @@ class StoreNetwork:
         self._network.register_handler(method, handle_call)
 
     def _get_disk_error(self) -> RpcError | None:
-        failure = self._monitor.failure
+        failure = self._monitors.failure
         return (
             RpcError(ErrorCode.UNREACHABLE, f"{self._name} is out of service: {failure}") if failure else None
         )

@@ -63,8 +63,6 @@ class RangeReader:
         reads = []
         last_reads: dict[FileRef, _Read] = {}
         for index, (file, offset, size) in enumerate(ranges):
-            if not 0 <= offset <= offset + size <= file.size:
-                raise RpcError(ErrorCode.INVALID, f"offset {offset} and size {size} are outside {file}")
             for start in range(offset, offset + (size or 1), REQUEST_BYTES):
                 part_size = min(REQUEST_BYTES, offset + size - start)
                 read = last_reads.get(file)

@@ -16,12 +16,13 @@ from skyledger.store.inventory import Inventory
 from skyledger.store.layout import TEMPORARY_DIRECTORY, format_partial_path
 from skyledger.store.staging import StagingArea
 from skyledger.system.clock import get_time
-from skyledger.system.disk import Disk
+from skyledger.system.disk import Disk, is_disk_full
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
 SYNC_THREAD_COUNT = 8  # For one request. Concurrent fsyncs share a commit of the file system's journal.
+FULL_DISK_RETRY_S = 2.0
 MAX_PARTIAL_FILES = 16384
 PARTIAL_FILE_TIMEOUT_S = 48 * 3600.0
 SHORT_PARTIAL_FILE_TIMEOUT_S = 60.0
@@ -36,13 +37,23 @@ class _PartialFile:
 
 class FileReceiver:
     def __init__(self, disk: Disk, inventory: Inventory) -> None:
-        self._staging = StagingArea(disk)
+        self._staging = StagingArea(disk, syncs_files=not inventory.is_site_wide)
         self._inventory = inventory
         self._partial_files: dict[FileRef, _PartialFile] = {}
         self._path_numbers = itertools.count()
         self.is_writable = True
 
-    async def load_partial_files(self) -> None:
+    async def recover_directory(self) -> None:
+        """A new store cannot create its directories on a full disk, so it waits for free space."""
+        while True:
+            try:
+                await asyncio.to_thread(self._staging.prepare_directories)
+                break
+            except OSError as error:
+                if not is_disk_full(error):
+                    raise
+                logger.warning("cannot start until the disk has free space: %s", error)
+            await asyncio.sleep(FULL_DISK_RETRY_S)
         for file in await asyncio.to_thread(self._staging.list_partial_files):
             self._partial_files[file] = _PartialFile(None)
 
@@ -73,9 +84,9 @@ class FileReceiver:
                         states[piece.file] = await self._write_partial_file(piece)
         except (OSError, CorruptFileError) as error:
             if self.is_writable:
-                logger.warning("the disk is not writable: %s", error)
+                logger.warning("cannot store files: %s", error)
             self.is_writable = False
-            raise RpcError(ErrorCode.UNAVAILABLE, f"cannot write to the disk: {error}") from error
+            raise RpcError(ErrorCode.UNAVAILABLE, f"cannot store the file: {error}") from error
         return [states.get(piece.file, FileState.REFUSED) for piece in pieces]
 
     async def _write_whole_files(self, pieces: list[Piece]) -> dict[FileRef, FileState]:
@@ -100,7 +111,9 @@ class FileReceiver:
     async def _write_partial_file(self, piece: Piece) -> FileState:
         file = piece.file
         while True:
-            [state] = await self._inventory.check_files([file])
+            state = self._inventory.get_state(file)
+            if state != FileState.IN_FLIGHT or file not in self._partial_files:  # Not for every piece.
+                [state] = await self._inventory.check_files([file])
             if state in (FileState.HELD, FileState.REFUSED):
                 return state
             if file not in self._partial_files:

@@ -2,43 +2,51 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from contextlib import suppress
 from random import Random
 
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FileRanges
 from skyledger.store.concurrency import split_batches
 from skyledger.store.inventory import Inventory
-from skyledger.system.disk_monitor import DiskMonitor
+from skyledger.system.disk_monitor import MonitorGroup
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
 PASS_INTERVAL_S = 10.0
+SITE_PASS_INTERVAL_S = 600.0  # Site storage has its own scrub, and may charge for requests.
+BATCH_BLOCKS = 16
 BYTES_PER_S = 16 << 20
 BATCH_BYTES = 4 << 20
 FILE_OVERHEAD_BYTES = 64 << 10  # Limits small files to 256 per second.
 
 
-async def run_scrub(inventory: Inventory, monitor: DiskMonitor, random: Random) -> None:
+async def run_scrub(inventory: Inventory, monitors: MonitorGroup, random: Random) -> None:
     while True:
-        await asyncio.sleep(PASS_INTERVAL_S)
-        for batch in split_batches(_iterate_extents(inventory, random), BATCH_BYTES, _get_cost):
-            while monitor.failure:  # Otherwise every file would be recorded as unreadable.
-                await asyncio.sleep(PASS_INTERVAL_S)
-            try:
-                await inventory.read_ranges(batch)  # Quarantines the files that fail their checksums.
-            except (OSError, SkyledgerError) as error:
-                logger.warning("cannot scrub: %s", error)
-            await asyncio.sleep(sum(map(_get_cost, batch)) / BYTES_PER_S)
+        await asyncio.sleep(SITE_PASS_INTERVAL_S if inventory.is_site_wide else PASS_INTERVAL_S)
+        with suppress(OSError):  # A listing failed.
+            blocks = await inventory.list_blocks()
+            random.shuffle(blocks)  # A store that restarts during each pass still covers every block.
+            for group in split_batches(blocks, BATCH_BLOCKS):
+                files = [file for block in group for file in await inventory.list_files(block)]
+                await _scrub_files(inventory, monitors, files)
 
 
-def _iterate_extents(inventory: Inventory, random: Random) -> Iterator[FileRanges]:
-    blocks = inventory.list_blocks()
-    random.shuffle(blocks)  # A store that restarts during each pass still covers every block.
-    for block in blocks:
-        for file in inventory.list_files(block):
-            for offset in range(0, file.size or 1, BATCH_BYTES):
-                yield FileRanges(file, [offset], [min(BATCH_BYTES, file.size - offset)])
+async def _scrub_files(inventory: Inventory, monitors: MonitorGroup, files: list[FileRef]) -> None:
+    extents = (
+        FileRanges(file, [offset], [min(BATCH_BYTES, file.size - offset)])
+        for file in files
+        for offset in range(0, file.size or 1, BATCH_BYTES)
+    )
+    for batch in split_batches(extents, BATCH_BYTES, _get_cost):
+        while monitors.failure:  # Otherwise every file would be recorded as unreadable.
+            await asyncio.sleep(PASS_INTERVAL_S)
+        try:
+            await inventory.read_ranges(batch)  # Quarantines the files that fail their checksums.
+        except (OSError, SkyledgerError) as error:
+            logger.warning("cannot scrub: %s", error)
+        await asyncio.sleep(sum(map(_get_cost, batch)) / BYTES_PER_S)
 
 
 def _get_cost(extent: FileRanges) -> int:

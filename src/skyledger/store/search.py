@@ -1,6 +1,7 @@
 """Looks for files beyond their likely stores."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES, CheckReply, FileState
@@ -10,7 +11,14 @@ from skyledger.system.concurrency import process_items
 
 SEARCH_BATCH_SIZE = 12  # The number of stores that one search asks at a time.
 
-_Answers = dict[str, tuple[FileState, int | None]]  # A file's state and the contents token, by store.
+
+class _Answer(NamedTuple):
+    state: FileState
+    contents_token: int | None
+    is_site_wide: bool
+
+
+_Answers = dict[str, _Answer]  # By store.
 
 
 @dataclass(frozen=True, slots=True)
@@ -18,7 +26,7 @@ class SearchResult:
     """What the stores of one site answered about one file."""
 
     holders: list[str]
-    is_complete: bool  # R8 refuses the file, or every store answered HELD or ABSENT.
+    is_complete: bool  # R8 refuses the file, or no store but `holders` can have it.
     absence_tokens: list[int | None] | None  # Their contents tokens, if each is sure that it is ABSENT.
     is_in_flight: bool
 
@@ -42,10 +50,14 @@ async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> lis
         unresolved = [
             file
             for file in unresolved
-            if all(state not in (FileState.HELD, FileState.REFUSED) for state, _ in answers[file].values())
+            if not any(map(_ends_search, answers[file].values()))
             and (answers[file] or site == peers.site)  # Otherwise that site is cut off.
         ]
     return [_summarize_answers(answers[file], len(placement.stores)) for file in files]
+
+
+def _ends_search(answer: _Answer) -> bool:
+    return answer.is_site_wide or answer.state in (FileState.HELD, FileState.REFUSED)
 
 
 async def _ask_stores(
@@ -55,16 +67,19 @@ async def _ask_stores(
         reply = await peers.call_store(store, CHECK_FILES, by_store[store], timeout_s=CHECK_TIMEOUT_S)
         if isinstance(reply, CheckReply):
             for file, state in zip(by_store[store], reply.states, strict=True):
-                answers[file][store] = (state, reply.contents_token)
+                answers[file][store] = _Answer(state, reply.contents_token, reply.is_site_wide)
 
     await process_items(ask_store, by_store, SEARCH_BATCH_SIZE)
 
 
 def _summarize_answers(answers: _Answers, store_count: int) -> SearchResult:
     stores = sorted(answers)
-    states, tokens = [answers[store][0] for store in stores], [answers[store][1] for store in stores]
-    holders = [store for store, state in zip(stores, states, strict=True) if state == FileState.HELD]
-    is_in_flight = FileState.IN_FLIGHT in states
-    is_complete = FileState.REFUSED in states or len(holders) + states.count(FileState.ABSENT) == store_count
-    is_absent = states.count(FileState.ABSENT) == store_count and None not in tokens
-    return SearchResult(holders, is_complete, tokens if is_absent else None, is_in_flight)
+    states = [answers[store].state for store in stores]
+    holders = [store for store in stores if answers[store].state == FileState.HELD]
+    tokens = [answers[store].contents_token for store in stores if answers[store].state == FileState.ABSENT]
+    if any(answer.is_site_wide for answer in answers.values()):
+        store_count = len(answers)  # A silent store has no files of its own.
+    missing_count = len(tokens) + states.count(FileState.NOT_VISIBLE)
+    is_complete = FileState.REFUSED in states or len(holders) + missing_count == store_count
+    is_absent = missing_count == store_count and bool(tokens) and None not in tokens
+    return SearchResult(holders, is_complete, tokens if is_absent else None, FileState.IN_FLIGHT in states)

@@ -71,16 +71,18 @@ class FileServer:
         if (size := sum(sum(request.sizes) for request in requests)) > MAX_READ_BYTES:
             raise RpcError(ErrorCode.INVALID, f"a read of {size} bytes exceeds the limit of {MAX_READ_BYTES}")
         if (budget := self._budgets[caller.role][caller.site]).is_capped:
-            held = (each for each in requests if self._inventory.get_state(each.file) == FileState.HELD)
+            held = (request for request in requests if self._may_hold_file(request.file))
             await budget.acquire_credit(sum(sum(request.sizes) for request in held))
         return await self._inventory.read_ranges(requests)
+
+    def _may_hold_file(self, file: FileRef) -> bool:
+        return self._inventory.is_site_wide or self._inventory.get_state(file) == FileState.HELD
 
     async def _check_files(self, _caller: Identity, files: list[FileRef]) -> CheckReply:
         validate_files(files)
         states = await self._inventory.check_files(files)
-        return CheckReply(
-            states, self._inventory.contents_token if self._inventory.retention.is_loaded else None
-        )
+        token = self._inventory.contents_token if self._inventory.retention.is_loaded else None
+        return CheckReply(states, token, self._inventory.is_site_wide)
 
 
 def validate_files(files: list[FileRef]) -> None:

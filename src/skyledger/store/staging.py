@@ -23,16 +23,24 @@ PROBE_BYTES = 1 << 20
 
 
 class StagingArea:
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: Disk, *, syncs_files: bool) -> None:
+        """`syncs_files` is false if a commit copies the files elsewhere."""
         self._disk = disk
+        self._syncs_files = syncs_files
+
+    def prepare_directories(self) -> None:
+        create_directories(self._disk)
+        for name in self._disk.list_directory(TEMPORARY_DIRECTORY):
+            self._disk.remove_file(f"{TEMPORARY_DIRECTORY}/{name}")
 
     def write_files(self, pieces: Sequence[Piece], paths: Sequence[str]) -> None:
-        """Verify, write and fsync pieces that are whole files."""
+        """Verify and write pieces that are whole files."""
         for piece, path in zip(pieces, paths, strict=True):
             _verify_digest(piece.file, hashlib.sha256(piece.data).digest())
             with open_container(self._disk, path, piece.file, create=True) as container:
                 container.write_chunks(0, piece.data)
-                container.handle.sync()
+                if self._syncs_files:
+                    container.handle.sync()
 
     def list_partial_files(self) -> list[FileRef]:
         return list_files(self._disk, PARTIAL_DIRECTORY)
@@ -53,7 +61,8 @@ class StagingArea:
         with open_container(self._disk, format_partial_path(file), file) as container:
             container.verify_header()
             _verify_digest(file, container.compute_digest())
-            container.handle.sync()
+            if self._syncs_files:
+                container.handle.sync()
 
     def remove_paths(self, paths: Iterable[str]) -> None:
         for path in paths:

@@ -1,5 +1,6 @@
-"""Detects that a node's own disk hangs or fails. Its peers cannot, because it still answers pings."""
+"""Detects that a node's storage hangs or fails. Its peers cannot, because it still answers pings."""
 
+import abc
 import asyncio
 import itertools
 import logging
@@ -10,11 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 
 from skyledger.system.disk import Disk, File, is_disk_full
 
 logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
 
 CHECK_INTERVAL_S = 1.0
 STALL_TIMEOUT_S = 10.0  # A call waits for this long, and the disk makes no progress.
@@ -56,14 +59,13 @@ class _TrackedFile:
         self.close = partial(run_call, "close", file.close)
 
 
-class DiskMonitor:
-    """Make all calls through `disk`. A disk that is full, or busy but progressing, has not failed."""
+class CallMonitor(abc.ABC):
+    """Times the blocking calls to one device. One that is full, or busy but progressing, has not failed."""
 
-    def __init__(self, disk: Disk, probe_path: str) -> None:
-        self.disk = cast(Disk, _TrackedDisk(disk, self._run_call))
+    def __init__(self, device: str) -> None:
         self.failure: str | None = None  # The cause, for as long as the disk is unusable.
         self.listeners: list[Callable[[], None]] = []  # Called after each change of `failure`.
-        self._probe_path = probe_path
+        self._device = device
         self._probe_error: str | None = None
         self._running_methods: dict[int, str] = {}  # By call id.
         self._timed_calls: dict[int, _Call] = {}  # Those that were running at the last check.
@@ -78,7 +80,7 @@ class DiskMonitor:
                 # The whole probe counts as an fsync, so it is also timed while it waits for its thread.
                 call_id = next(self._call_ids)
                 self._running_methods[call_id] = "sync"
-                probe = asyncio.get_running_loop().run_in_executor(executor, self._probe_disk)
+                probe = asyncio.get_running_loop().run_in_executor(executor, self._run_probe)
                 while not (await asyncio.wait([probe], timeout=CHECK_INTERVAL_S))[0]:
                     self._check_calls(CHECK_INTERVAL_S)
                 del self._running_methods[call_id]
@@ -89,25 +91,15 @@ class DiskMonitor:
         finally:
             executor.shutdown(wait=False)
 
-    def _probe_disk(self) -> str | None:
-        """Return the cause if a write, an fsync or a read fails."""
-        try:
-            self.disk.make_directory(posixpath.dirname(self._probe_path))
-            with closing(self.disk.open_file(self._probe_path, create=True)) as file:
-                file.write(0, b"\0")
-                file.sync()
-                file.read(0, 1)
-            self.disk.remove_file(self._probe_path)
-        except OSError as error:
-            if not is_disk_full(error):
-                return f"the disk fails: {error}"
-        return None
+    @abc.abstractmethod
+    def _run_probe(self) -> str | None:
+        """Return the cause if the device is unusable. It blocks."""
 
     def _get_progress(self, method: str) -> int:
         """Most calls can return from a cache, so only an fsync shows progress, or a read for other reads."""
         return self._return_counts["read" if method == "read" else "sync"]
 
-    def _run_call(self, method: str, function: Callable[..., object], *arguments: object) -> object:
+    def run_call(self, method: str, function: Callable[..., ResultT], *arguments: object) -> ResultT:
         call_id = next(self._call_ids)
         self._running_methods[call_id] = method
         try:
@@ -115,6 +107,10 @@ class DiskMonitor:
         finally:
             del self._running_methods[call_id]
             self._return_counts[method] += 1
+
+    def record_progress(self, method: str) -> None:
+        """Count a call that was not timed."""
+        self._return_counts[method] += 1
 
     def _check_calls(self, elapsed_s: float) -> None:
         failure = self._probe_error
@@ -128,9 +124,49 @@ class DiskMonitor:
             call.progress = progress
             call.age_s += elapsed_s
             if failure is None and (call.stalled_s > STALL_TIMEOUT_S or call.age_s > CALL_TIMEOUT_S):
-                failure = f"the disk hangs: a {call.method} call has waited for over {STALL_TIMEOUT_S:g} s"
+                failure = (
+                    f"{self._device} hangs: a {call.method} call has waited for over {STALL_TIMEOUT_S:g} s"
+                )
         if failure != self.failure:
-            logger.warning("%s", failure or "the disk works again")
+            logger.warning("%s", failure or f"{self._device} works again")
             self.failure = failure
             for listener in self.listeners:
                 listener()
+
+
+class DiskMonitor(CallMonitor):
+    """Make all calls through `disk`."""
+
+    def __init__(self, disk: Disk, probe_path: str) -> None:
+        super().__init__("the disk")
+        self.disk = cast(Disk, _TrackedDisk(disk, self.run_call))
+        self._probe_path = probe_path
+
+    def _run_probe(self) -> str | None:
+        """Return the cause if a write, an fsync or a read fails."""
+        try:
+            self.disk.make_directory(posixpath.dirname(self._probe_path))
+            with closing(self.disk.open_file(self._probe_path, create=True)) as file:
+                file.write(0, b"\0")
+                file.sync()
+                file.read(0, 1)
+            self.disk.remove_file(self._probe_path)
+        except OSError as error:
+            if not is_disk_full(error):
+                return f"the disk fails: {error}"
+        return None
+
+
+class MonitorGroup:
+    """The devices that a node cannot work without."""
+
+    def __init__(self, monitors: list[CallMonitor]) -> None:
+        self._monitors = monitors
+
+    @property
+    def failure(self) -> str | None:
+        return next((monitor.failure for monitor in self._monitors if monitor.failure), None)
+
+    def add_listener(self, listener: Callable[[], None]) -> None:
+        for monitor in self._monitors:
+            monitor.listeners.append(listener)

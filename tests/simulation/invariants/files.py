@@ -3,11 +3,11 @@
 import hashlib
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 
 from skyledger.formats.manifest import Manifest
 from skyledger.protocol.files import FileKind, FileRef
-from skyledger.store.layout import FILES_DIRECTORY, parse_path
+from skyledger.store.layout import FILES_DIRECTORY, parse_name
 from skyledger.system.clock import get_time
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.invariants.violations import check_rule
@@ -15,6 +15,11 @@ from tests.simulation.invariants.violations import check_rule
 
 def get_site(node: str) -> str:
     return node.partition("-")[0]
+
+
+def _parse_path(path: str) -> FileRef | None:
+    *directories, name = path.split("/")
+    return parse_name(name) if FILES_DIRECTORY in directories else None
 
 
 class RegistryDisk(SimulatedDisk):
@@ -27,9 +32,10 @@ class RegistryDisk(SimulatedDisk):
 
 
 class StoreDisk(SimulatedDisk):
-    def __init__(self, name: str, index: "FileIndex") -> None:
+    def __init__(self, name: str, index: "FileIndex", copy_count: int) -> None:
         super().__init__()
         self.name = name
+        self.copy_count = copy_count  # What one file here counts as.
         self.paths: dict[FileRef, str] = {}  # Every file that was ever installed here.
         self.loss_times: dict[FileRef, float] = {}  # Of durable copies; infinite until a fault destroys one.
         self._index = index
@@ -39,7 +45,7 @@ class StoreDisk(SimulatedDisk):
     def rename_file(self, source: str, target: str) -> None:
         self._observe_removal(source)
         super().rename_file(source, target)
-        if target.startswith(FILES_DIRECTORY) and (file := parse_path(target)):
+        if file := _parse_path(target):
             self.paths[file] = target
             self._unsynced_files[file] = None
             # A staged file that a fault has corrupted cannot be the reference for other copies.
@@ -92,7 +98,7 @@ class StoreDisk(SimulatedDisk):
         return list(filter(self.has_intact_copy, self.paths))
 
     def _observe_removal(self, path: str) -> None:
-        if path.startswith(FILES_DIRECTORY) and (file := parse_path(path)) and self.has_intact_copy(file):
+        if (file := _parse_path(path)) and self.has_intact_copy(file):
             self._index.on_deletion(self.name, file)
 
 
@@ -103,8 +109,8 @@ class FileIndex:
         self.on_deletion: Callable[[str, FileRef], None] = lambda store, file: None
         self._manifests: dict[FileRef, Manifest] = {}
 
-    def create_disk(self, store: str) -> StoreDisk:
-        return self.disks.setdefault(store, StoreDisk(store, self))
+    def create_disk(self, store: str, copy_count: int = 1) -> StoreDisk:
+        return self.disks.setdefault(store, StoreDisk(store, self, copy_count))
 
     def get_contents(self, file: FileRef) -> bytes:
         container = self.containers[file]
@@ -121,13 +127,16 @@ class FileIndex:
     def count_synced_copies(self, file: FileRef, since: float = 0.0) -> Counter[str]:
         """Count, by site, the copies that were fsynced and that no fault destroyed before `since`."""
         disks = self.disks.values()
-        return Counter(get_site(disk.name) for disk in disks if disk.loss_times.get(file, -1.0) >= since)
+        return self._count_copies(disk.name for disk in disks if disk.loss_times.get(file, -1.0) >= since)
 
     def list_intact_stores(self, file: FileRef) -> list[str]:
         return [name for name, disk in self.disks.items() if disk.has_intact_copy(file)]
 
     def count_intact_copies(self, file: FileRef) -> Counter[str]:
-        return Counter(map(get_site, self.list_intact_stores(file)))
+        return self._count_copies(self.list_intact_stores(file))
+
+    def _count_copies(self, disks: Iterable[str]) -> Counter[str]:
+        return Counter(get_site(name) for name in disks for _ in range(self.disks[name].copy_count))
 
 
 def is_at_two_sites(copy_counts: Counter[str]) -> bool:

@@ -20,6 +20,7 @@ from skyledger.protocol.storage import (
     compute_heartbeat_interval,
 )
 from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.storage_binding import StorageBinding
 from skyledger.system.clock import get_time
 from skyledger.system.errors import NodeReplacedError
 from skyledger.system.events import EventSource
@@ -46,6 +47,7 @@ class StoreMonitor:
         # Most stores ask for the same few ranges of the ledger.
         self._get_update = lru_cache(MAX_CACHED_UPDATES)(self._build_update)
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
+        self._binding = StorageBinding(context)
         context.problem_sources.append(self._find_disk_problems)
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
@@ -60,6 +62,7 @@ class StoreMonitor:
                 self._predecessor_tokens[heartbeat.store] = heartbeat.contents_token
                 self.contents_changed.emit()
             raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, previous.incarnation)))
+        may_create_marker = await self._binding.admit_store(heartbeat)
         was_expired = get_time() - self._heard_at[heartbeat.store] >= REPLACE_COPIES_AFTER_S
         if was_expired or previous is heartbeat or previous.contents_token != heartbeat.contents_token:
             self.contents_changed.emit()
@@ -67,6 +70,8 @@ class StoreMonitor:
             self._heard_at[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
         update = self._get_update(heartbeat.ledger_sequence, self._context.machine.ledger.sequence)
+        if may_create_marker:
+            update = msgspec.structs.replace(update, may_create_marker=True)
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
             return msgspec.structs.replace(update, blocks=update.blocks + requested)
         return update
@@ -112,14 +117,12 @@ class StoreMonitor:
         return sum(item.is_writable and store not in down_stores for store, item in self._heartbeats.items())
 
     def _find_disk_problems(self) -> Iterator[Problem]:
-        stores_by_problem: defaultdict[str, list[str]] = defaultdict(list)
+        stores_by_problem: defaultdict[Problem, list[str]] = defaultdict(list)
         for store, heartbeat in self._heartbeats.items():
-            if heartbeat.disk_failure:
-                stores_by_problem[f"out of service because {heartbeat.disk_failure}"].append(store)
-            elif heartbeat.unreadable_file_count:
-                stores_by_problem["reading some files fails with an I/O error"].append(store)
+            if problem := _find_store_problem(heartbeat):
+                stores_by_problem[problem].append(store)
         for problem, stores in stores_by_problem.items():
-            yield Problem(f"{format_stores(stores)}: {problem}", "repair the disk, or replace the store")
+            yield Problem(f"{format_stores(stores)}: {problem.cause}", problem.remedy)
 
     def count_refused_files(self) -> int:
         return sum(heartbeat.refused_file_count for heartbeat in self._heartbeats.values())
@@ -144,3 +147,17 @@ class StoreMonitor:
         """Return the time until the next store's copies stop counting, unless it sends a heartbeat."""
         delays_s = (heard_at + REPLACE_COPIES_AFTER_S - get_time() for heard_at in self._heard_at.values())
         return min((delay_s for delay_s in delays_s if delay_s >= 0), default=None)
+
+
+def _find_store_problem(heartbeat: StoreHeartbeat) -> Problem | None:
+    storage, disk_remedy = heartbeat.storage, "repair the disk, or replace the store"
+    if storage and storage.failure:
+        return Problem(storage.failure, "restore or mount the storage, or correct its path or credentials")
+    if heartbeat.disk_failure:
+        return Problem(f"out of service because {heartbeat.disk_failure}", disk_remedy)
+    if storage and storage.write_failure:
+        return Problem(storage.write_failure, "check the storage's free space, quota and permissions")
+    if heartbeat.unreadable_file_count:
+        remedy = f"repair {storage.url}" if storage else disk_remedy
+        return Problem("reading some files fails with an I/O error", remedy)
+    return None

@@ -1,0 +1,146 @@
+"""Blobs as files: on a store's own disk, or on a filesystem that a whole site mounts."""
+
+import errno
+import os
+import posixpath
+import re
+import secrets
+import time
+from collections.abc import Iterable, Sequence
+from contextlib import closing, suppress
+from functools import lru_cache
+from pathlib import Path
+
+from skyledger.blobs.interface import Blob
+from skyledger.system.disk import Buffer, Disk, File, LocalDisk, LocalFile
+
+NFS_CACHE_LIFETIME_S = 65.0  # nfs(5): a failed lookup is cached for up to `acdirmax`, 60 s by default.
+TEMPORARY_LIFETIME_S = 24 * 3600
+MAX_KNOWN_DIRECTORIES = 4096
+
+_TEMPORARY_NAME = re.compile(r"\.tmp-(\d+)-[0-9a-f]+")
+
+
+def is_abandoned_temporary(name: str) -> bool:
+    """Deleting a live writer's file would only fail its rename, so clocks need not agree."""
+    match = _TEMPORARY_NAME.fullmatch(name)
+    return match is not None and int(match[1]) < time.time() - TEMPORARY_LIFETIME_S
+
+
+class _FilesystemBlobStore:
+    def __init__(self, disk: Disk, cache_lifetime_s: float) -> None:
+        self.cache_lifetime_s = cache_lifetime_s
+        self._disk = disk
+        self._ensure_directory = lru_cache(MAX_KNOWN_DIRECTORIES)(self._create_directory)
+
+    def _create_directory(self, directory: str) -> None:
+        """Sync the parents of an existing directory too, because its creator may have crashed."""
+        if directory:
+            self._ensure_directory(parent := posixpath.dirname(directory))
+            self._disk.make_directory(directory)
+            self._disk.sync_directory(parent)
+
+    def put_blob(self, key: str, parts: Iterable[Buffer], size: int) -> None:
+        directory = posixpath.dirname(key)
+        # Lustre serializes renames between directories with one lock for the whole filesystem.
+        temporary_path = posixpath.join(directory, f".tmp-{time.time():.0f}-{secrets.token_hex(12)}")
+        try:
+            self._ensure_directory(directory)
+            with closing(self._disk.open_file(temporary_path, create=True)) as file:
+                offset = 0
+                for part in parts:
+                    file.write(offset, part)
+                    offset += len(part)
+                file.sync()
+            self._disk.rename_file(temporary_path, key)
+            self._disk.sync_directory(directory)
+        except OSError:
+            self._ensure_directory.cache_clear()  # One of them may have been deleted.
+            with suppress(OSError):
+                self._disk.remove_file(temporary_path)
+            raise
+
+    def open_blob(self, key: str) -> Blob:
+        return self._disk.open_file(key)
+
+    def move_blob(self, source: str, target: str) -> None:
+        self._disk.make_directory(posixpath.dirname(target))
+        self._disk.rename_file(source, target)
+
+    def delete_blob(self, key: str) -> None:
+        self._disk.remove_file(key)
+
+    def list_names(self, directory: str) -> list[str]:
+        try:
+            return self._disk.list_directory(directory)
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+
+
+class LocalBlobStore(_FilesystemBlobStore):
+    def __init__(self, disk: Disk) -> None:
+        super().__init__(disk, 0.0)
+
+    def install_files(self, keys_by_path: Sequence[tuple[str, str]]) -> None:
+        """Do as `put_blob` for fsynced files on the same disk, with no copy and one sync per directory."""
+        for path, key in keys_by_path:
+            self._disk.rename_file(path, key)
+        _sync_parents(self._disk, [key for _, key in keys_by_path])
+
+    def sync_blobs(self, keys: Iterable[str]) -> None:
+        """Sync the contents too, because an operator may have just restored the directory."""
+        for key in (keys := list(keys)):
+            with closing(self._disk.open_file(key)) as file:
+                file.sync()
+        _sync_parents(self._disk, keys)
+
+
+class SharedBlobStore(_FilesystemBlobStore):
+    def __init__(self, disk: Disk) -> None:
+        super().__init__(disk, NFS_CACHE_LIFETIME_S)
+
+    def sync_blobs(self, keys: Iterable[str]) -> None:
+        _sync_parents(self._disk, keys)
+
+
+def _sync_parents(disk: Disk, keys: Iterable[str]) -> None:
+    for directory in dict.fromkeys(map(posixpath.dirname, keys)):
+        disk.sync_directory(directory)
+
+
+class _CachedFile(LocalFile):
+    def read(self, offset: int, size: int) -> bytes:
+        """Leave the pages cached, because the machine's other workers read the same inputs."""
+        return os.pread(self._descriptor, size, offset)
+
+
+class SharedDisk(LocalDisk):
+    """A directory on NFS, Lustre or GPFS. It never creates `root`, which may be on an absent mount."""
+
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self._prefix = f"{root}/"
+
+    def open_file(self, path: str, *, create: bool = False) -> File:
+        """Without `create`, the file is read-only: it may belong to another user."""
+        if create:
+            return super().open_file(path, create=True)
+        try:
+            return _CachedFile(os.open(self._prefix + path, os.O_RDONLY))
+        except FileNotFoundError:
+            self._revalidate_parents(path)
+        return _CachedFile(os.open(self._prefix + path, os.O_RDONLY))
+
+    def make_directory(self, path: str) -> None:
+        self._check_root()
+        super().make_directory(path)
+
+    def _revalidate_parents(self, path: str) -> None:
+        """Opening a directory makes an NFS client fetch its attributes, and drop outdated failed lookups."""
+        self._check_root()
+        for directory in reversed(Path(path).parents):
+            os.close(os.open(self.root / directory, os.O_RDONLY))
+
+    def _check_root(self) -> None:
+        if not self.root.is_dir():
+            raise OSError(errno.ENODEV, f"{self.root} is not a directory on {os.uname().nodename}")

@@ -1,0 +1,40 @@
+"""What every storage backend provides (R16). `tests/blobs/test_contract.py` runs it on each.
+
+Calls block, and may come from several threads. Keys are relative paths with "/". Failures are `OSError`s, of
+which only `FileNotFoundError` says that a key is absent. A call that fails may still have taken effect.
+"""
+
+from collections.abc import Iterable
+from typing import Protocol
+
+from skyledger.system.disk import Buffer
+
+
+class Blob(Protocol):
+    def read(self, offset: int, size: int) -> bytes:
+        """Return `size` bytes, or fewer at the end of the blob."""
+
+    def get_size(self) -> int: ...
+
+    def close(self) -> None: ...
+
+
+class BlobStore(Protocol):
+    cache_lifetime_s: float  # How long another machine's write may stay invisible.
+
+    def put_blob(self, key: str, parts: Iterable[Buffer], size: int) -> None:
+        """Atomically and durably set `key` to the concatenated `parts`, which have `size` bytes."""
+
+    def open_blob(self, key: str) -> Blob: ...
+
+    def sync_blobs(self, keys: Iterable[str]) -> None:
+        """Make visible blobs durable. Their `put_blob` may still be running, or may have crashed."""
+
+    def move_blob(self, source: str, target: str) -> None:
+        """This need not be atomic or durable, but one of the keys always exists."""
+
+    def delete_blob(self, key: str) -> None:
+        """Delete `key` if it exists."""
+
+    def list_names(self, directory: str) -> list[str]:
+        """Return the sorted names of the blobs and directories in `directory`, or none if it is absent."""

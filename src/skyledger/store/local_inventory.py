@@ -1,0 +1,144 @@
+"""The files on one store's own disk, with an index in memory."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Sequence
+from random import Random
+
+from skyledger.blobs.filesystem import LocalBlobStore
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.storage import BlockKey
+from skyledger.protocol.store import FileRanges, FileState
+from skyledger.store.concurrency import Batcher
+from skyledger.store.inventory import Inventory
+from skyledger.store.layout import FILES_DIRECTORY, QUARANTINE_DIRECTORY, format_path, list_files
+from skyledger.store.stored_files import FileFault, StoredFiles
+from skyledger.system.disk import Disk
+
+logger = logging.getLogger(__name__)
+
+_INDEXED_STATES = (FileState.HELD, FileState.UNREADABLE)
+
+
+class LocalInventory(Inventory):
+    is_site_wide = False
+
+    def __init__(self, tasks: asyncio.TaskGroup, disk: Disk, random: Random) -> None:
+        super().__init__(random)
+        self._disk = disk
+        self._blobs = LocalBlobStore(disk)
+        self._files = StoredFiles(self._blobs, format_path, QUARANTINE_DIRECTORY)
+        # A file's value is the number of the commit that wrote it, or 0 if it was found at the start.
+        self._blocks: dict[BlockKey, dict[FileRef, int]] = {}
+        self._commit_count = 0
+        self._unsynced_files: set[FileRef] = set()  # Found at the start, and possibly only in the page cache.
+        self._committer: Batcher[tuple[FileRef, str], FileState] = Batcher(tasks, self._commit_batch)
+        self._commit_lock = asyncio.Lock()
+
+    async def load_index(self) -> None:
+        files = await asyncio.to_thread(list_files, self._disk, FILES_DIRECTORY)
+        self._unsynced_files.update(files)
+        self._add_files(files)
+
+    def _add_files(self, files: Iterable[FileRef]) -> None:
+        for file in files:
+            self._blocks.setdefault((file.campaign, file.block), {})[file] = self._commit_count
+            self.unreadable_files.pop(file, None)
+
+    def _remove_file(self, file: FileRef) -> bool:
+        """Return whether `file` was in the index."""
+        block = file.campaign, file.block
+        if self._blocks.get(block, {}).pop(file, None) is None:
+            return False
+        if not self._blocks[block]:
+            del self._blocks[block]
+        self._unsynced_files.discard(file)
+        self.unreadable_files.pop(file, None)
+        return True
+
+    def maintains_block(self, block: BlockKey) -> bool:
+        return block in self._blocks
+
+    async def list_blocks(self) -> list[BlockKey]:
+        return list(self._blocks)
+
+    async def list_files(self, block: BlockKey) -> list[FileRef]:
+        return list(self._blocks.get(block, ()))
+
+    def get_state(self, file: FileRef) -> FileState:
+        state = super().get_state(file)
+        if state != FileState.REFUSED and file in self._blocks.get((file.campaign, file.block), ()):
+            is_unreadable = self.unreadable_files and file in self.unreadable_files
+            return FileState.UNREADABLE if is_unreadable else FileState.HELD
+        return state
+
+    async def commit_files(self, staged: Sequence[tuple[FileRef, str]]) -> list[FileState]:
+        """The files are fsynced already. Concurrent calls share directory syncs."""
+        return await self._committer.submit_items(staged)
+
+    async def _commit_batch(self, staged: list[tuple[FileRef, str]]) -> list[FileState]:
+        files = [file for file, _ in staged]
+        async with self._commit_lock:
+            await asyncio.to_thread(
+                self._blobs.install_files, [(path, format_path(file)) for file, path in staged]
+            )
+            self._commit_count += 1
+            self._add_files(files)
+        await self._apply_retention(files)
+        return [self.get_state(file) for file in files]
+
+    async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:
+        if self.unreadable_files:
+            await self.retry_failed_reads(files)
+        commit_count = self._commit_count
+        if held := [file for file in files if self.get_state(file) == FileState.HELD]:
+            unsynced = self._unsynced_files.intersection(held)
+            faults = await asyncio.to_thread(self._find_faults, held, unsynced)
+            for file, fault in faults.items():
+                await self._record_fault(FileRanges(file, [0], [0]), fault, commit_count)
+            self._unsynced_files -= unsynced.difference(faults)
+        return [self.get_state(file) for file in files]
+
+    def _find_faults(self, files: list[FileRef], unsynced: set[FileRef]) -> dict[FileRef, FileFault]:
+        check_file = self._files.check_file
+        return {file: fault for file in files if (fault := check_file(file, needs_sync=file in unsynced))}
+
+    async def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileState]:
+        commit_count = self._commit_count
+        results: list[bytes | FileState] = [self.get_state(request.file) for request in requests]
+        if indexes := [index for index, state in enumerate(results) if state in _INDEXED_STATES]:
+            buffers = await asyncio.to_thread(
+                lambda: [self._files.read_ranges(requests[index]) for index in indexes]
+            )
+            for index, data in zip(indexes, buffers, strict=True):
+                if isinstance(data, FileFault):
+                    await self._record_fault(requests[index], data, commit_count)
+                    results[index] = (
+                        FileState.UNREADABLE if data == FileFault.UNREADABLE else FileState.ABSENT
+                    )
+                else:
+                    results[index] = data
+        return results
+
+    async def _record_fault(self, request: FileRanges, fault: FileFault, commit_count: int) -> None:
+        """Stop counting the copy, unless a commit after the first `commit_count` has replaced it."""
+        file = request.file
+        async with self._commit_lock:
+            files = self._blocks.get((file.campaign, file.block), {})
+            is_known = fault == FileFault.UNREADABLE and file in self.unreadable_files
+            if file not in files or files[file] > commit_count or is_known:
+                return
+            logger.warning("%s is %s", file, fault)
+            self.request_repair()
+            if fault == FileFault.UNREADABLE:
+                self.unreadable_files[file] = request
+            else:
+                self._remove_file(file)
+            if fault == FileFault.CORRUPT:
+                await asyncio.to_thread(self._files.quarantine_file, file)
+
+    async def _delete_files(self, files: list[FileRef]) -> None:
+        for file in files:
+            if self._remove_file(file):
+                self.count_if_revoked(file)
+        await asyncio.to_thread(self._files.remove_files, files)
