@@ -16,6 +16,7 @@ from skyledger.deploy.assignment import NodeCommand
 from skyledger.deploy.processes import PYTHON_MODULE_COMMAND
 from skyledger.release.verify import verify_release
 from skyledger.release.waiting import FINAL_STATES
+from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.actions import FaultAction
 from skyledger.testbed.cluster import TestbedOptions, open_testbed
@@ -28,6 +29,7 @@ from tests.history.checker.release import load_release
 from tests.history.command import REPOSITORY_DIRECTORY
 from tests.history.mark import Phase, mark_fault
 from tests.history.observer import Observer, build_pinned_plan, open_observer
+from tests.history.storage import StorageFault, inject_storage_fault, serve_s3
 from tests.history.succession import SuccessionRun
 from tests.history.workload import LINK_CAP_MBIT_S, Workload
 
@@ -110,6 +112,7 @@ async def _record_scenario(
     campaign, plan = scenario.campaign, build_pinned_plan(scenario.campaign, scenario.directory)
     with contextlib.ExitStack() as after_shutdown:
         async with (
+            serve_s3(scenario, output_directory / "seaweedfs") as gateway,
             open_testbed(scenario, output_directory, options) as testbed,
             contextlib.AsyncExitStack() as stack,
         ):
@@ -131,7 +134,14 @@ async def _record_scenario(
                 )
                 for site in scenario.sites
             ]
-            await run.execute_phases()
+
+            async def inject_after_submission(fault: StorageFault) -> None:
+                await run.monitor.wait_until(lambda: run.monitor.has_campaign)
+                await inject_storage_fault(testbed, gateway, history_directory, fault)
+
+            await gather_results(
+                [run.execute_phases(), *map(inject_after_submission, workload.storage_faults)]
+            )
             await _wait_for_reader(observers)
 
 

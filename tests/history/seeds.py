@@ -15,14 +15,18 @@ import typer
 
 from tests.history.run import RunResult, run_checked_scenario
 from tests.history.schedule import draw_scenario
+from tests.history.storage import draw_storage
 from tests.history.workload import CRASH_LOG, draw_workload
 
 
-def run_seed(seed: int, parent_directory: Path, keep: bool) -> RunResult:
+def run_seed(seed: int, parent_directory: Path, keep: bool, mixes_storage: bool) -> RunResult:
     """A seed fixes the campaign and the fault schedule, but not the timing of real processes."""
     directory = Path(tempfile.mkdtemp(prefix=f"seed-{seed}-", dir=parent_directory))
     logging.basicConfig(filename=directory / "run.log", level=logging.INFO, format="%(asctime)s %(message)s")
     scenario, workload = draw_workload(seed, draw_scenario(seed), directory)
+    if mixes_storage:
+        scenario, storage_faults = draw_storage(seed, scenario)
+        workload = workload._replace(storage_faults=storage_faults)
     (directory / "scenario.json").write_bytes(msgspec.json.encode([scenario, workload._asdict()]))
     try:
         result = run_checked_scenario(scenario, directory, workload)
@@ -52,13 +56,18 @@ def run_seeds(
     parallel: Annotated[int, typer.Option(min=1, help="Concurrent runs.")] = 1,
     output_directory: Annotated[Path, typer.Option("--output")] = Path("output/history"),
     keep: Annotated[bool, typer.Option(help="Also keep the directories of runs that pass.")] = False,
+    mixes_storage: Annotated[
+        bool, typer.Option("--mixed-storage", help="One site on each backend. Needs SeaweedFS.")
+    ] = False,
 ) -> None:
     """Run a campaign with random faults for each seed. Each must publish, verify and pass the checker."""
     output_directory.mkdir(parents=True, exist_ok=True)
     coverage: Counter[str] = Counter()
     failed_seeds = []
     with ProcessPoolExecutor(parallel, max_tasks_per_child=1) as executor:
-        futures = {executor.submit(run_seed, seed, output_directory, keep): seed for seed in seeds}
+        futures = {
+            executor.submit(run_seed, seed, output_directory, keep, mixes_storage): seed for seed in seeds
+        }
         for future in as_completed(futures):
             coverage.update(future.result().coverage)
             if future.result().errors:

@@ -15,6 +15,7 @@ from skyledger.config.scenario import Action, Fault, Scenario
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.synthetic import generate_exposures
 from tests.history.pipeline import FAILING_MAX_ATTEMPTS
+from tests.history.storage import StorageFault
 
 FAULTS_ONLY_PERIOD = 5  # Every fifth seed has no commands, which could mask a stall or justify a revocation.
 FEATURE_RATE = 0.4
@@ -29,6 +30,7 @@ class Workload(NamedTuple):
     operator_seed: int | None = None  # None: no random commands.
     cancel_after_s: float | None = None  # Another campaign runs first, and is cancelled after this time.
     capped_site: str | None = None  # Both of its links have the cap LINK_CAP_MBIT_S.
+    storage_faults: tuple[StorageFault, ...] = ()
 
 
 def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scenario, Workload]:

@@ -67,7 +67,9 @@ def test_superseded_campaigns_keep_no_entries_and_still_refuse_files(monkeypatch
             table = inventory.retention
             blocks = [*table._blocks, *table._unnamed_packs, *table.list_requested_blocks()]
             assert {name for name, _ in blocks} <= {"latest"}
-            assert [block for name, block in inventory.list_blocks() if name == "cancelled"] == [NO_BLOCK]
+            assert [block for name, block in await inventory.list_blocks() if name == "cancelled"] == [
+                NO_BLOCK
+            ]
 
         cluster.hosts[STORE].kill()
         cluster.hosts[STORE].start()

@@ -1,9 +1,10 @@
 """Blobs as S3 objects. Importing this module imports boto3, which takes its settings from `AWS_*`."""
 
 import errno
-import io
+import hashlib
+from base64 import b64encode
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import boto3
@@ -36,6 +37,7 @@ class S3BlobStore:
             read_timeout=READ_TIMEOUT_S,
             retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPTS},
             max_pool_connections=connection_count,
+            request_checksum_calculation="when_required",
             response_checksum_validation="when_required",  # S3 has none for a range. Readers check their own.
         )
         try:
@@ -44,15 +46,25 @@ class S3BlobStore:
             raise InputError(f"the AWS_* settings for s3://{bucket} are invalid: {error}") from error
 
     def put_blob(self, key: str, parts: Iterable[Buffer], size: int) -> None:
-        key, checksum = self._prefix + key, {"ChecksumAlgorithm": "CRC32"}
+        location = {"Bucket": self._bucket, "Key": self._prefix + key}
         with _translate_errors():
             if size <= PART_BYTES:
-                self._client.put_object(Bucket=self._bucket, Key=key, Body=b"".join(parts), **checksum)
+                self._client.put_object(**location, **_describe_body(b"".join(parts)))
             else:
-                stream = io.BufferedReader(_PartsReader(parts))
-                self._client.upload_fileobj(
-                    stream, self._bucket, key, checksum, Config=_configure_transfer(size)
-                )
+                self._upload_parts(location, _merge_parts(parts, max(PART_BYTES, size // MAX_PART_COUNT + 1)))
+
+    def _upload_parts(self, location: dict[str, str], parts: Iterable[bytes]) -> None:
+        upload = {**location, "UploadId": self._client.create_multipart_upload(**location)["UploadId"]}
+        try:
+            receipts = []
+            for number, part in enumerate(parts, 1):
+                reply = self._client.upload_part(**upload, PartNumber=number, **_describe_body(part))
+                receipts.append({"PartNumber": number, "ETag": reply["ETag"]})
+            self._client.complete_multipart_upload(**upload, MultipartUpload={"Parts": receipts})
+        except Exception:
+            with suppress(BotoCoreError, ClientError):
+                self._client.abort_multipart_upload(**upload)
+            raise
 
     def open_blob(self, key: str) -> Blob:
         return _S3Blob(self._client, self._bucket, self._prefix + key)
@@ -61,7 +73,8 @@ class S3BlobStore:
         """An object is durable before it is visible."""
 
     def move_blob(self, source: str, target: str) -> None:
-        config = _configure_transfer(self.open_blob(source).get_size())
+        self.open_blob(source)  # The error of `copy` for an absent key has no code.
+        config = TransferConfig(multipart_threshold=PART_BYTES, multipart_chunksize=PART_BYTES)
         with _translate_errors():
             original = {"Bucket": self._bucket, "Key": self._prefix + source}
             self._client.copy(original, self._bucket, self._prefix + target, Config=config)
@@ -114,24 +127,21 @@ class _S3Blob:
         return data, int(reply["ContentRange"].rpartition("/")[2]) if "ContentRange" in reply else len(data)
 
 
-class _PartsReader(io.RawIOBase):
-    def __init__(self, parts: Iterable[Buffer]) -> None:
-        self._parts = filter(None, parts)
-        self._remainder = memoryview(b"")
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        part = self._remainder or memoryview(next(self._parts, b""))
-        size = min(len(buffer), len(part))
-        buffer[:size], self._remainder = part[:size], part[size:]
-        return size
+def _describe_body(data: bytes) -> dict[str, object]:
+    """Every server checks Content-MD5. Some accept the newer checksum headers without checking them."""
+    return {"Body": data, "ContentMD5": b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()}
 
 
-def _configure_transfer(size: int) -> Any:
-    part_bytes = max(PART_BYTES, size // MAX_PART_COUNT + 1)
-    return TransferConfig(multipart_threshold=PART_BYTES, multipart_chunksize=part_bytes, use_threads=False)
+def _merge_parts(parts: Iterable[Buffer], part_bytes: int) -> Iterator[bytes]:
+    """Yield the same bytes in parts of `part_bytes`, except for the last."""
+    buffer = bytearray()
+    for view in map(memoryview, parts):
+        while len(view) >= (missing_bytes := part_bytes - len(buffer)):
+            yield b"".join([buffer, view[:missing_bytes]])
+            buffer, view = bytearray(), view[missing_bytes:]
+        buffer += view
+    if buffer:
+        yield bytes(buffer)
 
 
 def _get_error_code(error: Any) -> str:

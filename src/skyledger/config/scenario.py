@@ -12,6 +12,7 @@ from skyledger.config.campaign import SCENARIO_KEYS, CampaignConfig, load_campai
 from skyledger.config.cluster import MIN_PACK_COPIES, SITE_COUNT, Role
 from skyledger.config.loading import convert_document, read_toml
 from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
+from skyledger.config.storage import parse_storage_url
 
 MAX_WORKER_PROCESSES = 1000  # Of one site.
 
@@ -137,6 +138,7 @@ class TestbedConfig(Section, frozen=True):
     round_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 150.0
     link_mbit_s: Bandwidth = 1000.0
     timeout_s: PositiveSeconds = 600.0
+    storage: dict[str, str] = {}  # By site: "local", "shared" or an s3:// URL.
 
     def count_nodes(self, site: str, role: Role) -> int:
         if role == Role.WORKER:
@@ -164,6 +166,12 @@ class Scenario(Section, frozen=True):
                 raise ValueError(
                     f"testbed.workers.{site} needs over {MAX_WORKER_PROCESSES} processes; "
                     "raise workers_per_process"
+                )
+        for site, storage in self.testbed.storage.items():
+            self._check_site("testbed.storage", site)
+            if storage not in ("local", "shared") and not _is_s3_url(storage):
+                raise ValueError(
+                    f'testbed.storage.{site}: expected "local", "shared" or "s3://BUCKET/PREFIX"'
                 )
         if self.slot_count == 0:
             raise ValueError("testbed.workers must give at least one site a worker")
@@ -199,6 +207,13 @@ class Scenario(Section, frozen=True):
             raise ValueError(
                 f"{key}.count = {fault.count}, but {fault.site} has {node_count} of role {fault.role}"
             )
+
+
+def _is_s3_url(text: str) -> bool:
+    try:
+        return bool(parse_storage_url(text).bucket)
+    except ValueError:
+        return False
 
 
 def load_scenario(path: str | Path) -> Scenario:

@@ -63,6 +63,8 @@ class FaultAction:
     async def delete_unused_disks(self) -> None:
         """Follows `apply_fault` separately, because deleting a large disk can outlast `duration_s`."""
         await run_uninterrupted(remove_path, self._scratch_directory)
+        if self._fault.action == Action.DESTROY_SITE:
+            await run_uninterrupted(remove_path, self._testbed.paths.get_shared_storage(self._fault.site))
 
     async def repeat_action(self, interval_s: float) -> None:
         workers = itertools.cycle(self._testbed.list_nodes(self._fault.site, Role.WORKER))

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from skyledger.blobs.backends import open_blob_store
 from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, write_cluster
 from skyledger.config.pipeline import resolve_pipeline
@@ -28,6 +29,7 @@ from skyledger.node.setup import initialize_cluster
 from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.system.clock import get_time
 from skyledger.system.disk import LocalDisk
+from skyledger.system.errors import InputError
 from skyledger.testbed import disk_hang
 from skyledger.testbed.disks import measure_disk_usage, remove_path, remove_subdirectories
 from skyledger.testbed.links import Link, open_link
@@ -109,11 +111,12 @@ async def open_testbed(
         if not options.keep_data:
             stack.callback(remove_path, paths.cluster)
             stack.callback(remove_subdirectories, paths.data)
-        cluster = _build_cluster(scenario, lambda: stack.enter_context(reserve_address()))
+        cluster = _build_cluster(scenario, paths, lambda: stack.enter_context(reserve_address()))
         paths.cluster.mkdir()
         write_cluster(cluster, paths.cluster_file)
         initialize_cluster(paths.cluster_file)
         _form_cluster(cluster, paths)
+        await asyncio.to_thread(_prepare_storage, scenario, paths)
 
         testbed = Testbed(scenario, paths, cluster, options.restart_workers)
         group = await stack.enter_async_context(open_process_group(paths.logs))
@@ -145,12 +148,32 @@ def _form_cluster(cluster: ClusterConfig, paths: OutputPaths) -> None:
         write_stamp(LocalDisk(paths.data / name), build_stamp(cluster, name, cluster_id))
 
 
-def _build_cluster(scenario: Scenario, allocate_address: Callable[[], str]) -> ClusterConfig:
+def _get_storage_url(scenario: Scenario, paths: OutputPaths, site: str) -> str | None:
+    storage = scenario.testbed.storage.get(site, "local")
+    return {"local": None, "shared": paths.get_shared_storage(site).resolve().as_uri()}.get(storage, storage)
+
+
+def _prepare_storage(scenario: Scenario, paths: OutputPaths) -> None:
+    """Report a wrong bucket or wrong credentials now, instead of at the run's timeout."""
+    for site, storage in scenario.testbed.storage.items():
+        if storage == "shared":
+            paths.get_shared_storage(site).mkdir()
+        elif storage != "local":
+            try:
+                open_blob_store(storage, 1).list_names(site)
+            except OSError as error:
+                raise InputError(f"testbed.storage.{site}: cannot use {storage}: {error.strerror}") from error
+
+
+def _build_cluster(
+    scenario: Scenario, paths: OutputPaths, allocate_address: Callable[[], str]
+) -> ClusterConfig:
     sites = {
         site: SiteConfig(
             registry=tuple(allocate_address() for _ in range(scenario.testbed.registry_nodes)),
             stores=tuple(allocate_address() for _ in range(scenario.testbed.store_nodes)),
             allowed_pipelines=resolve_pipeline(scenario.campaign.pipeline).list_permissions(),
+            storage=_get_storage_url(scenario, paths, site),
         )
         for site in scenario.sites
     }

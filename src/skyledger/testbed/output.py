@@ -24,6 +24,9 @@ class OutputPaths:
         self.data = self.cluster / "data"
         self.disk_copies = self.cluster / "disk-copies"
 
+    def get_shared_storage(self, site: str) -> Path:
+        return self.data / f"{site}-storage"
+
     def install_new_release(self) -> None:
         """Move a complete export to `release`. An earlier run's becomes `previous_release`."""
         if self.release.exists():

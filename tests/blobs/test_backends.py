@@ -1,0 +1,59 @@
+import subprocess
+import sys
+
+import pytest
+
+from skyledger.blobs.backends import open_blob_store
+from skyledger.config.storage import parse_storage_url
+from skyledger.system.errors import InputError
+
+
+@pytest.mark.parametrize(
+    ("url", "expected"),
+    [
+        ("file:///lustre//sky survey/./", "file:///lustre/sky%20survey"),
+        ("FILE:///lustre/sky%20survey", "file:///lustre/sky%20survey"),
+        ("s3://bucket/", "s3://bucket"),
+        ("S3://bucket/a%20b/c/", "s3://bucket/a%20b/c"),
+    ],
+)
+def test_spellings_of_a_location_have_one_url(url, expected):
+    assert parse_storage_url(url).format_url() == expected
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "",
+        "/lustre",
+        "file://lustre/a",
+        "file:///",
+        "file:///a/../b",
+        "file:///a%00",
+        "s3://",
+        "s3://key:secret@b/c",
+    ],
+)
+def test_invalid_url_is_refused_without_repeating_it(url):
+    with pytest.raises(ValueError, match='expected "file:///ABSOLUTE') as failure:
+        parse_storage_url(url)
+    assert "secret" not in str(failure.value)
+
+
+def test_absent_directory_is_named_and_not_created(tmp_path):
+    blobs = open_blob_store((tmp_path / "absent").as_uri(), 1)
+    for operation in (lambda: blobs.open_blob("a/key"), lambda: blobs.put_blob("a/key", [], 0)):
+        with pytest.raises(OSError, match="absent is not a directory on "):
+            operation()
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_missing_client_library_names_the_extra(monkeypatch):
+    monkeypatch.setitem(sys.modules, "boto3", None)
+    with pytest.raises(InputError, match='needs boto3; install skyledger with its "s3" extra'):
+        open_blob_store("s3://bucket", 1)
+
+
+def test_nodes_do_not_import_the_client_library():
+    program = "import sys, skyledger.node.store, skyledger.worker.service; print('botocore' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False\n"
