@@ -67,6 +67,6 @@ def test_server_refuses_an_upload_that_fails_its_checksum(monkeypatch):
     corrupted_body = s3._describe_body(b"contents") | {"Body": b"cOntents"}
     monkeypatch.setattr(s3, "_describe_body", lambda _: corrupted_body)
     blobs = open_blob_store(f"s3://{BUCKET}", 1)
-    with pytest.raises(OSError, match="PutObject returned 400 (Bad|Invalid)Digest"):
+    with pytest.raises(OSError, match=r"PutObject returned 400 (Bad|Invalid)Digest"):
         blobs.put_blob("checksum/key", [b"contents"], 8)
     assert blobs.list_names("checksum") == []

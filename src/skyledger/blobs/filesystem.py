@@ -8,7 +8,6 @@ import secrets
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
-from functools import lru_cache
 from pathlib import Path
 
 from skyledger.blobs.interface import Blob
@@ -16,7 +15,7 @@ from skyledger.system.disk import Buffer, Disk, File, LocalDisk, LocalFile
 
 NFS_CACHE_LIFETIME_S = 65.0  # nfs(5): a failed lookup is cached for up to `acdirmax`, 60 s by default.
 TEMPORARY_LIFETIME_S = 24 * 3600
-MAX_KNOWN_DIRECTORIES = 4096
+DURABLE_FLAG_NAME = ".durable"
 
 _TEMPORARY_NAME = re.compile(r"\.tmp-(\d+)-[0-9a-f]+")
 
@@ -31,14 +30,17 @@ class _FilesystemBlobStore:
     def __init__(self, disk: Disk, cache_lifetime_s: float) -> None:
         self.cache_lifetime_s = cache_lifetime_s
         self._disk = disk
-        self._ensure_directory = lru_cache(MAX_KNOWN_DIRECTORIES)(self._create_directory)
 
-    def _create_directory(self, directory: str) -> None:
-        """Sync the parents of an existing directory too, because its creator may have crashed."""
-        if directory:
-            self._ensure_directory(parent := posixpath.dirname(directory))
+    def _ensure_directory(self, directory: str) -> None:
+        """Only the flag file shows that a directory is durable, because its creator may have crashed."""
+        flag_path = posixpath.join(directory, DURABLE_FLAG_NAME)
+        try:
+            self._disk.open_file(flag_path).close()
+        except FileNotFoundError:
             self._disk.make_directory(directory)
-            self._disk.sync_directory(parent)
+            while directory:
+                self._disk.sync_directory(directory := posixpath.dirname(directory))
+            self._disk.open_file(flag_path, create=True).close()
 
     def put_blob(self, key: str, parts: Iterable[Buffer], size: int) -> None:
         directory = posixpath.dirname(key)
@@ -55,7 +57,6 @@ class _FilesystemBlobStore:
             self._disk.rename_file(temporary_path, key)
             self._disk.sync_directory(directory)
         except OSError:
-            self._ensure_directory.cache_clear()  # One of them may have been deleted.
             with suppress(OSError):
                 self._disk.remove_file(temporary_path)
             raise
@@ -72,7 +73,7 @@ class _FilesystemBlobStore:
 
     def list_names(self, directory: str) -> list[str]:
         try:
-            return self._disk.list_directory(directory)
+            return [name for name in self._disk.list_directory(directory) if name != DURABLE_FLAG_NAME]
         except (FileNotFoundError, NotADirectoryError):
             return []
 
