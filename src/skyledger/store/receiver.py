@@ -163,5 +163,5 @@ class FileReceiver:
 
     async def probe_disk(self) -> None:
         if not self.is_writable and await asyncio.to_thread(self._staging.probe_disk):
-            logger.info("the disk is writable again")
+            logger.info("the store's own disk is writable")
             self.is_writable = True

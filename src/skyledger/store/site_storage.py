@@ -18,6 +18,7 @@ from skyledger.system.disk import Buffer
 ResultT = TypeVar("ResultT")
 
 MARKER_NAME = "marker"
+MARKER_TEXT = b"skyledger uses this directory only while this file exists.\n"  # Nothing reads it.
 PROBE_DIRECTORY = "probes"
 PROBE_BYTES = 4096
 
@@ -56,7 +57,7 @@ class SiteStorage(StoredFiles):
         self.probe_writes(store)
         if set(self._blobs.list_names(f"{self.address.prefix}/{PROBE_DIRECTORY}")).isdisjoint(witnesses):
             raise OSError(errno.ENODEV, "no other store has written to it yet, so it may not be shared")
-        self._blobs.put_blob(self._marker_key, [], 0)
+        self._blobs.put_blob(self._marker_key, [MARKER_TEXT], len(MARKER_TEXT))
 
     def probe_writes(self, store: str) -> None:
         key = f"{self.address.prefix}/{PROBE_DIRECTORY}/{store}"
