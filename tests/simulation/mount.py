@@ -31,7 +31,9 @@ class Mount:
         self._absent_until: dict[str, float] = {}
 
     def open_file(self, path: str, *, create: bool = False):
-        if get_time() < self._absent_until.get(path, 0.0):
+        if create:
+            self._absent_until.pop(path, None)
+        elif get_time() < self._absent_until.get(path, 0.0):
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
         try:
             return self._run_call("open_file", path, create=create)

@@ -135,7 +135,8 @@ def _describe_body(data: bytes) -> dict[str, object]:
 def _merge_parts(parts: Iterable[Buffer], part_bytes: int) -> Iterator[bytes]:
     """Yield the same bytes in parts of `part_bytes`, except for the last."""
     buffer = bytearray()
-    for view in map(memoryview, parts):
+    for part in parts:
+        view = memoryview(part)
         while len(view) >= (missing_bytes := part_bytes - len(buffer)):
             yield b"".join([buffer, view[:missing_bytes]])
             buffer, view = bytearray(), view[missing_bytes:]
