@@ -33,6 +33,7 @@ class PipelineBehavior:
     job_seconds: float = 0.5
     image_bytes: int = 16
     failure_rate: float = 0.0
+    permanent_failure_rate: float = 0.0  # The share of the jobs of which every attempt fails.
     exclusion_rate: float = 0.0
     straggler_rate: float = 0.0
     is_deterministic: bool = False
@@ -57,6 +58,8 @@ class PipelineBehavior:
             self.running_job_count -= 1
         if key in self.failing_jobs:
             raise RuntimeError(self.failing_jobs[key])
+        if self.permanent_failure_rate and Random(repr(key)).random() < self.permanent_failure_rate:
+            raise RuntimeError("permanent failure")
         if attempt <= MAX_FAILING_ATTEMPT and self.random.random() < self.failure_rate:
             raise RuntimeError("transient failure")
         if self.random.random() < self.exclusion_rate:

@@ -22,6 +22,7 @@ PUBLICATION_WINDOW_S = 1.2
 OPERATED_SEEDS = (11, 13, 14, 15)
 CANCELLING_SEED, RESTRICTED_SEED = 13, 14
 SCHEMA_CONFLICT_SEEDS = (2, 5, 7, 15)
+EXCLUDING_SEED_INTERVAL = 5  # Coprime with 16, so that permanent failures meet every other variant.
 
 
 class Profile(enum.Enum):
@@ -37,6 +38,7 @@ def get_profile(seed: int) -> Profile:
 def draw_settings(seed: int) -> Settings:
     random = Random(f"settings-{seed}")
     profile = get_profile(seed)
+    is_excluding = seed % EXCLUDING_SEED_INTERVAL == 4
     return Settings(
         seed=seed,
         registry_count=random.choice((3, 3, 3, 3, 5)),
@@ -52,6 +54,7 @@ def draw_settings(seed: int) -> Settings:
             max_unaccepted_jobs=random.choice((1, 8, 1000, 1000)),
             checkpoint_interval_s=random.choice((0.0, 0.4, 2.0)),
             push_borders_early=random.random() < 0.7,
+            **({"on_exhausted": "exclude", "max_excluded_fraction": 1.0} if is_excluding else {}),
         ),
         # Every image stays readable after the loss of any one site.
         site_sets=tuple(itertools.combinations(SITES, 2)) if seed % 16 == RESTRICTED_SEED else (),
@@ -59,6 +62,7 @@ def draw_settings(seed: int) -> Settings:
             "job_seconds": random.choice((0.1, 0.3, 0.5)),
             "image_bytes": random.choice((16, 16, 16, 24_000)),
             "failure_rate": random.choice((0.0, 0.05)),
+            "permanent_failure_rate": 0.07 if is_excluding else 0.0,
             "exclusion_rate": random.choice((0.0, 0.05, 0.2)),
             "straggler_rate": random.choice((0.0, 0.05)),
             "is_deterministic": random.random() < 0.15,

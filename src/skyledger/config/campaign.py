@@ -26,6 +26,7 @@ from skyledger.specs.policy import PolicySpec
 from skyledger.system.errors import InputError
 
 MAX_PATCH_ORDER = 13
+DEFAULT_MAX_EXCLUDED_FRACTIONS = {"block": 1.0, "exclude": 0.1}  # By `on_exhausted`.
 COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector", "instrument")
 
 _SLUG = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
@@ -147,9 +148,13 @@ class Policy(Section, frozen=True):
     max_unaccepted_jobs: PositiveInt = 20_000_000
     checkpoint_interval_s: Seconds = 0.4
     push_borders_early: bool = True
+    on_exhausted: Literal["block", "exclude"] = "block"
+    max_excluded_fraction: Fraction | None = None
 
     def build_spec(self) -> PolicySpec:
-        return convert_section(self, PolicySpec)
+        if (fraction := self.max_excluded_fraction) is None:
+            fraction = DEFAULT_MAX_EXCLUDED_FRACTIONS[self.on_exhausted]
+        return convert_section(replace(self, max_excluded_fraction=fraction), PolicySpec)
 
 
 class OutputSizes(Section, frozen=True):

@@ -4,7 +4,7 @@ import bisect
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
@@ -24,6 +24,7 @@ class SiteTotals:
     patch_job_count: int = 0
     accepted_image_job_count: int = 0
     accepted_patch_job_count: int = 0
+    excluded_job_counts: list[int] = field(default_factory=lambda: [0, 0])  # Accepted image and patch jobs.
 
     @property
     def job_count(self) -> int:
@@ -118,14 +119,14 @@ class Campaign:
 
     def iterate_done_blocks(self, report: SiteReport) -> Iterator[tuple[int, int]]:
         """Yield (block, done job count) for the site's unaccepted blocks whose reported epoch is current."""
-        return self._select_current_counts(report, report.done_blocks)
+        return self.select_current_counts(report, report.done_blocks)
 
     def count_excluded_jobs(self, reports: Iterable[SiteReport]) -> int:
         """Count the done jobs, accepted or not, whose outcome is an exclusion."""
         return self.results.excluded_job_count + sum(
             count
             for report in reports
-            for _, count in self._select_current_counts(report, report.excluded_blocks)
+            for _, count in self.select_current_counts(report, report.excluded_blocks)
         )
 
     def list_changed_records(self, base_sequence: int) -> list[BlockRecord]:
@@ -211,7 +212,7 @@ class Campaign:
         for action in delta.actions[len(self.actions) - delta.actions_offset :]:
             self.append_action(action, sequence)
 
-    def _select_current_counts(
+    def select_current_counts(
         self, report: SiteReport, counts: Iterable[tuple[int, int, int]]
     ) -> Iterator[tuple[int, int]]:
         if report.campaign == self.name:
@@ -242,6 +243,7 @@ class Campaign:
             totals.accepted_image_job_count += accepted_job_count
         if record.seal:
             is_patch_block = self.graph.is_patch_block(record.block)
+            totals.excluded_job_counts[is_patch_block] += sign * record.seal.excluded_job_count
             self.results.add_seal(record.seal, is_patch_block=is_patch_block, sign=sign)
 
 

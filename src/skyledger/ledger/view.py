@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping
 
 from skyledger.ledger import outages, replicas
+from skyledger.ledger.exclusion_limits import find_release_problems, find_suspensions
 from skyledger.ledger.results import ResultTotals
 from skyledger.ledger.state import Campaign, Ledger, SiteTotals
 from skyledger.protocol.files import Message
@@ -89,8 +90,8 @@ def _find_problems(
         yield from replicas.describe_shortage(each, reports, sites)
     if campaign and not campaign.is_closed:
         yield from outages.describe_unrunnable_jobs(campaign, sites)
-        if problem := campaign.find_catalog_problem():
-            yield problem
+        yield from find_suspensions(campaign, (aged.report for aged in reports.values())).values()
+        yield from find_release_problems(campaign)
 
 
 def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:
@@ -132,8 +133,7 @@ def _classify_campaign(
     if campaign.is_closed:
         return "cancelled" if campaign.is_cancelled else "published"
     if campaign.is_complete:
-        catalog_problem = campaign.find_catalog_problem()
-        return "blocked" if catalog_problem and catalog_problem.is_blocking else "complete"
+        return "blocked" if any(item.is_blocking for item in find_release_problems(campaign)) else "complete"
     if campaign.is_paused:
         return "paused"
     unfinished = [
@@ -148,4 +148,5 @@ def _classify_campaign(
         for aged in unfinished
     )
     is_blocked = any(problem.is_blocking for aged in unfinished for problem in aged.report.problems)
+    is_blocked |= bool(find_suspensions(campaign, (aged.report for aged in reports.values())))
     return "blocked" if is_quiescent and is_blocked else "running"

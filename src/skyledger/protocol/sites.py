@@ -71,6 +71,9 @@ class SiteReport(Message, frozen=True):
     # By campaign: a roaring bitmap of the blocks that the site should hold, and has failed to restore.
     missing_blocks: dict[str, bytes] = msgspec.field(default_factory=dict)
     excluded_blocks: tuple[tuple[int, int, int], ...] = ()  # Like `done_blocks`, for the excluded jobs only.
+    exhausted_blocks: tuple[
+        tuple[int, int, int], ...
+    ] = ()  # Likewise, for the jobs that are out of attempts.
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})

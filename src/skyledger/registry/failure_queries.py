@@ -1,16 +1,19 @@
 """Describes a site's failed jobs for operators. An excluded job no longer counts as failed."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from pyroaring import BitMap
 
+from skyledger.ledger.exclusion_limits import FAILED_JOBS_REMEDY
 from skyledger.protocol.jobs import FailureGroup, FailureReport, encode_job_sets
 from skyledger.protocol.problems import Problem
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import MAX_EXAMPLES, CauseGroup
+from skyledger.specs.policy import POLICY_REASON_PREFIX
 
 MAX_REPORTS_PER_REPLY = 100
-FAILED_JOBS_REMEDY = "see `skyledger jobs failed`, then run `jobs retry`, `jobs exclude` or `pipeline update`"
+
+Exclusions = dict[int, list[tuple[BitMap, str]]]  # By block: disjoint jobs, and the reason.
 
 
 def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[Problem]]:
@@ -27,6 +30,18 @@ def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[Problem]]:
         Problem(line, FAILED_JOBS_REMEDY, is_blocking=True) for _, line in sorted(lines, reverse=True)
     ]
     return sum(job_count for job_count, _ in lines), problems
+
+
+def list_policy_exclusions(campaign: SiteCampaign, is_selected_block: Callable[[int], bool]) -> Exclusions:
+    """Return the exhausted jobs, with a reason that names the cause of their last failure."""
+    exclusions: Exclusions = {}
+    prefix = f"{POLICY_REASON_PREFIX}failed {campaign.policy.max_attempts} times: "
+    for cause, group in campaign.state.failures.groups.items():
+        for block, jobs in _find_exhausted_jobs(campaign, group).items():
+            if is_selected_block(block):
+                reason = prefix + _describe_cause(cause, group, {block: jobs})
+                exclusions.setdefault(block, []).append((jobs, reason))
+    return exclusions
 
 
 def list_failure_groups(campaign: SiteCampaign) -> list[FailureGroup]:

@@ -8,6 +8,7 @@ from skyledger.formats.columns import get_null_mask
 from skyledger.formats.manifest import Manifest, select_operator_exclusions
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.release.operations import Operations
+from skyledger.specs.policy import POLICY_REASON_PREFIX
 
 
 class ExclusionEncoder:
@@ -26,5 +27,6 @@ class ExclusionEncoder:
         reasons = {job: row["reason"] for job, row in zip(jobs, rows, strict=True)}
         operator_jobs = select_operator_exclusions(reasons, requests)
         for job, row in zip(jobs, rows, strict=True):
-            row["excluded_by"] = "operator" if job in operator_jobs else "pipeline"
+            origin = "policy" if row["reason"].startswith(POLICY_REASON_PREFIX) else "pipeline"
+            row["excluded_by"] = "operator" if job in operator_jobs else origin
         return msgspec.json.Encoder().encode_lines(rows)

@@ -4,7 +4,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from skyledger.specs.stored import StoredMap
+from skyledger.specs.stored import AddedIn, StoredMap
+
+POLICY_REASON_PREFIX = "on_exhausted: "  # Starts the reason of each exclusion that the policy makes.
 
 
 class PolicySpec(StoredMap, frozen=True):
@@ -17,3 +19,5 @@ class PolicySpec(StoredMap, frozen=True):
     max_unaccepted_jobs: Annotated[int, Meta(ge=1)] = 20_000_000
     checkpoint_interval_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.4
     push_borders_early: bool = True
+    on_exhausted: Annotated[Literal["block", "exclude"], AddedIn(2)] = "block"
+    max_excluded_fraction: Annotated[float, Meta(ge=0, le=1), AddedIn(2)] = 1.0  # Of each stage's jobs.

@@ -10,6 +10,7 @@ from skyledger.protocol.frontend import EMPTY_BATCH_HOLD_S, PollBatch, ReplyBatc
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.work import Completion, Failure
 from skyledger.registry.entries import Entry, SlotsUsed, WorkerChange
+from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.scheduling.dispatch import DispatchMachine
@@ -76,6 +77,11 @@ class Dispatcher:
         if self.scheduler:
             with self._run_step():
                 self.scheduler.queue.withhold_blocks(blocks)
+
+    def set_policy_exclusions(self, exclusions: Exclusions) -> None:
+        if self.scheduler:
+            with self._run_step():
+                self.scheduler.queue.set_policy_exclusions(exclusions)
 
     def set_readability(self, campaign: str, block: int, is_readable: bool) -> None:
         """No reader of an unreadable block is leased."""

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 
+from skyledger.ledger.exclusion_limits import find_release_problems
 from skyledger.ledger.replicas import REQUIRED_SITES
 from skyledger.ledger.rules import list_unaccepted_work
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -81,8 +82,8 @@ class Publisher:
         if reasons := list_unaccepted_work(campaign.ledger):
             status = await self._queries.build_status(campaign)
             return PublishReply([*status.problems, *reasons], is_permanent=status.state == "blocked")
-        if (problem := campaign.ledger.find_catalog_problem()) and problem.is_blocking:
-            return PublishReply([str(problem)], is_permanent=True)
+        if reasons := [str(item) for item in find_release_problems(campaign.ledger) if item.is_blocking]:
+            return PublishReply(reasons, is_permanent=True)
         if request.is_check_only:
             reply = await self._prepare_release(campaign, is_check_only=True)
             return PublishReply(reply.refusal_reasons, reply.is_permanent)

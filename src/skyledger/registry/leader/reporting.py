@@ -71,7 +71,8 @@ class Reporter:
 
     def _build_report(self) -> SiteReport:
         context, campaign = self._context, self._context.machine.latest_campaign
-        failed_job_count, problems = describe_failed_jobs(campaign) if campaign else (0, [])
+        needs_operator = campaign and campaign.policy.on_exhausted == "block"
+        problems = describe_failed_jobs(campaign)[1] if campaign and needs_operator else []
         for find_problems in context.problem_sources:
             problems += itertools.islice(find_problems(), MAX_PROBLEMS_PER_SOURCE)
         report = SiteReport(
@@ -89,6 +90,11 @@ class Reporter:
         if campaign is None:
             return report
         records, scheduler = campaign.ledger.records, self._dispatcher.scheduler
+        exhausted_blocks = tuple(
+            (block, records[block].epoch, len(jobs))
+            for block, item in campaign.progress.items()
+            if item.exhausted and (jobs := campaign.remove_excluded_jobs(block, item.exhausted))
+        )
         return replace(
             report,
             campaign=campaign.name,
@@ -109,7 +115,8 @@ class Reporter:
             ),
             refused_workers=scheduler.list_refused_workers() if scheduler else (),
             refused_job_count=campaign.state.refused_job_count,
-            failed_job_count=failed_job_count,
+            exhausted_blocks=exhausted_blocks,
+            failed_job_count=sum(job_count for _, _, job_count in exhausted_blocks),
             slot_seconds=replace(campaign.state.slot_seconds),
         )
 

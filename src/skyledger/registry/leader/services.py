@@ -8,6 +8,7 @@ from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.control import Controller
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.documents import DocumentFetcher
+from skyledger.registry.leader.excluding import JobExcluder
 from skyledger.registry.leader.explaining import JobExplainer
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.node_health import NodeHealthMonitor
@@ -75,6 +76,7 @@ class LeaderServices:
         DocumentFetcher(context, replicator).start()
         NodeHealthMonitor(context, self.monitor).start()
         SchemaProposer(context, link).start()
+        JobExcluder(context, self.dispatcher, self.reporter).start()
         BorderPusher(context, peers).start()
         Reassigner(context, link, peers, self.dispatcher, self.reporter).start()
         relocation.start_relocation(context)

@@ -57,7 +57,7 @@ class GrantBuilder:
         while (block := self.queue.pop_excludable_block()) is not None:
             epoch = campaign.ledger.records[block].epoch
             leased = self.table.find_leased_jobs(block, epoch, only_exclusions=True)
-            for excluded, reason in campaign.ledger.exclusions[block]:
+            for excluded, reason in self.queue.list_exclusions(block):
                 if jobs := campaign.select_needed_jobs(block, epoch, excluded - leased):
                     leased |= jobs
                     self._add_lease(_Jobs(block, jobs), exclusion_reason=reason)

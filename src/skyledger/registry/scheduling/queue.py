@@ -11,6 +11,7 @@ from skyledger.protocol.resources import (
 )
 from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.scheduling.demands import JobDemands
 from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.ordering import order_blocks
@@ -50,6 +51,7 @@ class RunQueue:
         self._unopened: deque[int] = deque()
         self._unopened_offsets: list[int] = []  # By rank: the jobs of earlier, initially unopened blocks.
         self._excludable: dict[int, None] = {}  # Blocks that may have an exclusion to record.
+        self._policy_exclusions: Exclusions = {}
         self.start_rebuild()
 
     @property
@@ -173,6 +175,20 @@ class RunQueue:
             block = self._unopened.popleft()
             self.image_job_count -= self._graph.job_counts[block]
             self.refresh_block(block)
+
+    def set_policy_exclusions(self, exclusions: Exclusions) -> None:
+        """Replace the exhausted jobs that `on_exhausted` excludes."""
+        self._policy_exclusions = exclusions
+        self._excludable.update(dict.fromkeys(exclusions))
+
+    def list_exclusions(self, block: int) -> list[tuple[BitMap, str]]:
+        """Return the operators' exclusions, then the policy's, without the jobs retried since."""
+        progress = self._campaign.progress.get(block)
+        return self._campaign.ledger.exclusions.get(block, []) + [
+            (jobs & progress.exhausted, reason)
+            for jobs, reason in self._policy_exclusions.get(block, ())
+            if progress
+        ]
 
     def pop_excludable_block(self) -> int | None:
         """Return a block with excluded jobs that may have neither an outcome nor a lease to record one."""

@@ -1,0 +1,52 @@
+"""Applies `on_exhausted = "exclude"`: has workers record the exclusion of exhausted jobs."""
+
+from msgspec.structs import replace
+
+from skyledger.ledger.exclusion_limits import STAGE_NAMES, find_suspensions
+from skyledger.protocol.problems import Problem
+from skyledger.protocol.work import Failure
+from skyledger.registry.failure_queries import describe_failed_jobs, list_policy_exclusions
+from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.reporting import Reporter
+
+REVIEW_INTERVAL_S = 0.25
+
+
+class JobExcluder:
+    def __init__(self, context: LeaderContext, dispatcher: Dispatcher, reporter: Reporter) -> None:
+        self._context = context
+        self._dispatcher = dispatcher
+        self._reporter = reporter
+        self._problems: list[Problem] = []
+
+    def start(self) -> None:
+        context = self._context
+        context.problem_sources.append(lambda: self._problems)
+        context.run_on_events(
+            self._review_failures, context.watch_entries(Failure), min_interval_s=REVIEW_INTERVAL_S
+        )
+
+    async def _review_failures(self) -> float | None:
+        campaign = self._context.machine.latest_campaign
+        if (
+            campaign is None
+            or campaign.policy.on_exhausted != "exclude"
+            or not any(progress.exhausted for progress in campaign.progress.values())
+        ):
+            self._problems = []
+            return None
+        self._reporter.refresh_report()  # The limits must count every job that is excluded below.
+        reports = [aged.report for aged in self._reporter.collect_reports().values()]
+        stages = {
+            stage for site, stage in find_suspensions(campaign.ledger, reports) if site == campaign.site
+        }
+        # These only name the causes. Each observer derives the blocking problem from its own reports.
+        causes = describe_failed_jobs(campaign)[1] if stages else []
+        self._problems = [replace(problem, is_blocking=False) for problem in causes]
+        self._dispatcher.set_policy_exclusions(
+            list_policy_exclusions(
+                campaign, lambda block: STAGE_NAMES[campaign.graph.is_patch_block(block)] not in stages
+            )
+        )
+        return REVIEW_INTERVAL_S

@@ -1,0 +1,81 @@
+"""`on_exhausted` and `max_excluded_fraction`."""
+
+import pytest
+from pyroaring import BitMap
+
+from skyledger.client.jobs import JobsClient
+from skyledger.config.campaign import Policy
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import ReleaseRefusedError
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.loop import get_current_process
+from tests.simulation.scripting import simulate_cluster, wait_until_blocked
+from tests.simulation.settings import LYRA
+
+
+def create_policy(max_excluded_fraction: float | None = None) -> Policy:
+    return Policy(max_attempts=2, on_exhausted="exclude", max_excluded_fraction=max_excluded_fraction)
+
+
+def list_exclusion_reasons(cluster: SimulatedCluster) -> list[str]:
+    files = map(cluster.campaign.get_manifest, range(cluster.plan.graph.block_count))
+    tables = (cluster.monitor.files.get_manifest(file).read_columns(["exclusion_reason"]) for file in files)
+    return sorted(reason for table in tables for reason in table[0].drop_null().to_pylist())
+
+
+async def check_suspension_and_recover(cluster: SimulatedCluster, expected_problem: str) -> None:
+    await cluster.submit_campaign()
+    await wait_until_blocked(cluster)
+    with pytest.raises(ReleaseRefusedError) as refusal:
+        await publish_release(cluster.operators[LYRA], None)
+    reasons = "\n".join(refusal.value.reasons)
+    assert expected_problem in reasons and "no such mount" in reasons
+    cluster.pipeline.on_start = lambda key: None
+    client = await JobsClient.connect(cluster.operators[LYRA], None)
+    job_sets = [item for _, group in await client.list_failures() for item in group.exhausted]
+    await client.retry_jobs({item.block: BitMap.deserialize(item.jobs) for item in job_sets})
+    await cluster.finish_campaign()
+    assert list_exclusion_reasons(cluster) == []
+
+
+@simulate_cluster(policy=create_policy(), pipeline={"job_seconds": 0.1})
+async def test_exhausted_jobs_are_excluded_without_an_operator(cluster: SimulatedCluster) -> None:
+    image, patch = (int(cluster.plan.exposures.ids[0]), 1), (int(cluster.plan.patches[0]),)
+    cluster.pipeline.failing_jobs = {image: "no WCS", patch: "no PSF"}
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    assert list_exclusion_reasons(cluster) == [
+        f"on_exhausted: failed 2 times: RuntimeError: no {name}" for name in ("PSF", "WCS")
+    ]
+    assert "blocked" not in cluster.monitor.view.states
+
+
+@simulate_cluster(policy=create_policy(0.5), pipeline={"job_seconds": 0.1})
+async def test_a_broken_patch_stage_excludes_nothing(cluster: SimulatedCluster) -> None:
+    def fail_patch_jobs(key):
+        if len(key) == 1:
+            raise RuntimeError("no such mount")
+
+    cluster.pipeline.on_start = fail_patch_jobs
+    await check_suspension_and_recover(cluster, "more than policy.max_excluded_fraction = 0.5")
+
+
+@simulate_cluster(policy=create_policy(0.9), pipeline={"job_seconds": 0.1})
+async def test_a_broken_site_excludes_nothing(cluster: SimulatedCluster) -> None:
+    def fail_at_lyra(key):
+        if get_current_process().name.startswith(LYRA):
+            raise RuntimeError("no such mount")
+
+    cluster.pipeline.on_start = fail_at_lyra
+    await check_suspension_and_recover(cluster, "the site may be broken")
+
+
+@simulate_cluster(
+    policy=Policy(max_excluded_fraction=0.1), pipeline={"job_seconds": 0.1, "exclusion_rate": 0.5}
+)
+async def test_the_limit_counts_the_exclusions_of_the_pipeline(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await wait_until_blocked(cluster)
+    with pytest.raises(ReleaseRefusedError, match="of 48 image jobs have no result") as refusal:
+        await publish_release(cluster.operators[LYRA], None)
+    assert refusal.value.is_permanent
