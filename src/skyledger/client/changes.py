@@ -36,7 +36,8 @@ def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
 
     changes = {"exposures": is_changed("exposures", "rows"), "camera": is_changed("camera")}
     # The shards also depend on the exposures and the camera.
-    changes["sky"] = is_changed("patch_order") or (is_changed("shards") and not any(changes.values()))
+    sky_keys = ("patch_order", "catalog_margin_arcsec", "catalog_partition_mib")
+    changes["sky"] = is_changed(*sky_keys) or (is_changed("shards") and not any(changes.values()))
     return [section for section in changes if changes[section]]
 
 

@@ -27,6 +27,10 @@ from skyledger.system.errors import InputError
 
 MAX_PATCH_ORDER = 13
 DEFAULT_MAX_EXCLUDED_FRACTIONS = {"block": 1.0, "exclude": 0.1}  # By `on_exhausted`.
+# These two also apply to a plan of version 2, so they cannot change.
+DEFAULT_CATALOG_MARGIN_ARCSEC = 5.0
+DEFAULT_CATALOG_PARTITION_MIB = 32.0
+_MAX_CATALOG_MARGIN_ARCSEC = 102_400  # At order 0: under half a patch side, so only adjacent patches matter.
 COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector", "instrument")
 
 _SLUG = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
@@ -134,10 +138,17 @@ class SkyConfig(Section, frozen=True):
     patch_order: Order = 9
     shard_order: Order | None = None
     shard_jobs: PositiveInt | None = None  # The target number of image jobs per shard.
+    catalog_margin_arcsec: Annotated[float, Meta(ge=0, le=1e6)] = DEFAULT_CATALOG_MARGIN_ARCSEC
+    catalog_partition_mib: Annotated[float, Meta(ge=0, le=256)] = DEFAULT_CATALOG_PARTITION_MIB
 
     def __post_init__(self) -> None:
         if self.shard_order is not None and self.shard_order > self.patch_order:
             raise ValueError(f"shard_order = {self.shard_order} exceeds patch_order = {self.patch_order}")
+        if self.catalog_margin_arcsec > (limit := _MAX_CATALOG_MARGIN_ARCSEC / 2**self.patch_order):
+            raise ValueError(
+                f"catalog_margin_arcsec = {self.catalog_margin_arcsec:g} exceeds {limit:g}, "
+                f"the limit at patch_order = {self.patch_order}"
+            )
 
 
 class Policy(Section, frozen=True):

@@ -3,7 +3,7 @@
 from typing import Annotated, Any
 
 from msgspec import Meta
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from skyledger.config.command import IMAGE_PLACEHOLDERS, PATCH_PLACEHOLDERS, validate_command
 from skyledger.config.schema import (
@@ -15,7 +15,7 @@ from skyledger.config.schema import (
     Section,
     convert_section,
 )
-from skyledger.specs.pipeline import LOG_OUTPUT, PipelineSpec, StageSpec
+from skyledger.specs.pipeline import LOG_OUTPUT, REFERENCE_COLUMN, PipelineSpec, StageSpec
 
 SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 
@@ -49,14 +49,35 @@ class StageConfig(Section, frozen=True):
     cores: CoreCount | None = None
     memory_gb: Gigabytes | None = None
     max_memory_gb: Gigabytes | None = None
+    tables: tuple[str, ...] = ()
+    table_columns: dict[str, tuple[str, ...]] = {}
 
     def __post_init__(self) -> None:
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
             raise ValueError(f"max_memory_gb = {self.max_memory_gb:g} requires a memory_gb of at most that")
-        self.build_spec()
+        _validate_tables(self.build_spec())
 
     def build_spec(self) -> StageSpec:
-        return convert_section(self, StageSpec)
+        spec = convert_section(self, StageSpec)
+        implied = (name for name in self.outputs if name in self.tables and name not in self.publish)
+        return replace(spec, publish=(*self.publish, *implied))
+
+
+def _validate_tables(stage: StageSpec) -> None:
+    if stage.tables and "catalog" not in stage.publish:
+        raise ValueError("tables requires a patch stage that publishes 'catalog'")
+    for name in stage.tables:
+        if name == "catalog" or name not in stage.outputs or stage.tables.count(name) > 1:
+            raise ValueError(f"tables: {name!r} must appear once, and be one of outputs other than 'catalog'")
+        if name in (LOG_OUTPUT, "dropped"):  # Manifests have both NAME_row_count and dropped_row_count.
+            raise ValueError(f"tables: the name {name!r} is reserved")
+    for name in stage.table_columns:
+        columns = stage.parse_table_columns(name).keys()
+        if name not in stage.tables or not (REFERENCE_COLUMN in columns or columns >= {"ra", "dec"}):
+            raise ValueError(
+                f"table_columns.{name} requires {name!r} in tables, and the column {REFERENCE_COLUMN!r} or "
+                "the columns 'ra' and 'dec'"
+            )
 
 
 class PipelineConfig(Section, frozen=True):

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.formats.leaf_columns import convert_durations, is_large_table, take_rows, wrap_ra
+from skyledger.plan.arrays import IntArray
 from skyledger.plan.healpix import compute_cells
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.system.disk import Buffer
@@ -34,12 +35,23 @@ class Leaf(NamedTuple):
     dropped_row_count: int = 0  # The table's rows outside the patch.
 
 
-def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
+def encode_leaf(table: pa.Table, patch: int, order: int, id_column: str = "object_id") -> Leaf:
     """Encode the rows of `table` that lie inside `patch`. Raises `ValueError` for an invalid table."""
     if not table.num_rows:
         return Leaf(b"", 0, 0)
     names = table.schema.names
-    _validate_names(names)
+    for name in ("ra", "dec"):
+        if name not in names:
+            raise ValueError(f"catalog has no {name!r} column; its columns are {names}")
+    validate_column_names(names, (*ADDED_COLUMNS, id_column))
+    table, cells, rows = locate_rows(table, patch, order)
+    first_id = int(patch) * OBJECTS_PER_PATCH
+    keys = {INDEX_COLUMN: cells[rows], id_column: np.arange(first_id, first_id + len(rows))}
+    return build_leaf(convert_durations(table), rows, patch, keys)
+
+
+def locate_rows(table: pa.Table, patch: int, order: int) -> tuple[pa.Table, IntArray, IntArray]:
+    """Return `table` with `ra` in [0, 360), each row's cell, and the sorted rows inside `patch`."""
     ra, dec = read_degrees(table, "ra"), read_degrees(table, "dec")
     if np.abs(dec).max() > 90:
         row = np.abs(dec).argmax()
@@ -47,20 +59,22 @@ def encode_leaf(table: pa.Table, patch: int, order: int) -> Leaf:
     if ra.min() < 0 or ra.max() >= 360:
         table = wrap_ra(table, ra)
         ra = read_degrees(table, "ra")
-    table = convert_durations(table)
     cells = compute_cells(ra, dec, INDEX_ORDER)
     rows = np.flatnonzero(cells >> 2 * (INDEX_ORDER - order) == patch)
+    return table, cells, rows[_argsort_stably(cells[rows])] if len(rows) else rows
+
+
+def build_leaf(table: pa.Table, rows: IntArray, patch: int, keys: dict[str, IntArray]) -> Leaf:
+    """Encode these `rows` of `table`, after the columns `keys` and `patch`."""
     if not len(rows):
-        return Leaf(b"", 0, 0, len(cells))
-    rows = rows[_argsort_stably(cells[rows])]
-    first_id = int(patch) * OBJECTS_PER_PATCH
-    added = (cells[rows], np.arange(first_id, first_id + len(rows)), np.full(len(rows), patch, np.int64))
+        return Leaf(b"", 0, 0, table.num_rows)
+    added = keys | {"patch": np.full(len(rows), patch, np.int64)}
     try:
-        columns = [*map(convert_to_arrow, added), *take_rows(table, rows).columns]
-        leaf = pa.Table.from_arrays(columns, [*ADDED_COLUMNS, *names])
+        columns = [*map(convert_to_arrow, added.values()), *take_rows(table, rows).columns]
+        leaf = pa.Table.from_arrays(columns, [*added, *table.schema.names])
         metadata = _encode_column_metadata(table.schema)
         schema_id = xxhash.xxh3_64_intdigest(bytes(leaf.schema.serialize()) + metadata) >> 1
-        return Leaf(_write_parquet(leaf, metadata), len(rows), schema_id, len(cells) - len(rows))
+        return Leaf(_write_parquet(leaf, metadata), len(rows), schema_id, table.num_rows - len(rows))
     except pa.ArrowNotImplementedError as error:
         raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
 
@@ -91,11 +105,8 @@ def _encode_column_metadata(schema: pa.Schema) -> bytes:
     return msgspec.json.encode({field.name: get_column_metadata(field) for field in schema if field.metadata})
 
 
-def _validate_names(names: list[str]) -> None:
-    for name in ("ra", "dec"):
-        if name not in names:
-            raise ValueError(f"catalog has no {name!r} column; its columns are {names}")
-    for name in ADDED_COLUMNS + PARTITION_COLUMNS:
+def validate_column_names(names: list[str], reserved_names: tuple[str, ...]) -> None:
+    for name in reserved_names + PARTITION_COLUMNS:
         if name in names:
             raise ValueError(f"catalog column name {name!r} is reserved; rename or drop the column")
     if len(set(names)) != len(names):

@@ -7,6 +7,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from skyledger.formats.columns import convert_to_arrow
+from skyledger.plan.arrays import IntArray
 
 MAX_ARRAY_BYTES = (1 << 31) - 2  # Of an Arrow array with 32-bit offsets, and of a Parquet page.
 
@@ -59,7 +60,7 @@ def wrap_ra(table: pa.Table, ra: NDArray[np.float64]) -> pa.Table:
     )
 
 
-def take_rows(table: pa.Table, rows: NDArray[np.int64]) -> pa.Table:
+def take_rows(table: pa.Table, rows: IntArray) -> pa.Table:
     """`Table.take` concatenates a column's chunks, which above 2 GiB requires 64-bit offsets."""
     if is_large_table(table):
         table = table.cast(

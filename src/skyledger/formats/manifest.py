@@ -228,7 +228,7 @@ def _build_image_columns(merged: MergedRows) -> dict[str, pa.Array]:
 
 def _build_patch_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
     records, dropped_row_counts = merged.records, merged.dropped_row_counts
-    return {
+    columns = {
         "patch": convert_to_arrow(records["patch"]),
         "input_count": convert_to_arrow(records["input_count"].astype(np.int64)),
         "input_digest": convert_to_arrow(records["input_digest"]),
@@ -236,6 +236,10 @@ def _build_patch_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> 
         "catalog_schema_id": convert_to_arrow(records["catalog_schema_id"]),
         "dropped_row_count": convert_to_arrow(dropped_row_counts, dropped_row_counts == UNKNOWN_COUNT),
     }
+    for name, leaves in merged.table_leaves.items():
+        columns[f"{name}_row_count"] = convert_to_arrow(leaves["row_count"] * ~is_excluded)
+        columns[f"{name}_schema_id"] = convert_to_arrow(leaves["schema_id"])
+    return columns
 
 
 def _build_outcome_columns(

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from skyledger.formats.rows_header import (
+    TABLE_LEAF_DTYPE,
     USAGE_DTYPE,
     Records,
     Rows,
@@ -36,6 +37,7 @@ class MergedRows:
     offsets: dict[str, NDArray[np.int64]]  # In the pack, by output name.
     dropped_row_counts: NDArray[np.int64]  # UNKNOWN_COUNT for rows of version 1. Empty for an image block.
     usage: Records
+    table_leaves: dict[str, Records]  # For each of the patch stage's `tables`.
 
 
 def merge_completions(request: SealRequest, completions: Sequence[Completion]) -> MergedRows:
@@ -85,8 +87,25 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         for rows, job_count in zip(sources, job_counts, strict=True)
     ]
     usage = np.frombuffer(b"".join(usages), USAGE_DTYPE).take(winners)
+    table_leaves = {}
+    if request.is_patch_block and (tables := request.pipeline.patch.tables):
+        parts = [
+            rows.table_leaves or bytes(job_count * len(tables) * TABLE_LEAF_DTYPE.itemsize)
+            for rows, job_count in zip(sources, job_counts, strict=True)
+        ]
+        leaves = np.frombuffer(b"".join(parts), TABLE_LEAF_DTYPE).reshape(-1, len(tables))[winners]
+        table_leaves = dict(zip(tables, leaves.T, strict=True))
     return MergedRows(
-        sources, source_index, records, exclusions, packs, pack_index, offsets, dropped_row_counts, usage
+        sources,
+        source_index,
+        records,
+        exclusions,
+        packs,
+        pack_index,
+        offsets,
+        dropped_row_counts,
+        usage,
+        table_leaves,
     )
 
 

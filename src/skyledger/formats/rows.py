@@ -43,6 +43,7 @@ class PatchProvenance:
     catalog_row_count: ArrayLike  # `Leaf.row_count`; 0 for a job without a catalog.
     catalog_schema_id: ArrayLike  # `Leaf.schema_id`; 0 for a job without a catalog.
     dropped_row_count: ArrayLike = 0  # `Leaf.dropped_row_count`
+    table_leaves: NDArray[np.int64] | None = None  # See `Rows.table_leaves`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -107,9 +108,11 @@ def build_completion(
     exclusions = {
         int(job): truncate_text(reason, MAX_REASON_LENGTH) for job, reason in outcomes.exclusions.items()
     }
-    dropped_row_counts = []
+    dropped_row_counts, table_leaves = [], b""
     if isinstance(provenance := outcomes.provenance, PatchProvenance):
         dropped_row_counts = np.broadcast_to(provenance.dropped_row_count, len(jobs))[order].tolist()
+        if provenance.table_leaves is not None:
+            table_leaves = provenance.table_leaves[order].astype("<i8").tobytes()
     usage = np.empty(len(jobs), USAGE_DTYPE)
     usage["duration_s"], usage["peak_memory_mib"] = outcomes.duration_s, outcomes.peak_memory_mib
     rows = Rows(
@@ -120,6 +123,7 @@ def build_completion(
         records.view(np.uint8).data,
         dropped_row_counts,
         usage.take(order).tobytes(),
+        table_leaves,
     )
     files = [file for file, _ in packs]
     completion = Completion(

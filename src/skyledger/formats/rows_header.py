@@ -26,6 +26,7 @@ MAX_REASON_LENGTH = 500
 
 Records = NDArray[np.void]
 USAGE_DTYPE = np.dtype([("duration_s", "<f4"), ("peak_memory_mib", "<i4")])  # 0 means not measured.
+TABLE_LEAF_DTYPE = np.dtype([("row_count", "<i8"), ("schema_id", "<i8")])
 
 _IMAGE_FIELDS = (("exposure_id", "<i8"), ("detector", "<i2"))
 _PATCH_FIELDS = (
@@ -46,6 +47,8 @@ class Rows(Message, frozen=True):
     # Parallel to `records`. Empty for image jobs, and in version 1, which did not count them.
     dropped_row_counts: Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], AddedIn(2)] = []
     usage: Annotated[bytes, AddedIn(2)] = b""  # One `USAGE_DTYPE` item for each record. Empty in version 1.
+    # For each record and each of the stage's `tables`, one `TABLE_LEAF_DTYPE` item. Empty means all zeros.
+    table_leaves: Annotated[bytes, AddedIn(2)] = b""
 
 
 _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
@@ -107,6 +110,9 @@ def validate_completion(
         raise ValueError(f"dropped_row_counts has {len(rows.dropped_row_counts)} items; expected {len(jobs)}")
     if len(rows.usage) not in (0, len(jobs) * USAGE_DTYPE.itemsize):
         raise ValueError(f"usage has {len(rows.usage)} bytes; expected {len(jobs)} x {USAGE_DTYPE.itemsize}")
+    table_leaf_bytes = len(jobs) * len(pipeline.patch.tables) * is_patch_block * TABLE_LEAF_DTYPE.itemsize
+    if len(rows.table_leaves) not in (0, table_leaf_bytes):
+        raise ValueError(f"table_leaves has {len(rows.table_leaves)} bytes; expected {table_leaf_bytes}")
     records = np.frombuffer(rows.records, dtype)
     if rows.string_ids and (
         is_patch_block or records["exposure_id"].view("<u8").max() >= len(rows.string_ids)

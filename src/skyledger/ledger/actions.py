@@ -80,4 +80,5 @@ def _collect_output_names(pipeline: PipelineSpec) -> dict[str, tuple[str, ...]]:
         "patch.inputs": pipeline.patch.inputs,
         "patch.outputs": pipeline.patch.outputs,
         "patch.publish": pipeline.patch.publish,
+        "patch.tables": pipeline.patch.tables,
     }

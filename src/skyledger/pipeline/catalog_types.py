@@ -15,8 +15,8 @@ from skyledger.tables.units import compute_unit_scale
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
 
 
-def resolve_column_types(config: StageSpec) -> dict[str, pa.DataType]:
-    return {name: _resolve_type(alias) for name, alias in config.parse_catalog_columns().items()}
+def resolve_column_types(config: StageSpec, output: str = "catalog") -> dict[str, pa.DataType]:
+    return {name: _resolve_type(alias) for name, alias in config.parse_table_columns(output).items()}
 
 
 def _resolve_type(alias: str) -> pa.DataType:

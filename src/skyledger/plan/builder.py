@@ -28,7 +28,12 @@ def build_plan(config: CampaignConfig) -> Plan:
 
 def plan_survey(survey: Survey, config: CampaignConfig) -> Plan:
     plan = assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline))
-    return replace(plan, rows=survey.rows)
+    return replace(
+        plan,
+        rows=survey.rows,
+        catalog_margin_arcsec=config.sky.catalog_margin_arcsec,
+        catalog_partition_mib=config.sky.catalog_partition_mib,
+    )
 
 
 def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec) -> Plan:

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from skyledger.config.campaign import DEFAULT_CATALOG_MARGIN_ARCSEC, DEFAULT_CATALOG_PARTITION_MIB
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.camera import Camera
 from skyledger.plan.compression import (
@@ -50,6 +51,8 @@ class Plan:
     shards: Shards
     patches: IntArray  # Ascending; every patch with at least one input.
     rows: ExposureRows = field(default_factory=ExposureRows)
+    catalog_margin_arcsec: float = DEFAULT_CATALOG_MARGIN_ARCSEC
+    catalog_partition_mib: float = DEFAULT_CATALOG_PARTITION_MIB
 
     @property
     def exposure_count(self) -> int:
@@ -84,6 +87,8 @@ class _StoredPlan(StoredArray):
     detector_numbers: Annotated[tuple[int, ...], AddedIn(3)] = ()
     detector_codes: Annotated[bytes | None, AddedIn(3)] = None
     max_aspect_ratio: Annotated[float, AddedIn(3)] = math.inf
+    catalog_margin_arcsec: Annotated[float, AddedIn(3)] = DEFAULT_CATALOG_MARGIN_ARCSEC
+    catalog_partition_mib: Annotated[float, AddedIn(3)] = DEFAULT_CATALOG_PARTITION_MIB
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -112,6 +117,8 @@ def encode_plan(plan: Plan) -> bytes:
         detector_numbers=plan.camera.detector_numbers,
         detector_codes=None if exposures.detector_codes is None else compress_codes(exposures.detector_codes),
         max_aspect_ratio=plan.camera.max_aspect_ratio,
+        catalog_margin_arcsec=plan.catalog_margin_arcsec,
+        catalog_partition_mib=plan.catalog_partition_mib,
     )
     header = _HEADER.pack(_MAGIC, _VERSION, len(exposures))
     pointings = np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4")
@@ -164,6 +171,8 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
         exposures=exposures,
         shards=Shards(decompress_integers(stored.shard_cells), decompress_integers(stored.shard_orders)),
         patches=decompress_integers(stored.patches),
+        catalog_margin_arcsec=stored.catalog_margin_arcsec,
+        catalog_partition_mib=stored.catalog_partition_mib,
         rows=ExposureRows(
             stored.row_names,
             stored.rows_per_exposure,

@@ -14,6 +14,7 @@ from skyledger.specs.stored import AddedIn, StoredMap
 AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
 
 LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
+REFERENCE_COLUMN = "catalog_row"  # In one of `tables`, the index of a row of the same job's catalog.
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
 _FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
 _CATALOG_TYPES = "bool|string|float32|float64|int8|int16|int32|int64|uint8|uint16|uint32|uint64"
@@ -38,6 +39,8 @@ class StageSpec(StoredMap, frozen=True):
     cores: Annotated[int | None, AddedIn(2)] = None  # Of one job, like the next two.
     memory_gb: Annotated[float | None, AddedIn(2)] = None
     max_memory_gb: Annotated[float | None, AddedIn(2)] = None  # For a job that was killed for its memory.
+    tables: Annotated[tuple[str, ...], AddedIn(2)] = ()  # Published outputs that become HATS catalogs too.
+    table_columns: Annotated[dict[str, tuple[str, ...]], AddedIn(2)] = {}  # Their `catalog_columns`.
 
     @property
     def is_batch(self) -> bool:
@@ -65,28 +68,33 @@ class StageSpec(StoredMap, frozen=True):
             if name not in self.outputs:
                 raise ValueError(f"publish: {name!r} is not in outputs")
         self._validate_command_keys()
-        self.parse_catalog_columns()
+        types = self.parse_table_columns("catalog")
+        if types and not ("catalog" in self.outputs and types.keys() >= {"ra", "dec"}):
+            raise ValueError("catalog_columns requires the output 'catalog', and the columns 'ra' and 'dec'")
 
-    def parse_catalog_columns(self) -> dict[str, str]:
-        """Return each column's type by its name, in the declared order."""
+    def parse_table_columns(self, output: str) -> dict[str, str]:
+        """Return each declared column's type by its name, for the catalog or one of `tables`."""
+        key, columns = "catalog_columns", self.catalog_columns
+        if output != "catalog":
+            key, columns = f"table_columns.{output}", self.table_columns.get(output, ())
         types: dict[str, str] = {}
-        for column in self.catalog_columns:
+        for column in columns:
             if not (match := _CATALOG_COLUMN.fullmatch(column)) or match[1] in types:
                 raise ValueError(
-                    f'catalog_columns: {column!r} must be "name: type" or "name: type[]", with a distinct '
+                    f'{key}: {column!r} must be "name: type" or "name: type[]", with a distinct '
                     f"name and one of the types {_CATALOG_TYPES}"
                 )
             types[match[1]] = match[2]
-        if types and not ("catalog" in self.outputs and types.keys() >= {"ra", "dec"}):
-            raise ValueError("catalog_columns requires the output 'catalog', and the columns 'ra' and 'dec'")
         return types
 
     def get_file_name(self, name: str) -> str:
         return self.file_names.get(name, name)
 
     def _validate_command_keys(self) -> None:
-        if self.command is None and (self.file_names or self.exclude_exit_code):
-            raise ValueError("file_names and exclude_exit_code require command")
+        if self.command is None and (self.file_names.keys() - set(self.publish) or self.exclude_exit_code):
+            raise ValueError(
+                "file_names and exclude_exit_code require command, except to name a published output's file"
+            )
         for name, file_name in self.file_names.items():
             if name not in self.outputs + self.inputs:
                 raise ValueError(f"file_names: {name!r} is not in outputs or inputs")

@@ -107,9 +107,11 @@ class CompletionBuffer:
         columns["peak_memory_mib"] = np.repeat([part.results.peak_memory_mib for part in parts], row_counts)
         merged = _concatenate_results([part.results for part in parts], columns["job"])
         if "patch" in columns:
-            leaves = np.array([merged.leaves.get(row, LeafSummary()) for row in range(self.row_count)])
+            leaves = [merged.leaves.get(row, LeafSummary()) for row in range(self.row_count)]
             names = ("catalog_row_count", "catalog_schema_id", "dropped_row_count")
-            columns.update(zip(names, leaves.T, strict=True))
+            columns.update(zip(names, np.array([leaf[: len(names)] for leaf in leaves]).T, strict=True))
+            if no_leaves := ((0, 0),) * len(next(iter(self._parts)).pipeline.patch.tables):
+                columns["table_leaves"] = np.array([leaf.table_leaves or no_leaves for leaf in leaves])
 
         rows = np.delete(np.arange(self.row_count), list(merged.failures))
         # A speculative copy may have run on the same worker as the original.

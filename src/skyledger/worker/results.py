@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
 from skyledger.formats.columns import get_value_buffers
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
+from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
@@ -37,6 +38,7 @@ class LeafSummary(NamedTuple):
     row_count: int = 0
     schema_id: int = 0
     dropped_row_count: int = 0
+    table_leaves: tuple[tuple[int, int], ...] = ()  # The row count and schema id of each of `tables`.
 
 
 @dataclass(slots=True, eq=False)
@@ -80,8 +82,7 @@ class ResultConverter:
             if error is not None:
                 results.add_error(row, error)
                 rows[row] = no_outputs
-        for name in self.config.outputs:
-            results.outputs[name] = self._convert_values(results, name, [value[name] for value in rows])
+        self._convert_outputs(results, {name: [value[name] for value in rows] for name in no_outputs})
         return results
 
     def convert_whole_batch(self, indexes: IntArray, returned: object) -> Results:
@@ -106,8 +107,7 @@ class ResultConverter:
             return results
         if (name_error := self._find_name_error(returned.outputs)) is not None:
             raise name_error
-        for name in self.config.outputs:
-            results.outputs[name] = self._convert_column(results, name, returned.outputs[name])
+        self._convert_outputs(results, returned.outputs)
         return results
 
     def _find_name_error(self, outputs: object) -> OutputError | None:
@@ -119,44 +119,67 @@ class ResultConverter:
             return None
         return OutputError(f"the function returned {actual}; expected a dict of {list(self.config.outputs)}")
 
-    def _convert_column(self, results: Results, name: str, column: Any) -> ByteColumn:
-        row_count = len(results.indexes)
-        _validate_column(name, column, row_count)
-        if isinstance(column, np.ndarray) and not column.dtype.hasobject:
-            if column.nbytes <= MAX_OUTPUT_BYTES * row_count and not self._is_catalog(name):
-                return ByteColumn(column.tobytes(), _encode_sizes([column.nbytes // row_count]) * row_count)
-        elif isinstance(column, pa.BinaryArray | pa.LargeBinaryArray | pa.FixedSizeBinaryArray):
-            data, offsets = get_value_buffers(column.cast(pa.large_binary()))
-            if len(data) <= MAX_OUTPUT_BYTES and not column.null_count and not self._is_catalog(name):
-                return ByteColumn(bytes(data), np.diff(offsets).tobytes())
-        return self._convert_values(results, name, _convert_to_list(column))
+    def _convert_outputs(self, results: Results, columns: Mapping[str, Any]) -> None:
+        tables = {}
+        for name in self.config.outputs:
+            _validate_column(name, columns[name], len(results.indexes))
+            if (name == CATALOG_OUTPUT or name in self.config.tables) and isinstance(self.batch, PatchBatch):
+                tables[name] = _convert_to_list(columns[name])
+            else:
+                results.outputs[name] = _convert_column(results, name, columns[name])
+        if tables:
+            leaves = [self._encode_leaves(results, row, tables) for row in range(len(results.indexes))]
+            for name in tables:
+                results.outputs[name] = join_values([job_leaves.get(name, b"") for job_leaves in leaves])
 
-    def _convert_values(self, results: Results, name: str, values: list[Any]) -> ByteColumn:
-        is_catalog = self._is_catalog(name)
-        for row, value in enumerate(values):
-            if type(value) is bytes and len(value) <= MAX_OUTPUT_BYTES and not is_catalog:
-                continue
-            values[row] = b""
-            if row not in results.failures and row not in results.exclusions:
-                try:
-                    values[row] = (
-                        self._encode_catalog(results, row, value) if is_catalog else _encode_value(value)
-                    )
-                except (ValueError, pa.ArrowException) as error:
-                    results.add_error(row, OutputError(f"output {name!r}: {error}"))
-        return join_values(values)
-
-    def _is_catalog(self, name: str) -> bool:
-        return name == CATALOG_OUTPUT and isinstance(self.batch, PatchBatch)
-
-    def _encode_catalog(self, results: Results, row: int, table: Any) -> bytes:
+    def _encode_leaves(self, results: Results, row: int, tables: dict[str, list[Any]]) -> dict[str, bytes]:
+        """Return one job's leaves by output name, or none if the job has an error."""
         assert isinstance(self.batch, PatchBatch)
+        if row in results.failures or row in results.exclusions:
+            return {}
+        patch, order, name = self.batch.patch.item(results.indexes[row]), self.batch.order, CATALOG_OUTPUT
+        try:
+            catalog = self._cast_table(name, tables[name][row])
+            leaves = {name: encode_leaf(catalog, patch, order)}
+            for name in self.config.tables:
+                table = self._cast_table(name, tables[name][row])
+                leaves[name] = encode_table_leaf(table, catalog, patch, order)
+        except (ValueError, pa.ArrowException) as error:
+            results.add_error(row, OutputError(f"output {name!r}: {error}"))
+            return {}
+        leaf, *others = leaves.values()
+        table_leaves = tuple((other.row_count, other.schema_id) for other in others)
+        results.leaves[row] = LeafSummary(
+            leaf.row_count, leaf.schema_id, leaf.dropped_row_count, table_leaves
+        )
+        return {name: leaf.contents for name, leaf in leaves.items()}
+
+    def _cast_table(self, name: str, table: Any) -> pa.Table:
         if not isinstance(table, pa.Table):
             raise ValueError(f"got {type(table).__name__}; expected a pyarrow.Table")
-        table = cast_catalog(table, resolve_column_types(self.config))
-        leaf = encode_leaf(table, self.batch.patch.item(results.indexes[row]), self.batch.order)
-        results.leaves[row] = LeafSummary(leaf.row_count, leaf.schema_id, leaf.dropped_row_count)
-        return leaf.contents
+        return cast_catalog(table, resolve_column_types(self.config, name))
+
+
+def _convert_column(results: Results, name: str, column: Any) -> ByteColumn:
+    row_count = len(results.indexes)
+    if isinstance(column, np.ndarray) and not column.dtype.hasobject:
+        if column.nbytes <= MAX_OUTPUT_BYTES * row_count:
+            return ByteColumn(column.tobytes(), _encode_sizes([column.nbytes // row_count]) * row_count)
+    elif isinstance(column, pa.BinaryArray | pa.LargeBinaryArray | pa.FixedSizeBinaryArray):
+        data, offsets = get_value_buffers(column.cast(pa.large_binary()))
+        if len(data) <= MAX_OUTPUT_BYTES and not column.null_count:
+            return ByteColumn(bytes(data), np.diff(offsets).tobytes())
+    values = _convert_to_list(column)
+    for row, value in enumerate(values):
+        if type(value) is bytes and len(value) <= MAX_OUTPUT_BYTES:
+            continue
+        values[row] = b""
+        if row not in results.failures and row not in results.exclusions:
+            try:
+                values[row] = _encode_value(value)
+            except (ValueError, pa.ArrowException) as error:
+                results.add_error(row, OutputError(f"output {name!r}: {error}"))
+    return join_values(values)
 
 
 def join_values(values: Sequence[bytes]) -> ByteColumn:

@@ -121,8 +121,9 @@ def _read_results(
                 raise ValueError(f"the command exited with code 0, but wrote no file {path.name!r}")
             if (size := path.stat().st_size) > MAX_OUTPUT_BYTES:
                 raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
-            is_catalog = name == CATALOG_OUTPUT and isinstance(batch, PatchBatch)
-            return read_catalog(path, resolve_column_types(config)) if is_catalog else path.read_bytes()
+            if isinstance(batch, PatchBatch) and name in (CATALOG_OUTPUT, *config.tables):
+                return read_catalog(path, resolve_column_types(config, name))
+            return path.read_bytes()
         except (OSError, ValueError) as error:
             raise OutputError(f"output {name!r}: {error}") from error
 

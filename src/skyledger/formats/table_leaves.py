@@ -1,0 +1,74 @@
+"""The leaves of the patch stage's other `tables`.
+
+A *dependent* table has the column `catalog_row`, an index into the catalog that the same job returned. Its
+rows take the id and the position of that object. Any other table is trimmed by its own positions.
+"""
+
+import numpy as np
+import pyarrow as pa
+
+from skyledger.formats.catalog import (
+    ADDED_COLUMNS,
+    INDEX_COLUMN,
+    Leaf,
+    build_leaf,
+    encode_leaf,
+    locate_rows,
+    validate_column_names,
+)
+from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
+from skyledger.formats.leaf_columns import convert_durations
+from skyledger.plan.arrays import IntArray
+from skyledger.protocol.release import OBJECTS_PER_PATCH
+from skyledger.specs.pipeline import REFERENCE_COLUMN
+
+ROW_ID_COLUMN = "row_id"  # In place of `object_id`, so that an independent table cannot be joined by mistake.
+OBJECT_POSITION_COLUMNS = ("object_ra", "object_dec")  # Of a dependent table that has its own `ra` or `dec`.
+
+
+def encode_table_leaf(table: pa.Table, catalog: pa.Table, patch: int, order: int) -> Leaf:
+    """`catalog` is the table that the job gave to `encode_leaf`. Raises `ValueError` for an invalid table."""
+    if not table.num_rows:
+        return Leaf(b"", 0, 0)
+    names = table.schema.names
+    if "object_id" in names or not (REFERENCE_COLUMN in names or {"ra", "dec"} <= set(names)):
+        raise ValueError(
+            f"the table has the columns {names[:20]}; expected no 'object_id', and either 'ra' and 'dec' or "
+            f"{REFERENCE_COLUMN!r}, the index of each row's object in the job's catalog"
+        )
+    validate_column_names(names, (*ADDED_COLUMNS, *OBJECT_POSITION_COLUMNS))
+    if REFERENCE_COLUMN not in names:
+        return encode_leaf(table, patch, order, ROW_ID_COLUMN)
+    references = _read_references(table[REFERENCE_COLUMN], catalog.num_rows)
+    positions, cells, object_rows = locate_rows(catalog.select(["ra", "dec"]), patch, order)
+    table = convert_durations(table.drop_columns(REFERENCE_COLUMN))
+    position_names = OBJECT_POSITION_COLUMNS if {"ra", "dec"} & set(names) else ("ra", "dec")
+    for index, column in enumerate(positions.take(convert_to_arrow(references)).columns):
+        table = table.add_column(index, position_names[index], column)
+    leaf_indexes = np.full(catalog.num_rows, -1)
+    leaf_indexes[object_rows] = np.arange(len(object_rows))
+    leaf_indexes = leaf_indexes[references]
+    rows = np.flatnonzero(leaf_indexes >= 0)
+    rows = rows[leaf_indexes[rows].argsort(kind="stable")]
+    object_ids = int(patch) * OBJECTS_PER_PATCH + leaf_indexes[rows]
+    return build_leaf(table, rows, patch, {INDEX_COLUMN: cells[references[rows]], "object_id": object_ids})
+
+
+def get_position_columns(schema: pa.Schema) -> tuple[str, str]:
+    """Return the names of the columns from which a leaf's `_healpix_29` derives."""
+    return OBJECT_POSITION_COLUMNS if schema.get_field_index("object_ra") >= 0 else ("ra", "dec")
+
+
+def _read_references(column: pa.ChunkedArray, catalog_row_count: int) -> IntArray:
+    if not pa.types.is_integer(column.type) or column.null_count:
+        raise ValueError(
+            f"column {REFERENCE_COLUMN!r} has type {column.type} and {column.null_count} nulls; "
+            "expected integers without nulls"
+        )
+    references: IntArray = convert_to_numpy(column.cast(pa.int64()), np.int64)
+    if len(rows := np.flatnonzero((references < 0) | (references >= catalog_row_count))):
+        raise ValueError(
+            f"row {rows[0]} has {REFERENCE_COLUMN} = {references[rows[0]]}, but the job's catalog has "
+            f"{catalog_row_count} rows, numbered from 0"
+        )
+    return references
