@@ -39,6 +39,9 @@ pipeline.patch = { command = ["true"], inputs = ["image"], outputs = ["catalog"]
         "https://archive.invalid/?url=https%3A%2F%2Fb.invalid%2F%3Ftoken%3DSECRET",
         "host=archive.invalid password=SECRET",
         "Bearer SECRET",
+        "host = archive.invalid password = SECRET",
+        "X-Api-Key: SECRET",
+        '{"password": "SECRET"}',
     ],
 )
 def test_credential_in_text_is_described_without_its_value(text):
@@ -52,6 +55,10 @@ def test_credential_in_text_is_described_without_its_value(text):
         'aws_secret_access_key = "/SECRET/x"',
         'servers = [{ apiKey = "SECRET" }]',
         "password = 123456",
+        'token_lyra = "SECRET"',
+        'archive_pass = "SECRET"',
+        'headers = [["X-Api-Key", "SECRET"]]',
+        'env = [{ name = "API_TOKEN", value = "SECRET" }]',
         'auth = ["user", "SECRET"]',
         'credentials = { archive = "SECRET" }',
         'api_keys = ["SECRET"]',
@@ -73,6 +80,9 @@ def test_credential_in_a_campaign_file_is_described_without_its_value(line):
     "line",
     [
         "max_tokens = 512",
+        'columns = ["token", "ra"]',
+        'second_pass_md5 = "0123456789abcdef0123"',
+        'command = ["python", "-c", "token = input()"]',
         'sort_key = "mjd"',
         'key = "0123456789abcdef0123"',
         'pad_token = "x"',
@@ -99,7 +109,7 @@ def test_ordinary_value_is_accepted(line):
 URL = f"https://archive.invalid/a?token={SECRET}"
 
 
-@pytest.mark.parametrize("values", [["a", URL], [None, URL.encode()], [[], [URL]]])
+@pytest.mark.parametrize("values", [["a", URL], [None, URL.encode()], [[], [URL]], [None, {"token": SECRET}]])
 def test_credential_is_refused_only_in_a_stored_column(tmp_path, values):
     def load_rows(line):
         (tmp_path / "campaign.toml").write_text(CAMPAIGN + line)

@@ -18,6 +18,8 @@ _SECRET_NAME = re.compile(
     r"(passwords?|passwd|passphrase|secrets?|token|credentials?|authorization|jwt|cookie"
     r"|(api|access|secret|private|account|auth|license|encryption|signing|subscription)(keys?|tokens))$"
 )
+# Words separated by spaces. These have ordinary meanings too, so only an opaque value is refused.
+_AMBIGUOUS_NAME = re.compile(r"\b(tokens?|password|secret|bearer|api key)\b|\b(auth|pass|pwd)$")
 # Switches, and the tokens of parsers and language models.
 _ORDINARY_WORD = re.compile(
     "no|ask|use|has|is|per|max|min|pad|bos|eos|unk|sep|cls|mask|null|missing|comment|start|end|stop"
@@ -30,7 +32,7 @@ _OPAQUE_EXAMPLE = "0" * 16
 _REFERENCE = re.compile(
     r"\$[{(].*|\$[A-Za-z_]\w*|`.*|\{[\w.]+\}|<[\w/| -]*>|@?(~|\.{1,2}|\{\w+\}|\$\w+|/[a-z][a-z0-9_.-]*)/.*"
     r"|(env|file):.*|[\w./-]+\.(json|pem|txt|toml|ya?ml|ini|cfg)|(Bearer|Basic)( [$`{].*)?"
-    r"|(?i:true|false|yes|no|none|null|anon|anonymous|default|auto|env)?"
+    r"|(?i:true|false|yes|no|none|null|anon|anonymous|default|auto|env)?[,}]*"
 )
 _USER_INFO = re.compile(
     r"://(?:[^\s/?#@:\[]*:(?![${]|\d+[/?#])[^\s@]+"  # A password, but not a variable or a port.
@@ -47,10 +49,14 @@ _CREDENTIAL_FORMATS = {
     "a Rubin Science Platform token": re.compile(r"gt-[\w-]{22}\.[\w-]{22}"),
     "an authorization header": re.compile(r"uthorization: *\w+ +[^\s$`{\"']"),
 }
-_REVERSED_NAME = re.compile(r"=([\w.-]+)")  # In reversed text, the pattern has a literal prefix.
+# In reversed text, these patterns have a literal prefix.
+_REVERSED_NAMES = re.compile(r"= *([\w.-]+)"), re.compile(r""":["']?([A-Za-z][\w-]*)""")
 _ASSIGNMENT = re.compile(r"""(?:^|([?&;#])|[\s"',=])([\w.-]++)=(?=["']?([^\s&;"']*))""")
-# Options, HTTP headers and JSON members.
-_SETTING = re.compile(r"""(?<![\w./-])(?:(-[\w-]++) +(?!-)|([\w-]++)["']?: *(?=[^/]))(?=["']?([^\s"']+))""")
+# Options, HTTP headers, JSON members, and assignments with spaces unless their value is code.
+_SETTING = re.compile(
+    r"""(?<![\w./-])(?:(-[\w-]++) +(?!-)|([\w-]++)(?:["']?: *(?=[^/])| += *+(?![\w.]+[(\[])))"""
+    r"""(?=["']?([^\s"']+))"""
+)
 _USER_OPTION = re.compile(r"""curl\b.*?\s(?:-u *|--user[ =])["']?[^\s:]+:[^\s${"']""", re.DOTALL)
 
 
@@ -70,13 +76,14 @@ def _scan_text(text: str) -> str | None:
     for description, pattern in _CREDENTIAL_FORMATS.items():
         if pattern.search(text):
             return description
-    names = {name[::-1] for name in set(_REVERSED_NAME.findall(text[::-1]))} if "=" in text else set()
-    if not any(_is_secret(name, _OPAQUE_EXAMPLE) or _is_signature(name, _OPAQUE_EXAMPLE) for name in names):
+    reversed_text = text[::-1]
+    names = {name[::-1] for pattern in _REVERSED_NAMES for name in set(pattern.findall(reversed_text))}
+    if not any(may_name_secret(name) or _is_signature(name, _OPAQUE_EXAMPLE) for name in names):
         return None
     for separator, name, value in _ASSIGNMENT.findall(text):
         if _is_secret(name, value) or (separator and _is_signature(name, value)):
             return f"a value for {name!r}"
-    return None
+    return _find_setting(text)
 
 
 def find_named_credential(name: str, value: object) -> str | None:
@@ -89,12 +96,16 @@ def find_named_credential(name: str, value: object) -> str | None:
 
 def list_document_credentials(value: Any, key: str = "", name: str = "") -> Iterator[str]:
     """Describe each credential in a TOML value. `key` is the value's dotted path, and ends with `name`."""
+    match value:
+        case [str(label), str(text)] | {"name": str(label), "value": str(text)}:
+            if _OPAQUE_VALUE.fullmatch(text) and may_name_secret(label):
+                yield f"{key} contains a credential (a value for {label!r})"
     if isinstance(value, Mapping):
         for child_name, child in value.items():
             if description := find_credential(child_name):
                 yield f"a key of {key or 'the file'} contains a credential ({description})"
                 continue
-            is_entry = is_secret_name(name) and _OPAQUE_VALUE.fullmatch(str(child))  # Of a table of secrets.
+            is_entry = _is_secret_name(name) and _OPAQUE_VALUE.fullmatch(str(child))  # Of a table of secrets.
             child_key = f"{key}.{child_name}".lstrip(".")
             yield from list_document_credentials(child, child_key, name if is_entry else child_name)
     elif isinstance(value, list):
@@ -106,19 +117,27 @@ def list_document_credentials(value: Any, key: str = "", name: str = "") -> Iter
         yield f"{key} contains a credential ({description})"
 
 
+def may_name_secret(name: str) -> bool:
+    return _is_secret(name, _OPAQUE_EXAMPLE)
+
+
 @lru_cache(maxsize=1024)
-def is_secret_name(name: str) -> bool:
-    words = [word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name)]
+def _split_words(name: str) -> tuple[str, ...]:
+    """Return none if one of them shows that the name is not a secret's."""
+    words = tuple(word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name))
+    return () if any(map(_ORDINARY_WORD.fullmatch, words)) else words
+
+
+def _is_secret_name(name: str) -> bool:
     is_password = name.lower().endswith(("db_pass", "db_pwd", "sshpass", "mysql_pwd"))
-    return is_password or (
-        bool(_SECRET_NAME.search("".join(words))) and not any(map(_ORDINARY_WORD.fullmatch, words))
-    )
+    return is_password or bool(_SECRET_NAME.search("".join(_split_words(name))))
 
 
 def _is_secret(name: str, value: str) -> bool:
-    if name.lower() in ("auth", "pass", "pwd", "bearer", "tokens"):  # These have ordinary meanings too.
-        return bool(_OPAQUE_VALUE.fullmatch(value.rpartition(":")[2]))
-    return is_secret_name(name) and not _REFERENCE.fullmatch(value)
+    if _is_secret_name(name):
+        return not _REFERENCE.fullmatch(value)
+    is_ambiguous = _AMBIGUOUS_NAME.search(" ".join(_split_words(name)))
+    return bool(is_ambiguous and _OPAQUE_VALUE.fullmatch(value.rpartition(":")[2]))
 
 
 def _is_signature(name: str, value: str) -> bool:

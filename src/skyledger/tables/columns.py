@@ -13,7 +13,7 @@ from skyledger.config.credentials import (
     CREDENTIAL_REMEDY,
     find_credential,
     find_named_credential,
-    is_secret_name,
+    may_name_secret,
 )
 from skyledger.system.errors import InputError
 from skyledger.tables.units import DEGREES_PER_UNIT, compute_unit_scale
@@ -157,7 +157,7 @@ class Table:
             if (value_types := set(map(type, values))) <= _NON_TEXT_TYPES:
                 continue
             texts = values if value_types == {str} else [str(clean_value(value) or "") for value in values]
-            if not is_secret_name(column.name) and not find_credential("\n".join(texts)):
+            if not may_name_secret(column.name) and not find_credential("\n".join(texts)):
                 continue
             for row, text in enumerate(texts, start):
                 if description := find_named_credential(column.name, clean_value(text)):
