@@ -198,3 +198,24 @@ def test_warnings_are_raised_only_in_the_reading_thread():
         warnings.warn("harmless", stacklevel=1)
         with pytest.raises(UserWarning, match="changed"):
             warnings.warn("changed", stacklevel=1)
+
+
+@pytest.mark.parametrize("file_format", ["fits", "ascii.ecsv", "ascii.ipac", "parquet"])
+def test_declared_equinox_is_checked(path, file_format):
+    def write_table(equinox):
+        keywords = {"keywords": {"EQUINOX": {"value": equinox}}}
+        meta = keywords if file_format == "ascii.ipac" else {"EQUINOX": equinox}
+        astropy.table.Table(POSITIONS, meta=meta).write(path, format=file_format, overwrite=True)
+
+    write_table(2000.0)
+    assert read_values(path) == POSITIONS
+    write_table(1950.0)
+    with pytest.raises(InputError, match="equinox 1950"):
+        read_file(path)
+
+
+def test_voparquet_frame_is_checked(path):
+    header = format_votable(extra='<COOSYS ID="system" system="eq_FK4"/>')
+    pq.write_table(pa.table(POSITIONS, metadata={"IVOA.VOTable-Parquet.content": header}), path)
+    with pytest.raises(InputError, match="eq_FK4"):
+        read_file(path)

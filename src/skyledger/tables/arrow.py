@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from skyledger.tables.columns import Column, Request, Table, check_query_status
+from skyledger.tables.frames import check_coordinate_systems, check_frame_keywords
 
 COLUMN_METADATA_KEYS = ("unit", "ucd", "description")
 COLUMNS_KEY = b"skyledger.columns.v1"  # In a catalog leaf's footer: that metadata as JSON, by column name.
@@ -129,15 +130,20 @@ def _parse_astropy_header(metadata: _Metadata) -> _Annotations:
 
     check_query_status(metadata[_ASTROPY_KEY].decode())
     try:
-        entries = yaml.load(metadata[_ASTROPY_KEY], yaml.BaseLoader)["datatype"]  # It constructs no objects.
+        header = yaml.load(metadata[_ASTROPY_KEY], yaml.BaseLoader)  # It constructs no objects.
     except yaml.YAMLError as error:
         raise ValueError(f"{_ASTROPY_KEY.decode()} is malformed: {error}") from error
-    for entry in entries:
-        meta = entry.get("meta", [])
-        for item in meta if isinstance(meta, list) else [meta]:  # An ordered map is a list of maps.
-            if "ucd" in item:
-                entry["ucd"] = item["ucd"]
-    return {entry["name"]: entry for entry in entries}
+    table_metadata = _merge_ordered_map(header.get("meta", []))
+    check_frame_keywords({key: value for key, value in table_metadata.items() if value != "null"})
+    for entry in header["datatype"]:
+        if ucd := _merge_ordered_map(entry.get("meta", [])).get("ucd"):
+            entry["ucd"] = ucd
+    return {entry["name"]: entry for entry in header["datatype"]}
+
+
+def _merge_ordered_map(items: dict[str, Any] | list[dict[str, Any]]) -> dict[str, Any]:
+    """YAML writes an ordered map as a list of maps."""
+    return items if isinstance(items, dict) else {key: item[key] for item in items for key in item}
 
 
 def _parse_voparquet_header(metadata: _Metadata) -> _Annotations:
@@ -148,7 +154,14 @@ def _parse_voparquet_header(metadata: _Metadata) -> _Annotations:
     document = ElementTree.fromstring(metadata[_VOPARQUET_KEY])
     for info in document.iterfind(".//{*}INFO"):
         check_query_status(f"{info.get('name')}={info.get('value')}")
+    fields = document.findall(".//{*}TABLE")[0].findall("{*}FIELD")
+    systems = {
+        system.get("ID"): (system.get("system"), system.get("equinox"))
+        for system in document.iterfind(".//{*}COOSYS")
+    }
+    references = {field.get("ref") for field in fields if "pos.eq" in field.get("ucd", "pos.eq")}
+    check_coordinate_systems(systems, {field.get("ref") for field in fields}, references)
     return {
         field.attrib["name"]: field.attrib | {"description": field.findtext("{*}DESCRIPTION", "").strip()}
-        for field in document.findall(".//{*}TABLE")[0].iterfind("{*}FIELD")
+        for field in fields
     }

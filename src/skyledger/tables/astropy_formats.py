@@ -12,6 +12,7 @@ from astropy.io import fits, votable
 from astropy.time import Time, TimeDelta
 
 from skyledger.tables.columns import Column, Request, TableChoiceError, check_query_status
+from skyledger.tables.frames import check_coordinate_systems, check_frame_keywords
 from skyledger.tables.strict_warnings import raise_warnings
 
 # Archives' files often break their standard in these ways, none of which changes a value.
@@ -43,7 +44,7 @@ def read_columns(path: Path, file_format: str, request: Request) -> list[Column]
                 return []  # No source was detected. astropy cannot read such a file.
             table = astropy.table.Table.read(lines, format=f"ascii.{file_format}", guess=False)
             if file_format == "ipac":
-                _check_ipac_row_count(table)
+                _check_ipac_keywords(table)
         return _convert_table(table)
 
 
@@ -69,19 +70,11 @@ def _label_tables(names: Sequence[str | None]) -> list[str]:
     return [name if name and names.count(name) == 1 else str(number) for number, name in enumerate(names, 1)]
 
 
-def _check_frame(system: str, equinox: object) -> None:
-    """Accept ICRS, and FK5 at J2000, which is within 0.03 arcseconds of it."""
-    is_j2000 = re.fullmatch(r"J?2000(\.0*)?", str(equinox or 2000))
-    if system.upper() != "ICRS" and not (system.upper() in ("", "FK5", "EQ_FK5") and is_j2000):
-        raise ValueError(
-            f"the positions have the frame {system!r} and the equinox {equinox}; convert them to ICRS"
-        )
-
-
-def _check_ipac_row_count(table: Any) -> None:
-    keyword = table.meta.get("keywords", {}).get("RowsRetrieved")
-    if keyword and int(keyword["value"]) > len(table):
-        raise ValueError(f"the table is truncated to {len(table)} rows; RowsRetrieved is {keyword['value']}")
+def _check_ipac_keywords(table: Any) -> None:
+    keywords = {name: keyword["value"] for name, keyword in table.meta.get("keywords", {}).items()}
+    if (row_count := int(keywords.get("RowsRetrieved", 0))) > len(table):
+        raise ValueError(f"the table is truncated to {len(table)} rows; RowsRetrieved is {row_count}")
+    check_frame_keywords(keywords)
 
 
 def _read_fits(path: Path, request: Request) -> Any:
@@ -107,7 +100,7 @@ def _read_hdu(hdu: Any) -> Any:
         raise ValueError(
             "tiled table compression (ZTABLE) is not supported; decompress the file with funpack"
         )
-    _check_frame(header.get("RADESYS") or header.get("RADECSYS") or "", header.get("EQUINOX"))
+    check_frame_keywords(header)
     # astropy ignores the conventional keywords for UCDs and descriptions.
     annotations = {
         name: (header.get(f"TUCD{number}"), header.get(f"TCOMM{number}") or header.comments[f"TTYPE{number}"])
@@ -164,11 +157,8 @@ def _read_votable(path: Path, request: Request) -> Any:
         request.choose_table({key: [field.name for field in table.fields] for key, table in tables.items()})
     ]
     references = {field.ref for field in element.fields if request.count_matches([field.name])}
-    systems = list(document.iter_coosys())
-    has_default_system = len(systems) == 1 and all(field.ref != systems[0].ID for field in element.fields)
-    for system in systems:
-        if has_default_system or system.ID in references:
-            _check_frame(system.system or "", system.equinox)
+    systems = {system.ID: (system.system, system.equinox) for system in document.iter_coosys()}
+    check_coordinate_systems(systems, {field.ref for field in element.fields}, references)
     table = element.to_table(use_names_over_ids=True)  # An ID is often "col1".
     _check_float_overflow(table, path)
     return table
@@ -195,6 +185,7 @@ def _count_matches(pattern: bytes, path: Path) -> int:
 
 def _convert_table(table: Any) -> list[Column]:
     check_query_status(str(table.meta))
+    check_frame_keywords(table.meta)
     return [column for name in table.colnames for column in _convert_column(name, table[name])]
 
 
