@@ -6,7 +6,10 @@ import pytest
 
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileKind
+from skyledger.protocol.ledger import PROPOSE_COMMAND, Proposal, Publish
+from skyledger.protocol.records import Release
 from skyledger.protocol.release import BUILD_RELEASE
 from skyledger.protocol.sites import CONFIRM_FILES
 from skyledger.registry.leader.replication import describe_loss
@@ -158,3 +161,16 @@ async def test_a_connection_reset_during_publication_copies_no_block(cluster: Si
     for event in events:
         for seal in event.request.seals if event.method is CONFIRM_FILES else ():
             assert event.target.partition("-")[0] in cluster.campaign.records[seal.manifest.block].holders
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.01})
+async def test_an_operator_cannot_choose_the_root_digest(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    proposal = Proposal(LYRA, 0.0, Publish(cluster.campaign.spec.name, Release(bytes(32), {})))
+    network = cluster.connect_client(LYRA, Role.OPERATOR)
+    for host in cluster.list_hosts(role=Role.REGISTRY):
+        with pytest.raises(RpcError) as raised:
+            await network.call(host.name, PROPOSE_COMMAND, proposal, timeout_s=5)
+        assert raised.value.code == ErrorCode.FORBIDDEN
+    assert cluster.campaign.release is None
