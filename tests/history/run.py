@@ -103,11 +103,12 @@ def _create_action_class(history_directory: Path) -> type[FaultAction]:
 async def _record_scenario(
     scenario: Scenario, output_directory: Path, history_directory: Path, workload: Workload
 ) -> None:
-    launcher = (*PYTHON_MODULE_COMMAND, "tests.history.worker", str(history_directory))
+    launcher = ("env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *PYTHON_MODULE_COMMAND)
     options = TestbedOptions(
         keep_data=True,
         restart_workers="crash_log" in scenario.campaign.pipeline.parameters,
-        worker_command=("env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *launcher),
+        worker_command=(*launcher, "tests.history.worker", str(history_directory)),
+        registry_launcher=(*launcher, "tests.history.registry", str(history_directory)),
     )
     campaign, plan = scenario.campaign, build_pinned_plan(scenario.campaign, scenario.directory)
     with contextlib.ExitStack() as after_shutdown:

@@ -73,6 +73,14 @@ def add_stall(example: Example, problem_count: int) -> None:
     example.replies["stalled status"]["problem_count"] = problem_count
 
 
+def grant_to_open_poll(example: Example) -> None:
+    example.add_poll("open poll", "westhaven", "v2", build_lease(1, 2) | {"lease_id": 7})
+    reply = example.events.pop()
+    example.add_call("last pause", "westhaven", "site.pause", {"is_paused": True})
+    example.add_event(None, "grant", lease_ids=[7]).data["site"] = "westhaven"
+    example.add_event("westhaven", "reply", **reply.data)
+
+
 def append_action(entry: str) -> Callable[[Example], object]:
     return lambda example: example.replies["last records"]["actions"].append(entry)
 
@@ -108,6 +116,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "rebalance of done job": edit_reassignment(reason="rebalance"),
         "drain of done job": edit_reassignment(reason="drain"),
         "loss without disk fault": edit_reassignment(reason="loss"),
+        "schema without conflict": edit_reassignment(reason="schema"),
         "stall without worker fault": edit_reassignment(reason="stall"),
     },
     "check_local_done_counts": {"forgotten job": edit_reply("first status", local_done_job_count=0)},
@@ -205,6 +214,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
     "check_pauses": {"lease during pause": edit_reply("paused poll", leases=[build_lease(1, 2)])},
     "check_local_pauses": {
         "lease during pause": edit_reply("locally paused poll", leases=[build_lease(1, 2)]),
+        "lease to a poll from before the pause": grant_to_open_poll,
         "pause ends without resume": lambda example: example.requests["local resume"].update(method="other"),
     },
     "check_fenced_sites": {"lease during fence": edit_reply("fenced poll", leases=[build_lease(1, 2)])},
@@ -256,6 +266,9 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "success after a timeout": fail_call("retry", "timeout"),
         "retry of nothing succeeds": edit_reply(
             "jobs retry --all-failed", output='{"dry_run": false, "retried_job_count": 0}'
+        ),
+        "exclusion of a done job succeeds": edit_reply(
+            "jobs retry --all-failed", output='{"dry_run": false, "done_job_count": 1}'
         ),
         "bad input takes effect": edit_reply("site fence westhaven --yes", exit_code=2),
     },

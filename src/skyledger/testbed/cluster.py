@@ -49,6 +49,7 @@ class TestbedOptions:
     serve_dashboards: bool = False
     restart_workers: bool = False  # Otherwise a worker that exits by itself fails the run.
     worker_command: Sequence[str] = SKYLEDGER_COMMAND  # "node worker --cluster ..." is appended.
+    registry_launcher: Sequence[str] = PYTHON_MODULE_COMMAND  # A module and its arguments are appended.
     wrap_network: Callable[[Network], Network] | None = None  # Wraps each operator's, to observe its calls.
 
 
@@ -216,9 +217,10 @@ def _start_node(
     elif role == Role.REGISTRY:
         settings["runtime_directory"] = runtime_directory
     arguments = NodeCommand(name, site, role, testbed.paths.cluster_file, **settings).format_arguments()
-    program = options.worker_command if role == Role.WORKER else SKYLEDGER_COMMAND
+    launcher = options.registry_launcher if role == Role.REGISTRY else PYTHON_MODULE_COMMAND
+    program = options.worker_command if role == Role.WORKER else (*launcher, "skyledger")
     if role != Role.WORKER and any(fault.action == Action.HANG_DISK for fault in scenario.faults):
-        program = (*PYTHON_MODULE_COMMAND, disk_hang.__name__, str(data_directory))
+        program = (*launcher, disk_hang.__name__, str(data_directory))
     process = group.add_process(name, [*program, *arguments])
     process.start()
     return LocalNode(site, role, process, data_directory, runtime_directory)

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 from tests.history.checker.events import Event
@@ -130,7 +130,18 @@ def _collect_calls(events: list[Event]) -> list[Call]:
             calls[event.machine, event.tick] = Call(event)
         elif event.kind in ("reply", "error"):
             setattr(calls[event.machine, event.data["request"]], event.kind, event)
-    return list(calls.values())
+    grants = {
+        (event.machine, event.data["site"], event.data["lease_ids"][0]): event
+        for event in events
+        if event.kind == "grant"
+    }
+    # An open poll may be much older than its leases, so it counts as sent when they were granted.
+    for call in calls.values():
+        request = call.request
+        for lease in call.reply.data.get("leases", ()) if call.reply else ():
+            if grant := grants.get((request.machine, request.site, lease.get("lease_id"))):
+                call.request = replace(request, tick=grant.tick, time_s=grant.time_s)
+    return sorted(calls.values(), key=lambda call: (call.request.machine, call.request.tick))
 
 
 def _list_completions(call: Call) -> list[Completion]:
