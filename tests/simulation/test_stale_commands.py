@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from skyledger.cli.control import cancel_confirmed_campaign
 from skyledger.config.campaign import Policy
 from skyledger.ledger.view import STALE_AFTER_S
-from skyledger.net.rpc import RpcError
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.control import Cancel, DrainSite, Pause
-from skyledger.protocol.ledger import LedgerDelta
+from skyledger.protocol.ledger import READ_SEQUENCE, LedgerDelta
 from skyledger.registry.entries import Entry
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.ledger_link import COPY_TIMEOUT_S, LedgerLink
@@ -137,10 +137,17 @@ async def test_a_failover_keeps_a_frozen_view_that_is_older_than_the_copy(cluste
     cluster.isolate_site(NORTHMOOR)
     await asyncio.sleep(4 * STALE_AFTER_S)
     records = await operator.get_records()
+    # The site receives ledger entries, but cannot confirm its copy.
+    cluster.fabric.refusals.append(
+        (lambda event: event.method is READ_SEQUENCE and NORTHMOOR in event.source, ErrorCode.UNAVAILABLE)
+    )
     cluster.heal_site(NORTHMOOR)
-    await asyncio.sleep(0.4)  # Long enough to receive ledger entries, but not to confirm the copy.
-    assert (await operator.get_status()).stale and await operator.get_records() != records
+    async with asyncio.timeout(cluster.settings.liveness_timeout_s):
+        while await operator.get_records() == records:
+            await asyncio.sleep(0.1)
+    assert (await operator.get_status()).stale
     frozen_count = await get_frozen_accepted_count()
+    cluster.fabric.refusals.clear()
     cluster.heal_site(NORTHMOOR)
     await asyncio.sleep(2 * STALE_AFTER_S)
     fresh_count = (await operator.get_status()).accepted_job_count
