@@ -91,7 +91,7 @@ def _draw_fault(random: Random, action: Action, sites: list[str], minority_count
     keys["duration_s"] = round(random.uniform(0.5, MAX_DURATION_S), 1)
     if action in LINK_ACTIONS:
         keys["peer"] = peer
-    elif action not in SITE_ACTIONS:
+    elif action not in (*SITE_ACTIONS, Action.CHURN_WORKERS):
         needs_disk = action in (*DATA_LOSS_ACTIONS, Action.FILL_DISK, Action.HANG_DISK)
         role = random.choice([role for role in FaultRole if not (needs_disk and role == FaultRole.WORKER)])
         keys.update(
@@ -108,6 +108,8 @@ def _draw_fault(random: Random, action: Action, sites: list[str], minority_count
             keys["mbit_s"] = random.choice((0.5, 2.0, 10.0))
         case Action.RESET_LINK:
             keys["every_s"] = random.choice((0.5, 1.5, 4.0))
+        case Action.CHURN_WORKERS:
+            keys["every_s"] = random.choice((2.0, 4.0))
         case Action.KILL:
             keys["reboot"] = random.random() < 0.5
     return Fault(action, site, **keys)
