@@ -1,17 +1,16 @@
 """The patch job: stacks the images around a patch with SWarp, and measures them with Source Extractor."""
 
 import json
-import math
 import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 from astropy.io import fits
 from astropy.table import Table
 from astropy.wcs import WCS
 
 EXCLUDE_EXIT_CODE = 3
-MAX_CELL_RADIUS_DEG = 61.3  # No point of a HEALPix cell is further from its centre than this / 2**order.
 
 # Neither tool may estimate the background or the noise, which would differ between neighbouring patches.
 SWARP_OPTIONS = """
@@ -38,12 +37,13 @@ COLUMNS = {
 }
 
 
-def write_coadd_header(image_path, ra, dec, radius_pixels):
-    """Make SWarp stack the square around (ra, dec), on the pixel grid of the warped image at `image_path`."""
+def write_coadd_header(image_path, corners, margin_pixels):
+    """Make SWarp stack the box around `corners`, on the pixel grid of the warped image at `image_path`."""
     grid = WCS(fits.getheader(image_path))
-    grid.wcs.crpix += radius_pixels - grid.wcs_world2pix([[ra, dec]], 0)[0].round()
-    size = 2 * radius_pixels + 1
-    header = fits.Header({"NAXIS": 2, "NAXIS1": size, "NAXIS2": size}) + grid.to_header()
+    pixels = grid.wcs_world2pix(corners, 0).round().astype(int)
+    grid.wcs.crpix += margin_pixels - pixels.min(axis=0)
+    width, height = np.ptp(pixels, axis=0) + 2 * margin_pixels + 1
+    header = fits.Header({"NAXIS": 2, "NAXIS1": width, "NAXIS2": height}) + grid.to_header()
     header.totextfile("coadd.head", endcard=True)
 
 
@@ -64,7 +64,5 @@ if __name__ == "__main__":
         print("every image of the patch is excluded")
         sys.exit(EXCLUDE_EXIT_CODE)
     parameters = job["parameters"]
-    radius_arcsec = 3600 * MAX_CELL_RADIUS_DEG / 2 ** job["order"]
-    radius_pixels = math.ceil(radius_arcsec / parameters["pixel_scale"]) + parameters["margin_pixels"]
-    write_coadd_header(job["inputs"][0]["paths"]["image"], job["ra"], job["dec"], radius_pixels)
+    write_coadd_header(job["inputs"][0]["paths"]["image"], job["corners"], parameters["margin_pixels"])
     measure_images(sys.argv[2], parameters)

@@ -44,7 +44,7 @@ def measure_whole_mosaic(directory):
     with contextlib.chdir(directory):
         stack = runpy.run_path(str(EXAMPLE_DIRECTORY / "stack.py"))
         stack["write_coadd_header"](
-            f"{IMAGE_PATHS[0].name}/warp.fits", parameters["ra"], parameters["dec"], 1200
+            f"{IMAGE_PATHS[0].name}/warp.fits", [(parameters["ra"], parameters["dec"])], 1200
         )
         stack["measure_images"]("images.txt", parameters)
     return Table.read(directory / "catalog.ecsv")

@@ -1,8 +1,15 @@
+import cdshealpix
 import numpy as np
 import pytest
+from astropy.coordinates import angular_separation
 
+from skyledger.client.lookup import find_image_jobs
+from skyledger.config.campaign import SkyConfig
+from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import build_lsstcam, build_single_detector_camera
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.healpix import compute_corners
+from skyledger.plan.plan import decode_plan, encode_plan
 from skyledger.plan.sphere import compute_sine_cosine
 from tests.plan import oracle
 from tests.plan.plans import SPECIAL_POSITIONS, build_plan_around
@@ -40,6 +47,30 @@ def test_inputs_match_brute_force_for_long_detectors(position, size_deg):
     assert_inputs_match_brute_force(
         build_plan_around(SPECIAL_POSITIONS[position], 4, camera=camera, patch_order=7)
     )
+
+
+@pytest.mark.parametrize("position", SPECIAL_POSITIONS)
+def test_input_margin_adds_the_patches_within_it(position):
+    camera = build_single_detector_camera("test", 0.2, 0.1)
+    plain = build_plan_around(SPECIAL_POSITIONS[position], 3, camera=camera)
+    padded = assemble_plan(plain.exposures, camera, SkyConfig(input_margin_arcsec=300), plain.pipeline)
+    expander = PlanExpander(decode_plan(encode_plan(padded)))
+    for image, patches in oracle.collect_patches_by_image(expander).items():
+        for patch in set(cdshealpix.neighbours(np.array(list(patches)), 9).ravel().tolist()) - {-1}:
+            distance = oracle.measure_distance_arcsec(plain, *image, patch)
+            assert distance < 300 * np.sqrt(2) + 60 if patch in patches else distance > 300
+    images = np.arange(3), np.zeros(3, int)
+    assert list(expander.describe_images(*images).ra) == list(PlanExpander(plain).describe_images(*images).ra)
+    ((block, job),) = find_image_jobs(expander, plain.exposures.ids[1])
+    assert expander.expand_image_block(block).exposure_index[job] == 1
+
+
+def test_patch_corners_match_cdshealpix():
+    cells = np.arange(12 * 4**3)
+    ra, dec = np.radians(compute_corners(cells, 3)).transpose(2, 0, 1)
+    # cdshealpix starts at the south vertex.
+    expected = [np.roll(angle.rad, 2, axis=1) for angle in cdshealpix.vertices(cells, 3, num_threads=1)]
+    assert angular_separation(ra, dec, *expected).max() < 1e-12
 
 
 def test_polynomial_sine_and_cosine_match_libm():

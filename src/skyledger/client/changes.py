@@ -27,8 +27,11 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
 def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
     """Compare values, because the digest of an earlier format version would always differ."""
     plan = decode_plan(encode_plan(build_plan(config)))
-    # The planner chooses this, and the campaign file does not.
-    camera = dataclasses.replace(plan.camera, max_aspect_ratio=submitted.camera.max_aspect_ratio)
+    has_other_margin = plan.camera.margin != submitted.camera.margin
+    # `[camera]` sets neither of these.
+    camera = dataclasses.replace(
+        plan.camera, max_aspect_ratio=submitted.camera.max_aspect_ratio, margin=submitted.camera.margin
+    )
     plan = dataclasses.replace(plan, camera=camera)
 
     def is_changed(*names: str) -> bool:
@@ -38,6 +41,7 @@ def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
     # The shards also depend on the exposures and the camera.
     sky_keys = ("patch_order", "catalog_margin_arcsec", "catalog_partition_mib")
     changes["sky"] = is_changed(*sky_keys) or (is_changed("shards") and not any(changes.values()))
+    changes["sky"] |= has_other_margin
     return [section for section in changes if changes[section]]
 
 

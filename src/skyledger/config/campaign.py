@@ -140,6 +140,7 @@ class SkyConfig(Section, frozen=True):
     shard_jobs: PositiveInt | None = None  # The target number of image jobs per shard.
     catalog_margin_arcsec: Annotated[float, Meta(ge=0, le=1e6)] = DEFAULT_CATALOG_MARGIN_ARCSEC
     catalog_partition_mib: Annotated[float, Meta(ge=0, le=256)] = DEFAULT_CATALOG_PARTITION_MIB
+    input_margin_arcsec: Annotated[float, Meta(ge=0, le=3600)] = 0.0
 
     def __post_init__(self) -> None:
         if self.shard_order is not None and self.shard_order > self.patch_order:

@@ -17,7 +17,7 @@ IMAGE_PLACEHOLDERS = (
     "mjd",
     "row.COLUMN",
 )
-PATCH_PLACEHOLDERS = (*_COMMON_PLACEHOLDERS, "patch", "order")
+PATCH_PLACEHOLDERS = (*_COMMON_PLACEHOLDERS, "patch", "order", "corners")
 
 _TOKEN = re.compile(r"\{\{|\}\}|\{([^{}]*)\}")
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from skyledger.pipeline.inputs import InputBatch, PatchInputs
 from skyledger.pipeline.rows import RowColumn
 from skyledger.plan.arrays import IntArray
+from skyledger.plan.healpix import compute_corners
 
 OutputColumn: TypeAlias = "Sequence[bytes | pa.Table | None] | NDArray[Any] | pa.Array"
 
@@ -85,7 +86,7 @@ class ImageBatch:
 
 @dataclass(slots=True, eq=False)
 class PatchJob:
-    """One nested HEALPix cell, with every detector image that overlaps it and is not excluded."""
+    """One nested HEALPix cell, with every detector image within the input margin that is not excluded."""
 
     patch: int
     ra: float  # The patch's centre.
@@ -95,6 +96,11 @@ class PatchJob:
     site: str
     attempt: int  # From 1.
     parameters: Mapping[str, Any]
+
+    @property
+    def corners(self) -> list[tuple[float, float]]:
+        """The (ra, dec) of the patch's north, west, south and east vertex."""
+        return [(ra, dec) for ra, dec in compute_corners(self.patch, self.order).tolist()]
 
     def read_batches(self, name: str) -> Iterator[InputBatch]:
         """Stream the output `name` of all `inputs`, in order and in batches of bounded size."""
@@ -114,6 +120,11 @@ class PatchBatch:
     site: str
     attempt: int
     parameters: Mapping[str, Any]
+
+    @property
+    def corners(self) -> NDArray[np.float64]:
+        """The shape is (job, 4, 2)."""
+        return compute_corners(self.patch, self.order)
 
     def __len__(self) -> int:
         return len(self.patch)

@@ -1,5 +1,6 @@
 """Builds a campaign's plan."""
 
+import math
 from collections import Counter
 from dataclasses import replace
 
@@ -37,6 +38,7 @@ def plan_survey(survey: Survey, config: CampaignConfig) -> Plan:
 
 
 def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec) -> Plan:
+    camera = replace(camera, margin=math.radians(sky.input_margin_arcsec / 3600))
     patches_per_image = estimate_patches_per_image(camera, sky.patch_order)
     limits.IMAGE_JOBS.check_count(len(exposures) * camera.detector_count)
     limits.EXPOSURE_OVERLAPS.check_count(patches_per_image * camera.detector_count)

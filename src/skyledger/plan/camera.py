@@ -35,6 +35,7 @@ class Camera:
     # Projection splits only the long side of a more elongated footprint. This affects which near misses are
     # inputs, so the plan stores it.
     max_aspect_ratio: float = 3.0
+    margin: float = 0.0  # An image is an input of the patches within this angle of it, in radians.
 
     @property
     def detector_count(self) -> int:
@@ -81,15 +82,19 @@ class Camera:
         return {key: index for keys in (folded_names, self.detector_labels) for index, key in enumerate(keys)}
 
     @cached_property
+    def padded_corners(self) -> NDArray[np.float32]:
+        """`corners`, with each edge moved out by at least `margin`. The planner uses only these."""
+        return _pad_corners(self.corners, self.margin) if self.margin else self.corners
+
+    @cached_property
     def corner_vectors(self) -> FloatArray:
-        """Unit vectors in the camera frame, with shape (3, 4, detector)."""
-        x, y = self.corners.astype(np.float64).T
-        return normalize_vectors(np.array([x, y, np.ones_like(x)]))
+        """`padded_corners` as unit vectors in the camera frame, with shape (3, 4, detector)."""
+        return _convert_to_vectors(self.padded_corners)
 
     @cached_property
     def center_vectors(self) -> FloatArray:
         """Unit vectors in the camera frame, with shape (3, detector)."""
-        return compute_quad_centers(self.corner_vectors)
+        return compute_quad_centers(_convert_to_vectors(self.corners))
 
     @cached_property
     def detector_radius(self) -> float:
@@ -103,7 +108,7 @@ class Camera:
     @cached_property
     def field_radius(self) -> float:
         """An upper bound on the angle between the boresight and any corner, in radians."""
-        x, y = self.corners.T
+        x, y = self.padded_corners.T
         return math.sqrt((x * x + y * y).max())
 
 
@@ -137,3 +142,19 @@ def build_single_detector_camera(name: str, width_deg: float, height_deg: float)
 def _compute_rectangle_corners(centers_deg: ArrayLike, size_deg: ArrayLike) -> NDArray[np.float32]:
     corners_deg = np.asarray(centers_deg)[:, None] + np.multiply(_UNIT_SQUARE, size_deg)
     return np.asarray(corners_deg * (math.pi / 180), np.float32)
+
+
+def _convert_to_vectors(corners: NDArray[np.float32]) -> FloatArray:
+    x, y = corners.astype(np.float64).T
+    return normalize_vectors(np.array([x, y, np.ones_like(x)]))
+
+
+def _pad_corners(corners: NDArray[np.float32], margin: float) -> NDArray[np.float32]:
+    points = corners.astype(np.float64).T
+    edge_x, edge_y = compute_edges(points)
+    normals = np.array([edge_y, -edge_x]) / np.sqrt(edge_x * edge_x + edge_y * edge_y)
+    previous_normals = np.roll(normals, 1, axis=1)
+    miters = (normals + previous_normals) / (1 + (normals * previous_normals).sum(axis=0))
+    # At the radius r, the tangent plane magnifies an angle by at most 1 + r * r.
+    radius = np.sqrt((points * points).sum(axis=0).max()) + 2 * margin
+    return np.ascontiguousarray((points + margin * (1 + radius * radius) * miters).T, np.float32)

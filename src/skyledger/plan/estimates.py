@@ -39,11 +39,11 @@ class BoxEstimates(NamedTuple):
 class BoxEstimator:
     def __init__(self, camera: Camera) -> None:
         self._camera = camera
-        self._half_side = float(np.abs(camera.corners).max())
+        self._half_side = float(np.abs(camera.padded_corners).max())
         x, y = np.reshape(np.meshgrid(_NODES, _NODES, indexing="ij"), (2, -1)) * self._half_side
         self._node_vectors = np.array([x, y, np.ones_like(x)]) / np.sqrt(x * x + y * y + 1)
         powers = np.arange(len(_NODES))
-        corners = camera.corners.T.astype(np.float64) / self._half_side
+        corners = camera.padded_corners.T.astype(np.float64) / self._half_side
         x_weights, y_weights = corners[..., None] ** powers @ np.linalg.inv(_NODES[:, None] ** powers)
         weights = np.einsum("cdi,cdj->cijd", x_weights, y_weights)
         self._weights = weights.reshape(4, -1, camera.detector_count).astype(np.float32, "C")

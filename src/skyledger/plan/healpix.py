@@ -72,6 +72,12 @@ def compute_centers(cells: ArrayLike, order: int) -> tuple[NDArray[np.float64], 
     return compute_positions(cells, order, 0.5, 0.5)
 
 
+def compute_corners(cells: ArrayLike, order: int) -> NDArray[np.float64]:
+    """Return each cell's north, west, south and east vertex as (ra, dec) in degrees; shape (..., 4, 2)."""
+    positions = compute_positions(np.expand_dims(cells, -1), order, (1, 0, 0, 1), (1, 1, 0, 0))
+    return np.stack(positions, axis=-1)
+
+
 def compute_positions(
     cells: ArrayLike, order: int, dx: ArrayLike, dy: ArrayLike
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:

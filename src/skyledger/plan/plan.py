@@ -89,6 +89,7 @@ class _StoredPlan(StoredArray):
     max_aspect_ratio: Annotated[float, AddedIn(3)] = math.inf
     catalog_margin_arcsec: Annotated[float, AddedIn(3)] = DEFAULT_CATALOG_MARGIN_ARCSEC
     catalog_partition_mib: Annotated[float, AddedIn(3)] = DEFAULT_CATALOG_PARTITION_MIB
+    input_margin: Annotated[float, AddedIn(3)] = 0.0
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -119,6 +120,7 @@ def encode_plan(plan: Plan) -> bytes:
         max_aspect_ratio=plan.camera.max_aspect_ratio,
         catalog_margin_arcsec=plan.catalog_margin_arcsec,
         catalog_partition_mib=plan.catalog_partition_mib,
+        input_margin=plan.camera.margin,
     )
     header = _HEADER.pack(_MAGIC, _VERSION, len(exposures))
     pointings = np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4")
@@ -167,6 +169,7 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
             corners,
             stored.detector_numbers,
             stored.max_aspect_ratio,
+            stored.input_margin,
         ),
         exposures=exposures,
         shards=Shards(decompress_integers(stored.shard_cells), decompress_integers(stored.shard_orders)),

@@ -56,6 +56,8 @@ class ArgumentBuilder:
             case "input_list":
                 lines = "".join(f"{path}\n" for path in self._input_paths[name])
                 return self._write_file(f"{name}.list", lines.encode())
+            case "corners" if isinstance(self._job, PatchJob):
+                return ",".join(f"{ra},{dec}" for ra, dec in self._job.corners)
             case "job_file":
                 return self._write_file("job.json", msgspec.json.encode(self._describe_job()))
             case "row" | "parameters":
@@ -82,7 +84,7 @@ class ArgumentBuilder:
             }
             for index, image in enumerate(job.inputs)
         ]
-        return fields | {"inputs": inputs}
+        return fields | {"corners": job.corners, "inputs": inputs}
 
     @cached_property
     def _input_paths(self) -> dict[str, list[str]]:
