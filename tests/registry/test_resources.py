@@ -68,3 +68,15 @@ def test_job_with_raised_memory_waits_for_a_larger_worker_and_survives_a_failove
     site.elect_leader()
     assert poll_work(site, "large", 4, [retry]) == []
     assert [lease.resources for lease in poll_work(site, "large", 4)] == [retry.resources]
+
+
+def test_job_that_is_given_back_twice_for_a_fault_is_a_problem_until_it_is_done():
+    site, problem_counts = SiteHarness(), []
+    (lease,) = site.poll_work("a", 1)
+    for _ in range(2):
+        site.poll_work("a", 0, problem="TMPDIR is too small")
+        assert [item.jobs for item in site.poll_work("a", 1)] == [lease.jobs]
+        problem_counts.append(len(problems := list(site.scheduler.returns.find_problems(10.0))))
+    assert problem_counts == [0, 1] and "a: TMPDIR is too small" in problems[0].cause
+    site.complete_jobs(lease.block, decode_jobs(lease))
+    assert not list(site.scheduler.returns.find_problems(10.0))

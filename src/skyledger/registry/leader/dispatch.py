@@ -45,7 +45,7 @@ class Dispatcher:
         with self._run_step():
             self._machine.follow_campaign()
         context.observe_entries(self._observe_entry)
-        context.problem_sources += [self._find_overload, self._find_oversized_jobs]
+        context.problem_sources += [self._find_overload, self._find_unrunnable_jobs]
         context.start_task(self._offer_work)
         context.run_on_events(self._send_tick)
         context.run_on_events(self._record_waiting_slots)
@@ -182,9 +182,10 @@ class Dispatcher:
             )
         return USAGE_INTERVAL_S
 
-    def _find_oversized_jobs(self) -> Iterator[Problem]:
+    def _find_unrunnable_jobs(self) -> Iterator[Problem]:
         if self.scheduler and self.knows_all_leases:
             yield from self.scheduler.find_oversized_jobs()
+            yield from self.scheduler.returns.find_problems(get_time())
 
     def _find_overload(self) -> Iterator[Problem]:
         delay_s = max((item.queue_delay_s for item in self._machine.sessions.sessions.values()), default=0.0)

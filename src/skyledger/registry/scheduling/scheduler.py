@@ -30,6 +30,7 @@ from skyledger.registry.scheduling.health import StageHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import DemandFilter, RunQueue, accept_any_demand
+from skyledger.registry.scheduling.returns import ReturnTracker
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget
 from skyledger.registry.scheduling.stragglers import (
     find_blocked_leases,
@@ -52,6 +53,7 @@ class Scheduler:
         self.queue = RunQueue(campaign, leases)
         self.durations = DurationModel(campaign.graph)
         self.losses = LossCounter(campaign)
+        self.returns = ReturnTracker(campaign)
         self._leases = leases
         self._lease_ids = lease_ids
         self.health = self._create_health()
@@ -135,6 +137,8 @@ class Scheduler:
                 self._leases.remove_lease(lease)
             if jobs and self.campaign.select_needed_jobs(lease.block, lease.epoch, jobs):
                 self.queue.refresh_block(lease.block)
+                if worker.problem:
+                    self.returns.record_return(lease, jobs, worker.problem, now)
 
     def cancel_leases(self, worker: WorkerState) -> list[int]:
         """Return the worker's leases whose unfinished jobs are all revoked or done elsewhere."""
