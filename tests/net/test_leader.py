@@ -20,7 +20,7 @@ class ElectingGroup:
             raise RpcError(ErrorCode.NOT_LEADER, "not the leader")
 
 
-def test_request_with_a_probe_is_repeated_only_to_the_new_leader():
+def test_request_with_a_probe_is_sent_only_to_the_leader():
     async def send_two_reports():
         group = ElectingGroup(election_s=5)
         client = LeaderClient(group, "abc")
@@ -29,5 +29,5 @@ def test_request_with_a_probe_is_repeated_only_to_the_new_leader():
         return group.calls
 
     calls = run_simulation(send_two_reports())
-    assert [target for target, method in calls if method is REPORT_WORK] == ["a", "c", "c"]
+    assert [target for target, method in calls if method is REPORT_WORK] == ["c", "c"]
     assert calls[-3:] == [("c", PROBE_LEADER), ("c", REPORT_WORK), ("c", REPORT_WORK)]

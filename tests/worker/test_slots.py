@@ -87,7 +87,7 @@ def test_cancellation_frees_an_async_slot_and_keeps_finished_jobs(create_site):
     async def run_leases():
         async with site.start_worker(1):
             lease_id = site.grant_lease(IMAGE_BLOCK, [0, 1, 2])
-            await asyncio.sleep(0.8)
+            await asyncio.sleep(0.95)  # The first job is finished, and not yet reported.
             site.cancel_lease(lease_id)
             site.grant_lease(IMAGE_BLOCK, [9])
             await site.wait_until_idle()

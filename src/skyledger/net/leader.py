@@ -21,7 +21,7 @@ class LeaderClient:
         self._nodes = list(nodes)
         self._fallback = fallback
         self.target = fallback or self._nodes[0]
-        self._is_searching = False  # The last leader failed, and no node has answered as leader since.
+        self._is_searching = True  # No node has answered as leader since the start or the last failure.
 
     async def call_once(
         self,

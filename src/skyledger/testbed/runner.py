@@ -178,7 +178,12 @@ class ScenarioRun:
                 if error
                 else f"{self.monitor.progress:.1%} of the jobs are done"
             )
-            raise SkyledgerError(f"{message}; {cause}; see {self._testbed.paths.logs}") from None
+            status = self.monitor.get_latest_status()
+            lines = [
+                f"{message}; {cause}; see {self._testbed.paths.logs}",
+                *(status.problems if status else ()),
+            ]
+            raise SkyledgerError("\n  ".join(lines)) from None
 
     async def _submit_campaign(self) -> None:
         campaign = self._scenario.campaign
