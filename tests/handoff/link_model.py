@@ -54,6 +54,7 @@ def simulate_link(
     while events[0][0] < duration_s:
         now, _, index, answered = heapq.heappop(events)
         if answered:
+            answered.is_rerouted = round_trip_s > ROUND_TRIP_S
             schedulers[index].record_reply(now, answered, answered.size)
             replies.append(Reply(now, index, answered.size, now - answered.sent_at))
         for request in schedulers[index].plan_requests(now, 0):

@@ -30,6 +30,7 @@ async def test_traffic_is_relayed_while_the_direct_link_is_cut(harness, short_ti
     call = client.start_call("b-store-0", WAIT)
     await wait_until(lambda: server.started_count)
     assert (harness.proxy.connections, server.messages) == (RELAY_HOPS, [1])
+    assert client.network.is_rerouted("b-store-0", 0)
 
     harness.proxy.cut_directions.clear()
     await wait_until(lambda: DIRECT_HOP in harness.proxy.connections)
@@ -37,6 +38,7 @@ async def test_traffic_is_relayed_while_the_direct_link_is_cut(harness, short_ti
     server.may_finish.set()
     await call
     await wait_until(lambda: harness.proxy.connections == [DIRECT_HOP])
+    assert not client.network.is_rerouted("b-store-0", 0)
     await client.check_echo("b-store-0")
 
 

@@ -35,7 +35,7 @@ from skyledger.release.building import build_release
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
 from skyledger.release.service import ReleaseService
-from skyledger.store.peers import StorePeers
+from skyledger.store.client import StoreClient
 
 NAME = "dr1"
 SITES = ("lyra", "westhaven", "northmoor")
@@ -69,7 +69,7 @@ def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalo
 
 
 @dataclass
-class FakeStores:
+class FakeStores(StoreClient):
     files: dict[FileRef, bytes] = field(default_factory=dict)
     holders: dict[FileRef, tuple[str, ...]] = field(default_factory=dict)
     dead_site: str | None = None
@@ -78,7 +78,8 @@ class FakeStores:
 
     def __post_init__(self):
         """This object is also the `Network` through which tasks reach a `ReleaseService`."""
-        self.peers, self._handlers = StorePeers(self, CLUSTER), {}
+        super().__init__(self, CLUSTER)
+        self._handlers = {}
 
     def register_handler(self, method, handler):
         self._handlers[method] = handler

@@ -11,10 +11,8 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
 from skyledger.net.transport import IDLE_TIMEOUT_S
 from skyledger.protocol.store import FIRST_BULK_LANE, READ_RANGES
-from skyledger.release.serve.connections import maintain_connections
-from skyledger.release.serve.hedging import run_hedged_read
+from skyledger.store.health import SILENT_AFTER_S
 from skyledger.store.reader import PIPELINE_DEPTH
-from skyledger.store.site_health import SILENT_AFTER_S
 from tests.store.harness import MEGABYTE, SITES, make_file, measure_duration, simulate_test, start_cluster
 
 MAX_REMOTE_READ_S = 0.2
@@ -36,7 +34,7 @@ class ServedFile:
 
     async def measure_read(self):
         read = partial(self.client.read_ranges, [(self.file, 0, self.file.size)], self.holders)
-        duration_s, buffers = await measure_duration(run_hedged_read(self.client.peers, read, self.holders))
+        duration_s, buffers = await measure_duration(self.client.run_hedged_read(read, self.holders))
         assert buffers == [self.contents]
         return duration_s
 
@@ -69,7 +67,7 @@ async def serve_file(holders, size=1000):
 @simulate_test
 async def test_read_is_one_request_to_the_nearest_holder(holders, avoided_site, expected_site):
     served = await serve_file(holders)
-    served.client.peers.report_down_sites([avoided_site])
+    served.client.report_down_sites([avoided_site])
     await served.measure_read()
     await asyncio.sleep(1)
     assert served.request_counts == {expected_site: 1}
@@ -131,7 +129,7 @@ async def test_hedges_build_no_backlog_on_a_slower_link(holders, reader_count):
 @simulate_test
 async def test_slow_read_is_not_hedged_at_an_avoided_site():
     served = await serve_file(SITES[:2], size=MEGABYTE)
-    served.client.peers.report_down_sites(["lyra"])
+    served.client.report_down_sites(["lyra"])
     served.cluster.fabric.set_bandwidth("lyra", "westhaven", MEGABYTE)
     assert await served.measure_read() > 4 * SILENT_AFTER_S
     assert served.request_counts == {"westhaven": 1}
@@ -155,7 +153,7 @@ async def test_only_large_reads_open_more_lanes(size, expected_count):
 async def test_no_read_lane_reaches_the_idle_timeout_while_a_site_is_isolated():
     served = await serve_file([])
     served.cluster.fabric.isolate_site("westhaven")
-    task = asyncio.create_task(maintain_connections(served.client.peers))
+    task = asyncio.create_task(served.client.maintain_connections())
     for _ in range(3):
         lanes = await served.record_lanes(asyncio.sleep(IDLE_TIMEOUT_S))
         assert lanes == {(store, FIRST_BULK_LANE) for store in served.cluster.disks}

@@ -85,6 +85,11 @@ class SimulatedNetwork:
     def register_receiver(self, method: Method, receiver: Callable) -> None:
         self.register_handler(method, receiver)
 
+    def is_rerouted(self, target: str, lane: int) -> bool:
+        sites = (self.identity.site, self._fabric.cluster.nodes[target].site)
+        routes = (self._fabric.topology.find_route(*pair, None) for pair in (sites, sites[::-1]))
+        return any(route and len(route) > 1 for route in routes)
+
     async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE, via_site=None):
         raise_if_killed()
         future = asyncio.get_running_loop().create_future()

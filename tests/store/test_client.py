@@ -163,9 +163,9 @@ async def test_site_with_two_failed_stores_is_read_last_until_the_backoff_ends()
     client = cluster.connect_client(role=Role.OPERATOR)
     cluster.fabric.isolate_site("westhaven")
     for store in cluster.list_stores("westhaven")[:2]:
-        assert client.peers.rank_sites(sites) == sites
-        await client.peers.call_store(store, READ_RANGES, [], timeout_s=0.1)
+        assert client.rank_sites(sites) == sites
+        await client.run_task(store, READ_RANGES, [], timeout_s=0.1)
     async with asyncio.timeout(0.9):
         assert await client.read_file(file, sites) == contents
     await asyncio.sleep(1)
-    assert client.peers.rank_sites(sites) == sites
+    assert client.rank_sites(sites) == sites

@@ -14,7 +14,7 @@ def test_concurrent_reads_of_one_manifest_count_once_towards_the_cache_limit(mon
 
     async def read_manifests():
         async with asyncio.TaskGroup() as tasks:
-            client = SimpleNamespace(read_ranges=read_ranges, peers=SimpleNamespace(placements={}))
+            client = SimpleNamespace(read_ranges=read_ranges, cluster=SimpleNamespace(sites={}))
             lists = pack_lists.PackLists(tasks, client)
             for block in range(10):
                 manifest = FileRef("test", block, 1, FileKind.MANIFEST, bytes(32), 100)

@@ -94,7 +94,6 @@ def serve_releases(
 async def _open_releases(
     release_directory: Path | None, cluster_path: Path, site: str | None, tasks: asyncio.TaskGroup
 ) -> AsyncIterator[Mapping[str, "ReleaseFiles"]]:
-    from skyledger.release.serve.connections import maintain_connections
     from skyledger.release.serve.exported import ExportedRelease
     from skyledger.release.serve.stored import ReleaseWatcher
 
@@ -105,7 +104,7 @@ async def _open_releases(
         return
     async with open_operator(cluster_path, site, Role.READER) as client:
         configure_logging(f"{client.site}-catalog", client.site)
-        tasks.create_task(maintain_connections(client.stores.peers))
+        tasks.create_task(client.stores.maintain_connections())
         watcher = ReleaseWatcher(client, tasks)
         await watcher.update_releases()
         tasks.create_task(watcher.run())

@@ -164,7 +164,7 @@ class OperatorClient:
     async def avoid_stale_peers(self) -> list[str]:
         """Make reads use a stale site's stores last, and return the stale sites."""
         stale_sites = await self.list_stale_peers()
-        self.stores.peers.report_down_sites(stale_sites)
+        self.stores.report_down_sites(stale_sites)
         return stale_sites
 
     async def get_node_status(self, node: str, *, timeout_s: float = NODE_TIMEOUT_S) -> NodeStatus:

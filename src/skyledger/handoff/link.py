@@ -2,18 +2,23 @@
 
 import asyncio
 import logging
+import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import zip_longest
 
+from pyroaring import BitMap
+
 from skyledger.handoff.queue import Download, Extent
 from skyledger.handoff.scheduler import LinkScheduler, Request
-from skyledger.net.caps import LinkBudget
+from skyledger.net.caps import Direction, LinkBudget, create_budgets
 from skyledger.net.rpc import ErrorCode, Network, RpcError
-from skyledger.protocol.files import FileKind
-from skyledger.protocol.storage import LinkCounters, Purpose
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.storage import FetchOptions, LinkCounters, Purpose
 from skyledger.protocol.store import FETCH_RANGES, FIRST_BULK_LANE, FileRanges, FileState, Piece
+from skyledger.store.health import SiteHealth
+from skyledger.store.peers import StorePeers
 from skyledger.store.receiver import FileReceiver
 from skyledger.system.clock import get_time, wait_for_event
 
@@ -22,6 +27,7 @@ logger = logging.getLogger(__name__)
 REQUEST_TIMEOUT_S = 60.0
 TICK_INTERVAL_S = 0.25
 MAX_UNWRITTEN_BYTES = 64 << 20
+EAGER_CONNECTION_COUNT = 3  # For each other site.
 CONNECT_TIMEOUT_S = 5.0
 CONNECT_RETRY_DELAYS_S = (0.0, 0.5, 1.0, 2.0, 4.0, 8.0)
 
@@ -33,6 +39,7 @@ class InboundLink:
         network: Network,
         receiver: FileReceiver,
         budget: LinkBudget,
+        health: SiteHealth,
         detour_site: str | None,
     ) -> None:
         self._tasks = tasks
@@ -40,34 +47,46 @@ class InboundLink:
         self._receiver = receiver
         self._budget = budget
         self._scheduler = LinkScheduler(detour_site)
-        self._results: dict[Download, asyncio.Future[bool]] = {}
+        self._downloads: dict[FileRef, tuple[Download, asyncio.Future[bool]]] = {}
         self._counters: Counter[str] = Counter()  # By field of `LinkCounters`.
         self._unwritten_bytes = 0
         self._wakeup = asyncio.Event()
-        self.is_down = False  # The site fell silent, and has not answered since.
+        self._health = health
 
     def get_counters(self) -> LinkCounters:
         return LinkCounters(**self._counters)
 
-    async def fetch_file(self, download: Download) -> bool:
-        """Return whether this store now holds the file."""
-        if not self._results:
+    def is_fetching(self, file: FileRef) -> bool:
+        return file in self._downloads
+
+    async def fetch_file(
+        self, file: FileRef, stores: Sequence[str], options: FetchOptions, missing_chunks: BitMap
+    ) -> bool:
+        """Return whether this store now holds `file`. Concurrent calls share one transfer."""
+        if not self._downloads:
             self._scheduler.reset_silence()
-        self._results[download] = asyncio.get_running_loop().create_future()
-        self._counters["backlog_bytes"] += download.count_bytes(download.missing_chunks)
-        self._scheduler.queue.add_download(download)
-        self._wakeup.set()
-        return await asyncio.shield(self._results[download])
+        if file not in self._downloads:
+            download = Download(file, list(stores), {options.purpose: options.priority}, missing_chunks)
+            self._downloads[file] = download, asyncio.get_running_loop().create_future()
+            self._counters["backlog_bytes"] += download.count_bytes(missing_chunks)
+            self._scheduler.queue.add_download(download)
+            self._wakeup.set()
+        download, result = self._downloads[file]
+        if options.priority > download.priorities.get(options.purpose, -math.inf):
+            download.priorities[options.purpose] = options.priority
+            self._scheduler.queue.update_priorities(download)
+        return await asyncio.shield(result)
 
-    def update_priorities(self, download: Download) -> None:
-        self._scheduler.queue.update_priorities(download)
+    def cancel_downloads(self, should_cancel: Callable[[FileRef], bool]) -> None:
+        for file in list(filter(should_cancel, self._downloads)):
+            self._finish_download(self._downloads[file][0], is_held=False)
 
-    def finish_download(self, download: Download, *, is_held: bool) -> None:
-        if result := self._results.pop(download, None):
+    def _finish_download(self, download: Download, *, is_held: bool) -> None:
+        if download.file in self._downloads and self._downloads[download.file][0] is download:
             self._counters["backlog_bytes"] -= download.count_bytes(download.missing_chunks)
             download.missing_chunks.clear()
             download.unrequested_chunks.clear()
-            result.set_result(is_held)
+            self._downloads.pop(download.file)[1].set_result(is_held)
 
     def open_connections(self, stores: Sequence[str]) -> None:
         """Connect ahead of the first transfer, and measure each route's round trip before any queue forms."""
@@ -97,7 +116,7 @@ class InboundLink:
     async def run(self) -> None:
         next_tick_at = get_time()
         while True:
-            if not self._results:
+            if not self._downloads:
                 await self._wakeup.wait()
             await wait_for_event(self._wakeup, TICK_INTERVAL_S)
             now = get_time()
@@ -120,9 +139,8 @@ class InboundLink:
     def _check_timeouts(self, now: float) -> None:
         self._scheduler.hedge_requests(now)
         if self._scheduler.is_silent(now):
-            self.is_down = True
-            for download in list(self._results):
-                self.finish_download(download, is_held=False)
+            self._health.is_unreachable = True
+            self.cancel_downloads(lambda _: True)
 
     async def _send_request(self, request: Request) -> None:
         ranges = [
@@ -140,12 +158,15 @@ class InboundLink:
         except RpcError as error:
             logger.debug("a read from %s failed: %s", request.store, error)
             if error.code == ErrorCode.THROTTLED:
-                self.is_down = False
+                self._health.record_reply(request.store)
                 self._scheduler.record_throttling(get_time(), request)
                 self._wakeup.set()
             else:
                 self._handle_failure(request)
         else:
+            request.is_rerouted = not request.via_site and self._network.is_rerouted(
+                request.store, request.lane
+            )
             self._scheduler.is_sender_capped |= reply.was_delayed
             await self._handle_reply(request, reply.results)
 
@@ -163,10 +184,10 @@ class InboundLink:
         if download.sources:
             self._scheduler.queue.requeue_chunks(download, extent.chunks)
         elif download.missing_chunks:
-            self.finish_download(download, is_held=False)
+            self._finish_download(download, is_held=False)
 
     async def _handle_reply(self, request: Request, reply: list[bytes | FileState]) -> None:
-        self.is_down = False
+        self._health.record_reply(request.store)
         received = []
         reply_bytes = 0
         for extent, data in zip_longest(request.extents, reply[: len(request.extents)]):
@@ -208,7 +229,7 @@ class InboundLink:
             download.pending_write_count -= 1
             # With no chunk or write outstanding, an incomplete file was discarded during the transfer.
             if state != FileState.IN_FLIGHT or not (download.missing_chunks or download.pending_write_count):
-                self.finish_download(download, is_held=state == FileState.HELD)
+                self._finish_download(download, is_held=state == FileState.HELD)
 
 
 def _get_counter_name(download: Download) -> str:
@@ -217,3 +238,20 @@ def _get_counter_name(download: Download) -> str:
     if download.file.kind == FileKind.PUBLISHED:
         return "published_bytes"
     return "input_bytes" if Purpose.INPUT in download.priorities else "frontier_bytes"
+
+
+def start_links(
+    tasks: asyncio.TaskGroup, name: str, network: Network, peers: StorePeers, receiver: FileReceiver
+) -> dict[str, InboundLink]:
+    """Return the links of the store `name`, by source site."""
+    sites = [site for site in peers.placements if site != peers.site]
+    budgets = create_budgets(network, peers.cluster, Direction.RECEIVE)
+    home, links = peers.placements[peers.site].get_home(name), {}
+    for site in sites:
+        detour_site = next((other for other in sites if other != site), None)
+        link = links[site] = InboundLink(
+            tasks, network, receiver, budgets[site], peers.health[site], detour_site
+        )
+        tasks.create_task(link.run())
+        link.open_connections(peers.placements[site].rank_stores(home)[:EAGER_CONNECTION_COUNT])
+    return links

@@ -24,6 +24,7 @@ class Request:
     window_state: WindowState = field(default_factory=WindowState)
     is_on_open_lane: bool = False  # Otherwise its latency includes a handshake.
     is_hedged: bool = False
+    is_rerouted: bool = False  # The transport relayed it, because the direct link is down.
 
 
 class LinkScheduler:
@@ -42,7 +43,7 @@ class LinkScheduler:
     def record_round_trip(self, via_site: str | None, latency_s: float) -> None:
         self.windows[via_site].record_round_trip(latency_s)
         if via_site is not None:
-            self.windows[None].reroute_latency_s = latency_s
+            self.windows[None].record_round_trip(latency_s, is_rerouted=True)
 
     def is_silent(self, now: float) -> bool:
         """Return whether calls fail and no store of the site has answered for a while."""
@@ -98,7 +99,7 @@ class LinkScheduler:
             request.lane = source.choose_lane(via_site, request_bytes)
             request.is_on_open_lane = (via_site, request.lane) in source.open_lanes
             request.window_state = window.get_state()
-            source.lane_bytes[via_site, request.lane] += request.size
+            source.lane_bytes[via_site][request.lane] += request.size
             self.requests[request] = None
         return requests
 
@@ -119,10 +120,12 @@ class LinkScheduler:
             if not request.is_hedged and now - request.sent_at > window.get_hedge_delay():
                 request.is_hedged = True
                 window.hedged_bytes += request.size
-                self.sources[request.store].apply_penalty(now)
+                self.sources[request.store].penalty.record_failure(now)
                 for extent in request.extents:
                     # If every replica is slow, then the link is, and a second request would only add load.
-                    if any(now >= self.sources[store].avoided_until for store in extent.download.sources):
+                    if not all(
+                        self.sources[store].penalty.is_waiting(now) for store in extent.download.sources
+                    ):
                         self.queue.requeue_chunks(extent.download, extent.chunks)
 
     def record_reply(self, now: float, request: Request, reply_bytes: int) -> None:
@@ -132,7 +135,13 @@ class LinkScheduler:
         self._detour.record_reply(reply_bytes, is_detour=request.via_site is not None)
         if request.is_on_open_lane and reply_bytes:
             window = self.windows[request.via_site]
-            window.record_reply(now, now - request.sent_at, request.size, request.window_state)
+            window.record_reply(
+                now,
+                now - request.sent_at,
+                request.size,
+                request.window_state,
+                is_rerouted=request.is_rerouted,
+            )
 
     def record_throttling(self, now: float, request: Request) -> None:
         """The sender's cap rejected `request`. Queue its chunks again, and keep fewer requests waiting."""
@@ -157,4 +166,4 @@ class LinkScheduler:
         window.in_flight_bytes -= request.size
         window.hedged_bytes -= request.size * request.is_hedged
         source.in_flight_bytes -= request.size
-        source.lane_bytes[request.via_site, request.lane] -= request.size
+        source.lane_bytes[request.via_site][request.lane] -= request.size

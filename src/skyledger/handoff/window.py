@@ -19,10 +19,6 @@ DELAY_PER_HALVING_S = 0.04
 MAX_GROWTH = 2.5
 STARTUP_GROWTH = 2.0
 FILTER_SAMPLE_COUNT = 4
-REROUTE_REPLY_COUNT = 16
-REROUTE_TOLERANCE = 0.9
-REROUTE_LATENCY_FACTOR = 1.1
-MAX_REROUTE_LATENCY_S = 0.8
 COLLAPSE_FACTOR = 16
 REBASE_AFTER_S = 3.0
 MAX_REBASED_LATENCY_S = 0.4  # Bounds the error if the delay is a queue after all.
@@ -47,10 +43,9 @@ class Window:
         self.size = float(INITIAL_WINDOW_BYTES)
         self.in_flight_bytes = 0
         self.hedged_bytes = 0
-        self.reroute_latency_s = math.inf  # The round trip through the third site.
         self._delivered_bytes = 0
-        self._slow_reply_count = 0  # Consecutive replies that may have come through the third site.
-        self._base_latency_s = math.inf
+        self._is_rerouted = False  # Of the latest reply.
+        self._base_latencies_s = {False: math.inf, True: math.inf}  # By `is_rerouted`.
         self._latencies: deque[float] = deque(maxlen=FILTER_SAMPLE_COUNT)
         self._delivery_rates: deque[float] = deque(maxlen=FILTER_SAMPLE_COUNT)
         self._peak_size = self.size
@@ -70,12 +65,14 @@ class Window:
     def get_hedge_delay(self) -> float:
         return max(MIN_HEDGE_DELAY_S, 4 * min(self._latencies, default=0.0))
 
-    def record_round_trip(self, latency_s: float) -> None:
-        self._base_latency_s = min(self._base_latency_s, latency_s)
+    def record_round_trip(self, latency_s: float, *, is_rerouted: bool = False) -> None:
+        self._base_latencies_s[is_rerouted] = min(self._base_latencies_s[is_rerouted], latency_s)
 
-    def record_reply(self, now: float, latency_s: float, reply_bytes: int, sent_state: WindowState) -> None:
+    def record_reply(
+        self, now: float, latency_s: float, reply_bytes: int, sent_state: WindowState, *, is_rerouted: bool
+    ) -> None:
         """Move toward the size that the link delivers within the target latency."""
-        latency_s = max(latency_s, 1e-6)
+        latency_s, self._is_rerouted = max(latency_s, 1e-6), is_rerouted
         self._record_sample(latency_s, reply_bytes, sent_state)
         # A queue delays every reply, whereas a slow disk or a new connection delays only some.
         min_latency_s, target_s = min(self._latencies), self._compute_target_latency()
@@ -92,18 +89,13 @@ class Window:
         self._update_base(now, min_latency_s)
 
     def _record_sample(self, latency_s: float, reply_bytes: int, sent_state: WindowState) -> None:
-        self.record_round_trip(latency_s)
+        self.record_round_trip(latency_s, is_rerouted=self._is_rerouted)
         self._latencies.append(latency_s)
         self._delivered_bytes += reply_bytes
         self._delivery_rates.append((self._delivered_bytes - sent_state.delivered_bytes) / latency_s)
-        is_slow = latency_s >= REROUTE_TOLERANCE * self.reroute_latency_s
-        self._slow_reply_count = self._slow_reply_count + 1 if is_slow else 0
 
     def _compute_target_latency(self) -> float:
-        base_s = BASE_LATENCY_FACTOR * self._base_latency_s
-        if self._slow_reply_count >= REROUTE_REPLY_COUNT:
-            # While the direct link is down, the network takes the detour unasked. That delay is no queue.
-            base_s = max(base_s, min(REROUTE_LATENCY_FACTOR * self.reroute_latency_s, MAX_REROUTE_LATENCY_S))
+        base_s = BASE_LATENCY_FACTOR * self._base_latencies_s[self._is_rerouted]
         # A small window tolerates more delay than a large one, so windows that share a link converge.
         return base_s + DELAY_PER_HALVING_S * math.log2(ZERO_DELAY_WINDOW_BYTES / self.size)
 
@@ -113,6 +105,7 @@ class Window:
         is_collapsed = self.size <= max(self._peak_size / COLLAPSE_FACTOR, 1.5 * MIN_WINDOW_BYTES)
         self._collapsed_at = min(self._collapsed_at, now) if is_collapsed else math.inf
         if now - self._collapsed_at > REBASE_AFTER_S:
-            self._base_latency_s = max(self._base_latency_s, min(latency_s, MAX_REBASED_LATENCY_S))
+            base_s = self._base_latencies_s[self._is_rerouted]
+            self._base_latencies_s[self._is_rerouted] = max(base_s, min(latency_s, MAX_REBASED_LATENCY_S))
             self._peak_size = self.size
             self._collapsed_at = math.inf

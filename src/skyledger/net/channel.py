@@ -61,6 +61,7 @@ class Channel:
         self._retry_at = -math.inf
         self._open_connections: list[OutboundConnection] = []  # Includes replaced ones that are draining.
         self.connection: OutboundConnection | None = None
+        self.is_rerouted = False  # The latest connection is the relayed fallback.
         self.used_at = get_time()
 
     @property
@@ -142,7 +143,7 @@ class Channel:
         if self.connection is not None:
             logger.info("restored the direct connection to %s", self._target.name)
             self.connection.close_when_drained()
-        self.connection = connection
+        self.connection, self.is_rerouted = connection, is_fallback
         self._open_connections.append(connection)
         connection.on_close = self._handle_close
         for name, body in self._backlog.take_messages(get_time()):

@@ -103,6 +103,9 @@ class Network(Protocol):
         The handler runs to its end even if the caller is gone.
         """
 
+    def is_rerouted(self, target: str, lane: int) -> bool:
+        """Return whether calls without `via_site` now pass through the third site."""
+
     def register_handler(
         self, method: Method[RequestT, ReplyT], handler: Callable[[Identity, RequestT], Awaitable[ReplyT]]
     ) -> None:

@@ -99,6 +99,10 @@ class TlsNetwork:
         self.admission.record_reply(method, server.site, server.role, connection.peer_hello)
         return decode_body(reply, method.reply_type)
 
+    def is_rerouted(self, target: str, lane: int) -> bool:
+        channel = self._channels.get((target, lane, None))
+        return channel is not None and channel.is_rerouted
+
     def send(
         self, target: str, method: Method[RequestT, None], message: RequestT, *, lane: int = CONTROL_LANE
     ) -> None:

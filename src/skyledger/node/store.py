@@ -7,9 +7,8 @@ from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.frontend.server import FrontEnd
-from skyledger.handoff.blocks import BlockCoordinator
-from skyledger.handoff.coordinator import FileReplicator
-from skyledger.handoff.fetcher import Fetcher
+from skyledger.handoff.link import start_links
+from skyledger.handoff.replicator import Replicator
 from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Network, RpcError
@@ -40,6 +39,7 @@ from skyledger.store.local_inventory import LocalInventory
 from skyledger.store.locations import LocationServer
 from skyledger.store.network import StoreNetwork
 from skyledger.store.pack_lists import PackLists
+from skyledger.store.peers import StorePeers
 from skyledger.store.placement import Placement
 from skyledger.store.receiver import FileReceiver
 from skyledger.store.scrub import run_scrub
@@ -90,17 +90,16 @@ async def run_store(
         network = StoreNetwork(tasks, network, name, monitors)
         if isinstance(inventory, SiteInventory):
             network.register_handler(LOCATE_STORAGE, inventory.locate_storage)
-        client = StoreClient(network, cluster, name)
+        peers = StorePeers(network, cluster, name)
+        client = StoreClient(network, cluster, peers)
         pack_lists = PackLists(tasks, client)
         cleaner = Cleaner(inventory, receiver, pack_lists)
-        fetcher = Fetcher(tasks, cluster, network, inventory, receiver)
-        coordinator = FileReplicator(tasks, name, client.peers, inventory, receiver, fetcher)
+        links = start_links(tasks, name, network, peers, receiver)
+        replicator = Replicator(tasks, name, peers, inventory, receiver, links, client, pack_lists)
         FileServer(network, cluster, inventory, receiver).register_handlers(network)
         network.register_handler(RESERVE_LINK, LinkArbiter(cluster).reserve_link)
-        network.register_handler(ENSURE_REPLICAS, coordinator.ensure_replicas)
-        network.register_handler(
-            ENSURE_BLOCK_REPLICAS, BlockCoordinator(client, pack_lists).ensure_block_replicas
-        )
+        network.register_handler(ENSURE_REPLICAS, replicator.ensure_replicas)
+        network.register_handler(ENSURE_BLOCK_REPLICAS, replicator.ensure_block_replicas)
         network.register_handler(SEAL_BLOCK, BlockSealer(tasks, network, client).seal_block)
         network.register_handler(READ_LOCATIONS, LocationServer(tasks, client).read_locations)
         documents = DocumentCache(tasks, name, client, inventory, receiver)
@@ -109,7 +108,6 @@ async def run_store(
         releases = ReleaseService(name, client)
         releases.register_handlers(network)
 
-        fetcher.start_links(name)
         tasks.create_task(cleaner.run_deletions())
         tasks.create_task(cleaner.run_sweeps())
         if inventory.is_site_wide:
@@ -130,7 +128,7 @@ async def run_store(
                 ledger_sequence=inventory.retention.ledger_sequence,
                 is_writable=receiver.is_writable and (storage is None or storage.is_writable),
                 refused_file_count=inventory.refused_file_count,
-                links={site: link.get_counters() for site, link in fetcher.links.items()},
+                links={site: link.get_counters() for site, link in links.items()},
                 incarnation=incarnation,
                 requested_blocks=inventory.retention.list_requested_blocks(),
                 disk_failure=monitors.failure,
@@ -145,7 +143,8 @@ async def run_store(
             if update:
                 cleaner.apply_update(update)
                 if update.blocks or update.superseded_campaigns:
-                    fetcher.cancel_refused()
+                    for link in links.values():
+                        link.cancel_downloads(inventory.retention.is_refused)
             await asyncio.sleep(interval_s)
 
 

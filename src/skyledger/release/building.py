@@ -53,7 +53,7 @@ async def _build_catalog_documents(stores: StoreClient, request: BuildRequest) -
     spec, blocks = request.records.spec, list_accepted_blocks(request.records)
     if CATALOG_OUTPUT not in spec.pipeline.patch.publish:
         return {}
-    sites = sorted(stores.peers.cluster.sites, key=request.stale_sites.__contains__)
+    sites = sorted(stores.cluster.sites, key=request.stale_sites.__contains__)
     patch_order, (patches, schemas) = await gather_pair(
         _read_patch_order(stores, spec.plan, sites), index_catalog(stores, blocks, request.stale_sites)
     )

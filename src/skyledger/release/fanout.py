@@ -11,7 +11,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release.task_queue import Attempt, TaskQueue
-from skyledger.store.peers import StorePeers
+from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
@@ -28,18 +28,18 @@ class StoreTask(Generic[RequestT]):
 
 
 async def run_store_tasks(
-    peers: StorePeers,
+    stores: StoreClient,
     method: Method[RequestT, ReplyT],
     tasks: Iterable[StoreTask[RequestT]],
     handle_reply: Callable[[str, ReplyT], object],
     *,
     stale_sites: list[str],
     timeout_s: float,
-    prepare_request: Callable[[RequestT, StorePeers], RequestT] = lambda request, _: request,
+    prepare_request: Callable[[RequestT, StoreClient], RequestT] = lambda request, _: request,
 ) -> None:
     """Call `handle_reply(store, reply)` once per task. Raises the `RpcError` of one that keeps failing."""
     ordered = sorted(tasks, key=lambda task: -task.cost)
-    queue = _build_queue(peers, ordered, stale_sites)
+    queue = _build_queue(stores, ordered, stale_sites)
     calls: dict[asyncio.Task[ReplyT | RpcError], Attempt] = {}
     finished: asyncio.Queue[asyncio.Task[ReplyT | RpcError]] = asyncio.Queue()
 
@@ -55,10 +55,8 @@ async def run_store_tasks(
     try:
         while queue.remaining_count:
             for attempt in queue.start_attempts(get_time()):
-                request = prepare_request(ordered[attempt.task_index].request, peers)
-                call = asyncio.create_task(
-                    peers.call_store(attempt.store, method, request, timeout_s=timeout_s)
-                )
+                request = prepare_request(ordered[attempt.task_index].request, stores)
+                call = asyncio.create_task(stores.run_task(attempt.store, method, request, timeout_s))
                 call.add_done_callback(finished.put_nowait)
                 calls[call] = attempt
             with contextlib.suppress(TimeoutError):
@@ -72,12 +70,12 @@ async def run_store_tasks(
         await asyncio.gather(*calls, return_exceptions=True)
 
 
-def _build_queue(peers: StorePeers, tasks: list[StoreTask[RequestT]], stale_sites: list[str]) -> TaskQueue:
+def _build_queue(stores: StoreClient, tasks: list[StoreTask[RequestT]], stale_sites: list[str]) -> TaskQueue:
     queue = TaskQueue(
-        {site: peers.cluster.list_nodes(site, Role.STORE) for site in (peers.site, *peers.cluster.sites)},
+        {site: stores.cluster.list_nodes(site, Role.STORE) for site in (stores.site, *stores.cluster.sites)},
         stale_sites=stale_sites,
     )
-    list_holders = peers.list_likely_holders
+    list_holders = stores.list_nearest_stores
     for task in tasks:
         manifest, sites = task.block.seal.manifest, task.block.holders
         queue.add_task(

@@ -42,7 +42,7 @@ async def index_catalog(
         samples.extend(index.schemas)
 
     await run_store_tasks(
-        stores.peers, INDEX_LEAVES, tasks, add_index, stale_sites=stale_sites, timeout_s=INDEX_TIMEOUT_S
+        stores, INDEX_LEAVES, tasks, add_index, stale_sites=stale_sites, timeout_s=INDEX_TIMEOUT_S
     )
     schemas: dict[str, tuple[int, pa.Schema]] = {}
     for sample in sorted(samples, key=lambda sample: sample.patch):

@@ -1,15 +1,17 @@
 """Decides which store runs which task: largest first, near its data, and elsewhere if it fails or is slow."""
 
-from collections import Counter, deque
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from skyledger.store.health import create_store_timer
+from skyledger.system.backoff import RetryTimer
 
 MAX_FAILURES = 8  # Of one task.
 MAX_COPIES = 3  # Concurrent attempts of one task.
 MIN_STRAGGLER_S = 3.0
 STRAGGLER_FACTOR = 2.5
-MAX_BACKOFF_S = 16.0
 
 
 class Attempt(NamedTuple):
@@ -43,8 +45,8 @@ class TaskQueue:
         self._tasks: list[_Task] = []
         self._running: dict[_Task, None] = {}
         self._idle = {site: dict.fromkeys(names) for site, names in stores.items()}
-        self._backoffs: dict[Attempt, float] = {}  # The time at which the store of a failed attempt is idle.
-        self._store_failure_counts: Counter[str] = Counter()
+        self._failed_attempts: list[Attempt] = []  # Those whose stores are not idle again yet.
+        self._timers: defaultdict[str, RetryTimer] = defaultdict(create_store_timer)
         # A task stays in these queues after it starts, and is dropped when it reaches the front.
         self._by_site: dict[str, deque[_Task]] = {site: deque() for site in stores}
         self._by_store: dict[str, deque[_Task]] = {name: deque() for site in stores for name in stores[site]}
@@ -65,8 +67,10 @@ class TaskQueue:
             self._by_store[store].append(task)
 
     def start_attempts(self, now: float) -> Iterator[Attempt]:
-        for attempt in [attempt for attempt, idle_at in self._backoffs.items() if idle_at <= now]:
-            del self._backoffs[attempt]
+        for attempt in [
+            each for each in self._failed_attempts if not self._timers[each.store].is_waiting(now)
+        ]:
+            self._failed_attempts.remove(attempt)
             self._idle[attempt.site][attempt.store] = None
         for site, idle in self._idle.items():
             while idle and (task := _find_pending_task(self._by_site[site], site)):
@@ -83,7 +87,7 @@ class TaskQueue:
         """Return whether this is the task's first result."""
         task = self._end_attempt(attempt)
         self._idle[attempt.site][attempt.store] = None
-        del self._store_failure_counts[attempt.store]
+        self._timers[attempt.store].record_success(now)
         if task.is_done:
             return False
         task.is_done = True
@@ -95,8 +99,8 @@ class TaskQueue:
     def record_failure(self, attempt: Attempt, now: float) -> bool:
         """Return whether the task has exhausted its attempts."""
         task = self._end_attempt(attempt)
-        self._backoffs[attempt] = now + min(2 ** self._store_failure_counts[attempt.store], MAX_BACKOFF_S)
-        self._store_failure_counts[attempt.store] += 1
+        self._failed_attempts.append(attempt)
+        self._timers[attempt.store].record_failure(now)
         task.failure_counts[attempt.site] += 1
         for site in task.failure_counts:
             self._by_site[site].appendleft(task)

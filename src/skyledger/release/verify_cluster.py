@@ -21,7 +21,7 @@ from skyledger.release.audit.release import (
     parse_root_digest,
 )
 from skyledger.release.fanout import StoreTask, run_store_tasks
-from skyledger.store.peers import StorePeers
+from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_pair
 
@@ -85,7 +85,7 @@ async def verify_stored_release(
         )
         tasks = map(build_task, range(progress.shard_count))
         await run_store_tasks(
-            client.stores.peers,
+            client.stores,
             VERIFY_SHARD,
             tasks,
             add_result,
@@ -101,9 +101,9 @@ async def verify_stored_release(
     return report, progress
 
 
-def _sort_holders(request: AuditRequest, peers: StorePeers) -> AuditRequest:
+def _sort_holders(request: AuditRequest, stores: StoreClient) -> AuditRequest:
     """A store tries a block's holders in order, and a silent site costs it a timeout for each store there."""
-    blocks = [block._replace(holders=tuple(peers.rank_sites(block.holders))) for block in request.blocks]
+    blocks = [block._replace(holders=tuple(stores.rank_sites(block.holders))) for block in request.blocks]
     return msgspec.structs.replace(request, blocks=blocks)
 
 

@@ -2,9 +2,9 @@
 
 import asyncio
 import hashlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from skyledger.blobs.backends import check_client_library
 from skyledger.config.cluster import ClusterConfig, Role
@@ -27,8 +27,12 @@ from skyledger.protocol.store import (
     ReplicaRequest,
     StorageAddress,
 )
+from skyledger.protocol.trace import RowExtraction, SelectedRows
 from skyledger.store.concurrency import split_batches
+from skyledger.store.connections import maintain_connections
 from skyledger.store.direct import DirectAccess
+from skyledger.store.extraction import request_rows
+from skyledger.store.hedging import run_hedged_read
 from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
 from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_key, get_file_key
 from skyledger.store.reader import READ_TIMEOUT_S, RangeReader
@@ -50,17 +54,50 @@ MAX_INLINE_HASH_BYTES = 128 << 10  # Hashing this much costs about as much as a 
 
 
 class StoreClient:
-    def __init__(self, network: Network, cluster: ClusterConfig, store: str | None = None) -> None:
-        """`store` names the calling process, if it is one."""
-        self.peers = StorePeers(network, cluster)
-        self._reader = RangeReader(self.peers)
-        self._copy_count = cluster.get_pack_copies(network.identity.site)
-        storage_url = cluster.sites[network.identity.site].storage
-        self._nearest_holders = [store] if store and storage_url else []
+    def __init__(self, network: Network, cluster: ClusterConfig, peers: StorePeers | None = None) -> None:
+        """A store passes the `peers` that it shares with its handoffs."""
+        self.cluster = cluster
+        self.site = network.identity.site
+        self._peers = peers or StorePeers(network, cluster)
+        self._reader = RangeReader(self._peers)
+        self._copy_count = cluster.get_pack_copies(self.site)
+        storage_url = cluster.sites[self.site].storage
+        self._nearest_holders = [self._peers.own_name] if self._peers.own_name and storage_url else []
         self._direct: DirectAccess | None = None
         if storage_url and network.identity.role == Role.WORKER:
             check_client_library(storage_url)
             self._direct = DirectAccess(self._locate_storage)
+
+    def report_down_sites(self, sites: Collection[str]) -> None:
+        self._peers.report_down_sites(sites)
+
+    def rank_sites(self, sites: Iterable[str]) -> list[str]:
+        return self._peers.rank_sites(sites)
+
+    def get_home(self, store: str | None) -> int | None:
+        """Return the `FileRef.home` for files to keep near `store`. Site storage has no placement."""
+        return self._peers.placements[self.site].get_home(store) if store and not self._direct else None
+
+    def list_nearest_stores(self, file: FileRef, site: str, count: int) -> list[str]:
+        """Return the working stores of `site` that can read `file` most cheaply."""
+        return self._peers.list_likely_holders(file, site, count)
+
+    async def run_task(
+        self, store: str, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
+    ) -> ReplyT | RpcError:
+        """Return the reply, or the error if another store may succeed."""
+        return await self._peers.call_store(store, method, request, timeout_s=timeout_s)
+
+    async def extract_rows(self, extractions: list[RowExtraction]) -> list[SelectedRows]:
+        return await request_rows(self._peers, extractions)
+
+    async def run_hedged_read(
+        self, read: Callable[[str], Coroutine[Any, Any, ItemT]], sites: Sequence[str]
+    ) -> ItemT:
+        return await run_hedged_read(self._peers, read, sites)
+
+    async def maintain_connections(self) -> None:
+        await maintain_connections(self._peers)
 
     async def _locate_storage(self, key: PlacementKey) -> StorageAddress:
         return await self._call_first_store(key, LOCATE_STORAGE, None, CHECK_TIMEOUT_S, CONTROL_LANE)
@@ -81,7 +118,7 @@ class StoreClient:
             await self._upload_copies([Upload(file, partial(_slice_view, view)) for file, view in views])
 
     async def _upload_copies(self, uploads: list[Upload]) -> None:
-        await write_copies(self.peers, uploads, self._copy_count)
+        await write_copies(self._peers, uploads, self._copy_count)
         for upload in uploads:
             if len(upload.holders) < self._copy_count and not upload.is_refused:
                 reasons = "".join(
@@ -108,14 +145,14 @@ class StoreClient:
     async def read_document(self, file: FileRef, near_store: str) -> bytes:
         """Read a document that many processes need at once, from the parent of `near_store` in a tree."""
         if self._direct:
-            await self._direct.open_storage(self.peers.placements[self.peers.site].get_home(near_store))
+            await self._direct.open_storage(self._peers.placements[self.site].get_home(near_store))
         if self._direct or self._nearest_holders:
             return await self.read_file(file)
-        ranking = self.peers.placements[self.peers.site].rank_stores(get_file_key(file))
+        ranking = self._peers.placements[self.site].rank_stores(get_file_key(file))
         parents = []
         if file.size >= SMALL_FILE_BYTES and (rank := ranking.index(near_store)) >= self._copy_count:
             parents = [ranking[(rank - self._copy_count) // DOCUMENT_FAN_OUT]]
-            await self.peers.call_store(parents[0], CACHE_DOCUMENT, file, timeout_s=READ_TIMEOUT_S)
+            await self._peers.call_store(parents[0], CACHE_DOCUMENT, file, timeout_s=READ_TIMEOUT_S)
         buffers = await self._reader.read_ranges([(file, 0, file.size)], holders=parents)
         return (await asyncio.to_thread(_verify_digests, [file], buffers))[0]
 
@@ -146,7 +183,7 @@ class StoreClient:
 
         async def send_request(store: str, batch: list[FileRef]) -> _ReplicaReply:
             request = ReplicaRequest(batch, options)
-            return await self.peers.call_store(
+            return await self._peers.call_store(
                 store, ENSURE_REPLICAS, request, timeout_s=REPLICATION_TIMEOUT_S
             )
 
@@ -156,7 +193,7 @@ class StoreClient:
         """Do as `ensure_replicas` for each manifest and the packs of the given kinds that it names."""
 
         async def send_request(store: str, batch: list[BlockFiles]) -> _ReplicaReply:
-            return await self.peers.call_store(
+            return await self._peers.call_store(
                 store, ENSURE_BLOCK_REPLICAS, batch, timeout_s=REPLICATION_TIMEOUT_S
             )
 
@@ -176,7 +213,7 @@ class StoreClient:
         async def dispatch_items(indexes: Sequence[int], tried: tuple[str, ...]) -> None:
             by_store: dict[str, list[int]] = {}
             for index in indexes:
-                for store in self.peers.choose_targets(keys[index], 1, tried):
+                for store in self._peers.choose_targets(keys[index], 1, tried):
                     by_store.setdefault(store, []).append(index)
             await gather_results(
                 process_items(
@@ -194,7 +231,7 @@ class StoreClient:
                 unsettled = []
                 for index, availability in zip(indexes, reply, strict=True):
                     if availability is None:
-                        self.peers.record_full_disk(store)
+                        self._peers.record_full_disk(store)
                         unsettled.append(index)
                     else:
                         results[index] = availability
@@ -224,9 +261,9 @@ class StoreClient:
     ) -> ReplyT:
         """Call the first working store for `key`, where equal requests meet."""
         tried: list[str] = []
-        error = RpcError(ErrorCode.UNAVAILABLE, f"site {self.peers.site} has no store")
-        while len(tried) < MAX_COORDINATOR_ATTEMPTS and (stores := self.peers.choose_targets(key, 1, tried)):
-            reply = await self.peers.call_store(stores[0], method, request, timeout_s=timeout_s, lane=lane)
+        error = RpcError(ErrorCode.UNAVAILABLE, f"site {self.site} has no store")
+        while len(tried) < MAX_COORDINATOR_ATTEMPTS and (stores := self._peers.choose_targets(key, 1, tried)):
+            reply = await self._peers.call_store(stores[0], method, request, timeout_s=timeout_s, lane=lane)
             if not isinstance(reply, RpcError):
                 return reply
             error = reply

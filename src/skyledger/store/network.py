@@ -29,6 +29,7 @@ class StoreNetwork:
         self.identity = network.identity
         self.expiry_tracker = network.expiry_tracker
         self.admission = network.admission
+        self.is_rerouted = network.is_rerouted
         self.send = network.send
         self.register_receiver = network.register_receiver
 

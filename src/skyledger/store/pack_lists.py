@@ -29,7 +29,7 @@ class PackLists:
         """Raises `RpcError` unless `manifest` can be read at this site, or else `at_any_site`."""
         if manifest in self._cache:
             return self._cache[manifest]
-        sites = list(self._client.peers.placements) if at_any_site else []
+        sites = list(self._client.cluster.sites) if at_any_site else []
         return await self._reads.share_call(
             (manifest, at_any_site), partial(self._load_packs, manifest, sites)
         )

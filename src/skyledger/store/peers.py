@@ -1,20 +1,16 @@
 """One process's view of all stores: which to use for a file, and which to avoid after a failure."""
 
 from collections.abc import Collection, Iterable, Sequence
-from dataclasses import dataclass, field
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.caps import Direction, create_budgets
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES
+from skyledger.store.health import SiteHealth
 from skyledger.store.placement import Placement, PlacementKey, get_file_key
-from skyledger.store.site_health import SiteHealth
-from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 
-MIN_BACKOFF_S = 1.0
-MAX_BACKOFF_S = 16.0
 FULL_DISK_BACKOFF_S = 2.0
 LOCAL_PROBE_TIMEOUT_S = 0.25
 REMOTE_PROBE_TIMEOUT_S = 2.0
@@ -24,20 +20,14 @@ SPARE_CANDIDATE_COUNT = 2  # Stores after the preferred ones that take copies du
 CALLER_ERROR_CODES = (ErrorCode.FORBIDDEN, ErrorCode.INVALID, ErrorCode.REVOKED, ErrorCode.NOT_FOUND)
 
 
-@dataclass(slots=True)
-class _Outage:
-    backoff: Backoff = field(default_factory=lambda: Backoff(MIN_BACKOFF_S, MAX_BACKOFF_S))
-    probe_at: float = 0.0
-
-
 class StorePeers:
-    def __init__(self, network: Network, cluster: ClusterConfig) -> None:
+    def __init__(self, network: Network, cluster: ClusterConfig, own_name: str | None = None) -> None:
+        self.own_name = own_name  # If this process is a store.
         self._network = network
         self.cluster = cluster
         self.site = network.identity.site
         self.placements = {site: Placement(cluster, site) for site in cluster.sites}
         self.receive_budgets = create_budgets(network, cluster, Direction.RECEIVE)
-        self._outages: dict[str, _Outage] = {}
         self._full_until: dict[str, float] = {}
         self.health = {site: SiteHealth() for site in cluster.sites}
 
@@ -60,9 +50,8 @@ class StorePeers:
         return self.health[self.cluster.nodes[store].site]
 
     def is_down(self, store: str) -> bool:
-        if self._get_site_health(store).is_reported_down:
-            return True
-        return store in self._outages and get_time() < self._outages[store].probe_at
+        health = self._get_site_health(store)
+        return health.is_reported_down or health.is_store_down(store)
 
     def record_full_disk(self, store: str) -> None:
         self._full_until[store] = get_time() + FULL_DISK_BACKOFF_S
@@ -100,28 +89,25 @@ class StorePeers:
         lane: int = CONTROL_LANE,
     ) -> ReplyT | RpcError:
         """Return the reply, or the error if another store may succeed. Raise any other error."""
+        health = self._get_site_health(store)
         try:
-            if store in self._outages and not self.is_down(store):
+            if store in health.outages and not self.is_down(store):
                 await self._probe_store(store, lane)
             reply = await self._network.call(store, method, request, timeout_s=timeout_s, lane=lane)
         except RpcError as error:
             if error.code in CALLER_ERROR_CODES:
                 raise
             if error.code == ErrorCode.UNREACHABLE:
-                # Concurrent calls fail together, so only a probe doubles the delay.
-                outage = self._outages.setdefault(store, _Outage())
-                outage.probe_at = get_time() + (outage.backoff.delay_s or outage.backoff.record_failure())
-                self._get_site_health(store).record_failure(store, outage.probe_at)
+                health.record_failure(store)
             return error
-        self._outages.pop(store, None)
-        self._get_site_health(store).record_reply()
+        health.record_reply(store)
         return reply
 
     async def _probe_store(self, store: str, lane: int) -> None:
         """Spend one short timeout of one caller on a store that was down. The others keep avoiding it."""
         is_local = self.cluster.nodes[store].site == self.site
         timeout_s = LOCAL_PROBE_TIMEOUT_S if is_local else REMOTE_PROBE_TIMEOUT_S
-        outage = self._outages[store]
-        outage.probe_at = get_time() + outage.backoff.record_failure()
+        health = self._get_site_health(store)
+        health.outages[store].record_failure(get_time())
         await self._network.call(store, CHECK_FILES, [], timeout_s=timeout_s, lane=lane)
-        self._outages.pop(store, None)
+        health.record_reply(store)

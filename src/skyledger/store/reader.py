@@ -2,14 +2,15 @@
 
 import contextlib
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.store import FIRST_BULK_LANE, MAX_REQUEST_FILES, READ_RANGES, FileRanges, FileState
+from skyledger.protocol.store import MAX_REQUEST_FILES, READ_RANGES, FileRanges, FileState
 from skyledger.store.concurrency import split_batches
+from skyledger.store.lanes import choose_lane
 from skyledger.store.peers import StorePeers
 from skyledger.store.search import search_site
 from skyledger.system.concurrency import process_items
@@ -38,7 +39,7 @@ class _Read:
 class RangeReader:
     def __init__(self, peers: StorePeers) -> None:
         self._peers = peers
-        self._pending_bytes: Counter[tuple[str, int]] = Counter()  # By store and lane.
+        self._pending_bytes: defaultdict[str, Counter[int]] = defaultdict(Counter)  # By store and lane.
 
     async def read_ranges(
         self,
@@ -138,14 +139,12 @@ class RangeReader:
 
     @contextlib.contextmanager
     def _reserve_lane(self, store: str, size: int, lane_count: int) -> Iterator[int]:
-        """Use the first lane within LANE_BYTES, or else the least loaded. A new lane costs a handshake."""
-        lanes = range(FIRST_BULK_LANE, FIRST_BULK_LANE + lane_count)
-        lane = min(lanes, key=lambda lane: max(self._pending_bytes[store, lane] + size, LANE_BYTES))
-        self._pending_bytes[store, lane] += size
+        lane = choose_lane(self._pending_bytes[store], lane_count, LANE_BYTES - size)
+        self._pending_bytes[store][lane] += size
         try:
             yield lane
         finally:
-            self._pending_bytes[store, lane] -= size
+            self._pending_bytes[store][lane] -= size
 
     async def _search_sites(self, reads: list[_Read], sites: Sequence[str]) -> None:
         for read in reads:

@@ -54,8 +54,7 @@ async def run_worker(
         raise InputError(f"slot_count = {slot_count} must be at least 1")
     site = network.identity.site
     stores = StoreClient(network, cluster)
-    placement = stores.peers.placements[site]
-    store_names = random.sample(placement.stores, len(placement.stores))
+    store_names = random.sample(cluster.list_nodes(site, Role.STORE), len(cluster.sites[site].stores))
     store_names.sort(key=lambda store: store != home_store)
     front_end, faults = LeaderClient(network, store_names), LocalFaults()
     context = WorkerContext(
@@ -68,7 +67,7 @@ async def run_worker(
         front_end=front_end,
         leader=LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)),
         stores=stores,
-        home=placement.get_home(home_store) if home_store else None,
+        home=stores.get_home(home_store),
         near_store=front_end.target,
         poller=Poller(front_end, faults),
         faults=faults,

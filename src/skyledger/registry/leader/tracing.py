@@ -18,7 +18,6 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.sealing import build_seal_request
-from skyledger.store.extraction import request_rows
 from skyledger.system.concurrency import gather_results
 
 
@@ -77,7 +76,7 @@ class RowRouter:
             for selection in query.selections
         ]
         located = [extraction for extraction in extractions if extraction]
-        replies = iter(await request_rows(self._context.stores.peers, located) if located else ())
+        replies = iter(await self._context.stores.extract_rows(located) if located else ())
         return [next(replies) if extraction else SelectedRows("unaccepted") for extraction in extractions]
 
     def _locate_rows(

@@ -21,7 +21,6 @@ from skyledger.protocol.records import BlockRecord, Release
 from skyledger.release import hats
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import CatalogFile
-from skyledger.release.serve.hedging import run_hedged_read
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import SkyledgerError
 
@@ -45,7 +44,7 @@ class StoredRelease:
         self.campaign = campaign.name
         self.root_digest = release.root_digest.hex()
         self._client = client
-        self._run_read = partial(run_hedged_read, client.stores.peers)
+        self._run_read = client.stores.run_hedged_read
         self._records = campaign.records
         self._documents = release.documents
         self._indexes = indexes
@@ -113,7 +112,7 @@ class ReleaseWatcher:
         sites = list(dict.fromkeys([self._client.site, *self._client.cluster.sites]))
         replies = await asyncio.gather(*(self._client.poll_registry_nodes(site) for site in sites))
         silent_sites = [site for site, nodes in zip(sites, replies, strict=True) if not any(nodes.values())]
-        self._client.stores.peers.report_down_sites(silent_sites)
+        self._client.stores.report_down_sites(silent_sites)
         failures = dict.fromkeys(silent_sites, "no node answers")
         for site in sites:
             try:

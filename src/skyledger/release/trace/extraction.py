@@ -20,7 +20,6 @@ from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.trace import QUERY_TIMEOUT_S, JobRecord, RowExtraction, SelectedRows
 from skyledger.protocol.work import Completion
 from skyledger.store.client import StoreClient
-from skyledger.store.extraction import request_rows
 from skyledger.system.concurrency import gather_results
 
 FIRST_READ_BYTES = 256 << 10  # The whole of most patch manifests, and the footer of most others.
@@ -35,7 +34,7 @@ class RowExtractor:
 
     async def extract_rows(self, _caller: Identity, extractions: list[RowExtraction]) -> list[SelectedRows]:
         if len(extractions) != 1:
-            replies = await gather_results(request_rows(self._stores.peers, [item]) for item in extractions)
+            replies = await gather_results(self._stores.extract_rows([item]) for item in extractions)
             return [rows for (rows,) in replies]
         (extraction,) = extractions
         try:

@@ -1,34 +1,49 @@
-"""What one process knows about whether a site's stores answer."""
+"""What one process knows about whether a site's stores answer. Reads, writes and handoffs share it."""
 
 import asyncio
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 from skyledger.protocol.storage import SHARED_FILE_COPIES
+from skyledger.system.backoff import RetryTimer
 from skyledger.system.clock import get_time
 
 ResultT = TypeVar("ResultT")
 
 # Counted from a site's last completed read, so a congested link that still delivers is not silent.
 SILENT_AFTER_S = 0.25
+MIN_BACKOFF_S = 1.0
+MAX_BACKOFF_S = 16.0
+
+
+def create_store_timer() -> RetryTimer:
+    return RetryTimer(MIN_BACKOFF_S, MAX_BACKOFF_S)
 
 
 class SiteHealth:
     def __init__(self) -> None:
         self.is_reported_down = False  # By a registry, which saves a timeout on each of the site's stores.
-        self._failed_stores: dict[str, float] = {}  # Since the last reply, with the ends of their backoffs.
+        self.is_unreachable = False  # Transfers from it have timed out, and it has not answered since.
+        self.outages: dict[str, RetryTimer] = {}  # By store, until its next reply.
+        self._failed_stores: set[str] = set()  # Since the last reply of any store.
         self._reads: set[asyncio.Task[Any]] = set()
         self._silent_since = 0.0
 
-    def record_failure(self, store: str, retry_at: float) -> None:
-        self._failed_stores[store] = retry_at
+    def record_failure(self, store: str) -> None:
+        self.outages.setdefault(store, create_store_timer()).restart_delay(get_time())
+        self._failed_stores.add(store)
 
-    def record_reply(self) -> None:
+    def record_reply(self, store: str) -> None:
+        self.is_unreachable = False
+        self.outages.pop(store, None)
         self._failed_stores.clear()
+
+    def is_store_down(self, store: str) -> bool:
+        return store in self.outages and self.outages[store].is_waiting(get_time())
 
     def is_failing(self) -> bool:
         """Return whether enough stores have failed since the last reply to have every copy of a file."""
-        return sum(get_time() < retry_at for retry_at in self._failed_stores.values()) >= SHARED_FILE_COPIES
+        return self.is_unreachable or sum(map(self.is_store_down, self._failed_stores)) >= SHARED_FILE_COPIES
 
     def get_time_until_silent(self) -> float:
         """Return the seconds until the site counts as silent. The result is negative once it does."""

@@ -3,17 +3,20 @@
 import asyncio
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 
 from cachetools import LRUCache
 
-from skyledger.handoff.fetcher import Fetcher
+from skyledger.handoff.link import InboundLink
 from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, FetchOptions
-from skyledger.protocol.store import ReplicaRequest
+from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, BlockFiles, FetchOptions
+from skyledger.protocol.store import FileState, ReplicaRequest
+from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import SingleFlight
 from skyledger.store.inventory import Inventory
+from skyledger.store.pack_lists import PackLists
 from skyledger.store.peers import StorePeers
 from skyledger.store.reader import RangeReader
 from skyledger.store.receiver import FileReceiver
@@ -24,13 +27,14 @@ from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
 MAX_ATTEMPTS = 3
+MAX_READ_ATTEMPTS = 2
 MAX_CONCURRENT_COPIES = 32
 MAX_CONCURRENT_REREADS = 4
 REREAD_BYTES = 2 << 20
 MAX_ABSENT_FILES = 100_000
 
 
-class FileReplicator:
+class Replicator:
     def __init__(
         self,
         tasks: asyncio.TaskGroup,
@@ -38,13 +42,17 @@ class FileReplicator:
         peers: StorePeers,
         inventory: Inventory,
         receiver: FileReceiver,
-        fetcher: Fetcher,
+        links: dict[str, InboundLink],
+        client: StoreClient,
+        pack_lists: PackLists,
     ) -> None:
         self._name = name
         self._peers = peers
         self._inventory = inventory
         self._receiver = receiver
-        self._fetcher = fetcher
+        self._links = links
+        self._client = client
+        self._pack_lists = pack_lists
         self._locator = Locator(tasks, peers)
         self._reader = RangeReader(peers)
         self._replications: SingleFlight[Availability | None] = SingleFlight(tasks)
@@ -52,6 +60,48 @@ class FileReplicator:
         # The last search found no copy of these. A fetch makes a file IN_FLIGHT here, so sites that kept
         # fetching a lost file would prevent each other from confirming the loss.
         self._absent_files: LRUCache[FileRef, None] = LRUCache(MAX_ABSENT_FILES)
+
+    async def ensure_block_replicas(self, _caller: Identity, blocks: list[BlockFiles]) -> list[Availability]:
+        """Expand each block into its files here, so that the registry keeps no state for single files."""
+        validate_files([block.manifest for block in blocks])
+        groups: dict[FetchOptions, list[BlockFiles]] = {}
+        for block in blocks:
+            groups.setdefault(block.options, []).append(block)
+        results: dict[BlockFiles, Availability] = {}
+        for group_results in await gather_results(map(self._replicate_group, groups.values())):
+            results |= group_results
+        return [results[block] for block in blocks]
+
+    async def _replicate_group(self, blocks: list[BlockFiles]) -> dict[BlockFiles, Availability]:
+        """Hold the manifests of blocks with equal options in one call, then their packs in another."""
+        options = blocks[0].options
+        manifest_results = await self._client.ensure_replicas([block.manifest for block in blocks], options)
+        expansions = await gather_results(map(self._expand_block, blocks, manifest_results))
+        pack_results = iter(
+            await self._client.ensure_replicas([pack for _, packs in expansions for pack in packs], options)
+        )
+        return {
+            block: max([availability, *islice(pack_results, len(packs))])
+            for block, (availability, packs) in zip(blocks, expansions, strict=True)
+        }
+
+    async def _expand_block(
+        self, block: BlockFiles, availability: Availability
+    ) -> tuple[Availability, list[FileRef]]:
+        """Given the availability of the block's manifest, return its updated value and the packs to hold."""
+        for _ in range(MAX_READ_ATTEMPTS):
+            if availability > Availability.DEGRADED or not block.kinds:
+                return availability, []
+            try:
+                packs = await self._pack_lists.list_packs(block.manifest)
+            except RpcError as error:
+                if error.code == ErrorCode.INVALID:
+                    raise
+                # The read may have revealed that the manifest's copies are corrupt.
+                [availability] = await self._client.ensure_replicas([block.manifest], block.options)
+            else:
+                return availability, [pack for pack in packs if pack.kind in block.kinds]
+        return Availability.UNREACHABLE, []
 
     async def ensure_replicas(self, _caller: Identity, request: ReplicaRequest) -> list[Availability | None]:
         files, options = request.files, request.options
@@ -86,20 +136,16 @@ class FileReplicator:
         self, file: FileRef, options: FetchOptions, holders: list[str]
     ) -> Availability | None:
         """Start from the likely stores, and search all stores only if that fails."""
-        site = self._peers.site
+        site, health = self._peers.site, self._peers.health
         remote_sites = [source for source in options.sites if source != site]
         sources = {
             source: self._peers.list_likely_holders(file, source)
             for source in remote_sites
-            if file not in self._absent_files or self._fetcher.links[source].is_down  # A fetch probes it.
+            if file not in self._absent_files or health[source].is_unreachable  # A fetch probes it.
         }
         for _ in range(MAX_ATTEMPTS):
             needs_fetch = not holders and any(sources.values())
-            if (
-                needs_fetch
-                and self._receiver.is_writable
-                and await self._fetcher.fetch_file(file, options, sources)
-            ):
+            if needs_fetch and self._receiver.is_writable and await self._fetch_file(file, options, sources):
                 holders = [self._name]
             if self._inventory.retention.is_refused(file):
                 break
@@ -110,7 +156,7 @@ class FileReplicator:
                     return result
             elif needs_fetch and not self._receiver.is_writable:
                 return None
-            live_sites = [source for source in remote_sites if not self._fetcher.links[source].is_down]
+            live_sites = [source for source in remote_sites if not health[source].is_unreachable]
             if not should_search_all_stores(self._peers, has_silent_source=live_sites != remote_sites):
                 self._absent_files.pop(file, None)
                 break
@@ -124,6 +170,23 @@ class FileReplicator:
                 break
             self._absent_files.pop(file, None)
         return Availability.UNREACHABLE
+
+    async def _fetch_file(self, file: FileRef, options: FetchOptions, sources: dict[str, list[str]]) -> bool:
+        """Try the stores in `sources`, site by site. Return whether this store now holds `file`."""
+
+        def get_rank(site: str) -> tuple[bool, bool]:
+            return not self._links[site].is_fetching(file), self._peers.health[site].is_unreachable
+
+        sites = [site for site in sources if sources[site]]
+        with self._inventory.track_copies([file]):
+            while sites:
+                missing_chunks = await self._receiver.find_missing_chunks(file)
+                if self._inventory.get_state(file) != FileState.IN_FLIGHT:
+                    break
+                sites.remove(site := min(sites, key=get_rank))
+                if await self._links[site].fetch_file(file, sources[site], options, missing_chunks):
+                    return True
+        return self._inventory.get_state(file) == FileState.HELD
 
     async def _replicate_file(
         self, file: FileRef, holders: list[str], copy_count: int

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
+from skyledger.store.health import SILENT_AFTER_S, SiteHealth
 from skyledger.store.peers import StorePeers
-from skyledger.store.site_health import SILENT_AFTER_S, SiteHealth
 
 ResultT = TypeVar("ResultT")
 
