@@ -40,4 +40,4 @@ def calibrate_image(raw_path, parameters):
 
 if __name__ == "__main__":
     job = json.loads(Path(sys.argv[1]).read_text())
-    calibrate_image(Path(job["row"]["path"]), job["parameters"])
+    calibrate_image(Path(job["external_inputs"]["raw"]), job["parameters"])

@@ -22,6 +22,7 @@ from skyledger.cli.common import (
     print_json,
     run_as_operator,
 )
+from skyledger.client.lookup import JobKey
 from skyledger.client.operator import OperatorClient
 from skyledger.client.outputs import JobOutput, copy_output, find_output
 from skyledger.system.errors import InputError, SkyledgerError
@@ -39,7 +40,7 @@ def download_output(
     as_json: JsonOption = False,
 ) -> None:
     """Copy one output of a done job, after checking its SHA-256."""
-    key = _parse_job_key(exposure_id, detector, patch)
+    key = parse_job_key(exposure_id, detector, patch)
     if output_path is None and (as_json or sys.stdout.isatty()):
         raise InputError("--output is required with --json, and if standard output is a terminal")
 
@@ -63,7 +64,7 @@ def download_output(
         print(f"Wrote {output_path}: {size:,} bytes, {output.state}, SHA-256 {digest}")
 
 
-def _parse_job_key(exposure_id: str | None, detector: str | None, patch: int | None) -> int | tuple[str, str]:
+def parse_job_key(exposure_id: str | None, detector: str | None, patch: int | None) -> JobKey:
     if patch is not None and exposure_id is None and detector is None:
         return patch
     if patch is None and exposure_id is not None and detector is not None:

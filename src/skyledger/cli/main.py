@@ -35,6 +35,7 @@ COMMANDS = {
     "jobs retry": "jobs:retry_jobs",
     "jobs exclude": "jobs:exclude_jobs",
     "jobs get": "jobs_get:download_output",
+    "jobs run": "jobs_run:run_local_job",
     "pipeline update": "pipeline:update_pipeline",
     "site drain": "site:drain_site",
     "site fence": "site:fence_site",
@@ -57,7 +58,7 @@ COMMANDS = {
 }
 
 GROUP_DESCRIPTIONS = {
-    "jobs": "Inspect, retry and exclude jobs.",
+    "jobs": "Inspect, debug, retry and exclude jobs.",
     "pipeline": "Change a running campaign's pipeline.",
     "site": "Take a site out of service, or return it.",
     "release": "Check, publish, verify, export and serve a release.",

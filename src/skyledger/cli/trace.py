@@ -1,11 +1,13 @@
 """`skyledger trace`."""
 
 import enum
+import os
+import re
 import sys
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -28,7 +30,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.release.trace.model import Trace, TracedImage, TracedPatch
 from skyledger.release.trace.prov import build_prov_document
 from skyledger.release.trace.tracer import Page, Tracer, connect_tracer, find_object_campaign
-from skyledger.system.errors import InputError
+from skyledger.system.errors import InputError, SkyledgerError
 
 DEFAULT_LIMIT = 10
 
@@ -44,6 +46,9 @@ def show_trace(
     patch: PatchOption = None,
     exposure_id: ExposureOption = None,
     detector: DetectorOption = None,
+    file: Annotated[
+        str | None, typer.Option("--file", help="The path or SHA-256 of an external input.")
+    ] = None,
     release_directory: Annotated[
         Path | None, typer.Option("--release", help="An exported release to read instead of the cluster.")
     ] = None,
@@ -60,9 +65,9 @@ def show_trace(
     campaign: CampaignOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the jobs and exposures that an object or a patch derives from, or what an exposure affects."""
-    if [object_id, patch, exposure_id].count(None) != 2:
-        raise InputError("pass exactly one of --object, --patch and --exposure")
+    """Show what an object or a patch derives from, or what an exposure or a file affects."""
+    if [object_id, patch, exposure_id, file].count(None) != 3:
+        raise InputError("pass exactly one of --object, --patch, --exposure and --file")
     if detector is not None and exposure_id is None:
         raise InputError("--detector requires --exposure")
     if limit is None:
@@ -74,6 +79,8 @@ def show_trace(
             raise InputError(f"--campaign is {campaign!r}, but the release is of {tracer.campaign!r}")
         if object_id is not None:
             trace = await tracer.trace_object(object_id, page)
+        elif file is not None:
+            trace = await tracer.trace_file(_parse_file_key(file), page)
         elif patch is not None:
             trace = await tracer.trace_patch(patch, page)
         else:
@@ -85,7 +92,7 @@ def show_trace(
         else:
             for line in _format_trace(trace):
                 print_text(line)
-        _check_reachable([*trace.patches, *trace.images])
+        _check_reachable(trace)
 
     async def query_cluster(client: OperatorClient) -> None:
         name = campaign or (None if object_id is None else await find_object_campaign(client))
@@ -99,7 +106,16 @@ def show_trace(
         run_coroutine(print_trace(open_tracer(release_directory)))
 
 
-def _check_reachable(jobs: list[TracedImage | TracedPatch]) -> None:
+def _parse_file_key(text: str) -> str:
+    if re.fullmatch("[0-9a-fA-F]{64}", text):
+        return text.lower()
+    return text if os.path.isabs(text) else os.path.abspath(text)
+
+
+def _check_reachable(trace: Trace) -> None:
+    jobs: list[TracedImage | TracedPatch] = [*trace.patches, *trace.images]
+    if trace.readers and (count := trace.readers.unreachable_block_count):
+        raise SkyledgerError(f"the search is incomplete: no reachable store has the rows of {count} blocks")
     if count := sum(job.state == "unreachable" for job in jobs):
         print_diagnostic(f"error: the trace is incomplete: no reachable store has the rows of {count} jobs")
         raise typer.Exit(1)
@@ -117,12 +133,22 @@ def _format_trace(trace: Trace) -> Iterator[str]:
             f"{impact.image_count:,} image jobs overlap {impact.patch_count:,} patches "
             f"with {impact.catalog_row_count:,} objects{uncounted if impact.uncounted_patch_count else ''}"
         )
+    if readers := trace.readers:
+        counts = f"{readers.image_job_count:,} image jobs and {readers.patch_job_count:,} patch jobs"
+        yield f"{counts} read {readers.file}"
+        if readers.unaccepted_block_count:
+            yield f"{readers.unaccepted_block_count:,} blocks are not accepted, and were not searched"
+        for patch in trace.patches:
+            if any(readers.file in file.values() for file in _get_external_inputs(patch).values()):
+                yield from (_format_patch(patch), *_format_external_inputs(patch))
+    if impact or readers:
         patches = {patch.patch: patch for patch in trace.patches}
         for image in trace.images:
             yield from _format_image(image)
             yield from (f"  {_format_patch(patches[patch])}" for patch in image.patches)
     else:
         yield _format_patch(trace.patches[0])
+        yield from _format_external_inputs(trace.patches[0])
         yield from (f"  {line}" for image in trace.images for line in _format_image(image))
     if trace.next_offset is not None:
         yield f"More image jobs follow: pass --offset {trace.next_offset}, or --limit 0 for all."
@@ -139,7 +165,18 @@ def _format_image(image: TracedImage) -> Iterator[str]:
     yield f"exposure {image.exposure_id} detector {image.detector}{band}: {_format_result(image)}"
     if image.exposure:
         values = " ".join(f"{name}={value}" for name, value in image.exposure.items())
-        yield f"  declared by the exposure table, not verified: {values}"
+        verdict = "checksum verified" if image.is_exposure_verified else "not verified"
+        yield f"  declared by the exposure table, {verdict}: {values}"
+    yield from _format_external_inputs(image)
+
+
+def _get_external_inputs(job: TracedImage | TracedPatch) -> dict[str, dict[str, Any]]:
+    return dict((job.result or {}).get("external_inputs", {}))
+
+
+def _format_external_inputs(job: TracedImage | TracedPatch) -> Iterator[str]:
+    for name, file in _get_external_inputs(job).items():
+        yield f"  read {name}: {file['path']}, {file['size']:,} bytes, SHA-256 {file['sha256']}"
 
 
 def _format_result(job: TracedImage | TracedPatch) -> str:

@@ -11,10 +11,16 @@ from skyledger.plan.plan import Plan
 from skyledger.plan.ranks import find_job_numbers
 from skyledger.system.errors import InputError
 
+JobKey = int | tuple[int | str, int | str]  # A patch, or an exposure id and a detector.
+
 
 class JobRef(NamedTuple):
     block: int
     job: int
+
+
+def find_job(expander: PlanExpander, key: JobKey) -> JobRef:
+    return find_patch_job(expander, key) if isinstance(key, int) else find_image_jobs(expander, *key)[0]
 
 
 def find_patch_job(expander: PlanExpander, patch: int) -> JobRef:

@@ -1,22 +1,26 @@
 """Finds and reads one output of one job."""
 
 import hashlib
+import itertools
 from typing import IO, NamedTuple
 
-from skyledger.client.lookup import find_image_jobs, find_patch_job
+from skyledger.client.lookup import JobKey, JobRef, find_job
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.trace import (
+    MAX_QUERY_RECORDS,
     QUERY_ROWS,
     QUERY_TIMEOUT_S,
+    JobRecord,
     OutputRecord,
     RowQuery,
     RowSelection,
     RowsState,
 )
+from skyledger.store.concurrency import split_batches
 from skyledger.system.errors import InputError, SkyledgerError
 
 READ_BYTES = 64 << 20
@@ -28,17 +32,12 @@ class JobOutput(NamedTuple):
     state: RowsState
 
 
-async def find_output(
-    client: OperatorClient, campaign: str | None, key: int | tuple[int | str, int | str], name: str
-) -> JobOutput:
-    """`key` is a patch, or an exposure id and a detector."""
+async def find_output(client: OperatorClient, campaign: str | None, key: JobKey, name: str) -> JobOutput:
     await client.avoid_stale_peers()
     outline = await client.get_outline(campaign)
     expander = PlanExpander(await load_plan(client, outline))
-    if isinstance(key, int):
-        (block, job), stage = find_patch_job(expander, key), expander.plan.pipeline.patch
-    else:
-        [(block, job)], stage = find_image_jobs(expander, *key), expander.plan.pipeline.image
+    block, job = find_job(expander, key)
+    stage = outline.pipeline.patch if isinstance(key, int) else outline.pipeline.image
     if name not in stage.outputs:
         raise InputError(f"the job has no output {name!r}; its outputs are {', '.join(stage.outputs)}")
     query = RowQuery(outline.name, [RowSelection(block, [job])], includes_provisional=True)
@@ -51,6 +50,28 @@ async def find_output(
     if record.exclusion_reason is not None:
         raise SkyledgerError(f"the job has no outputs, because it is excluded: {record.exclusion_reason!r}")
     return JobOutput(record.outputs[name], record.site, rows.state)
+
+
+async def read_job_records(client: OperatorClient, campaign: str, jobs: list[JobRef]) -> list[JobRecord]:
+    """Return the result of each of a patch's input `jobs`, accepted or not. Raises `SkyledgerError`."""
+
+    async def query_rows(selections: list[RowSelection]) -> list[JobRecord]:
+        query = RowQuery(campaign, selections, includes_provisional=True)
+        replies = await client.call_leader(QUERY_ROWS, query, timeout_s=QUERY_TIMEOUT_S)
+        if any(rows.state == "unreachable" for rows in replies):
+            raise SkyledgerError(f"no reachable site has the rows of the input block {selections[0].block}")
+        if not all(rows.records for rows in replies):
+            raise SkyledgerError("an input of the job is not done; `skyledger jobs why` names it")
+        return [record for rows in replies for record in rows.records]
+
+    records: dict[JobRef, JobRecord] = {}
+    for block, group in itertools.groupby(sorted(jobs), lambda item: item.block):
+        for batch in split_batches(list(group), MAX_QUERY_RECORDS):
+            found = await query_rows([RowSelection(block, [item.job for item in batch])])
+            if remaining := batch[len(found) :]:
+                found += await query_rows([RowSelection(block, [item.job]) for item in remaining])
+            records.update(zip(batch, found, strict=True))
+    return [records[job] for job in jobs]
 
 
 async def copy_output(client: OperatorClient, output: JobOutput, file: IO[bytes]) -> None:

@@ -6,7 +6,8 @@ from collections.abc import Callable, Collection, Sequence
 PIPELINE_PREFIX = "{pipeline}/"
 # The worker's own installation decides these, so they alone may be part of the program's name.
 SITE_PLACEHOLDERS = ("pipeline", "python")
-_COMMON_PLACEHOLDERS = (*SITE_PLACEHOLDERS, "scratch", "job_file", "site", "attempt", "ra", "dec")
+COMMAND_PLACEHOLDERS = (*SITE_PLACEHOLDERS, "scratch", "job_file")  # The others are values of the job.
+_COMMON_PLACEHOLDERS = ("site", "attempt", "ra", "dec")
 IMAGE_PLACEHOLDERS = (
     *_COMMON_PLACEHOLDERS,
     "exposure_id",

@@ -5,7 +5,13 @@ from typing import Annotated, Any
 from msgspec import Meta
 from msgspec.structs import asdict, replace
 
-from skyledger.config.command import IMAGE_PLACEHOLDERS, PATCH_PLACEHOLDERS, validate_command
+from skyledger.config.command import (
+    COMMAND_PLACEHOLDERS,
+    IMAGE_PLACEHOLDERS,
+    PATCH_PLACEHOLDERS,
+    list_placeholders,
+    validate_command,
+)
 from skyledger.config.schema import (
     CoreCount,
     Fraction,
@@ -15,7 +21,7 @@ from skyledger.config.schema import (
     Section,
     convert_section,
 )
-from skyledger.specs.pipeline import LOG_OUTPUT, REFERENCE_COLUMN, PipelineSpec, StageSpec
+from skyledger.specs.pipeline import LOG_OUTPUT, REFERENCE_COLUMN, ExternalInputSpec, PipelineSpec, StageSpec
 
 SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 
@@ -51,6 +57,7 @@ class StageConfig(Section, frozen=True):
     max_memory_gb: Gigabytes | None = None
     tables: tuple[str, ...] = ()
     table_columns: dict[str, tuple[str, ...]] = {}
+    external_inputs: Annotated[dict[str, ExternalInputSpec], Meta(max_length=32)] = {}
 
     def __post_init__(self) -> None:
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
@@ -105,18 +112,43 @@ class PipelineConfig(Section, frozen=True):
             if name not in self.image.outputs:
                 raise ValueError(f"patch.inputs: {name!r} is not in image.outputs")
         resolve_pipeline(self)
-        self._validate_command("image", self.image, IMAGE_PLACEHOLDERS)
-        self._validate_command("patch", self.patch, PATCH_PLACEHOLDERS)
+        self._validate_placeholders("image", self.image, IMAGE_PLACEHOLDERS)
+        self._validate_placeholders("patch", self.patch, PATCH_PLACEHOLDERS)
 
-    def _validate_command(self, key: str, stage: StageConfig, job_placeholders: tuple[str, ...]) -> None:
+    def _validate_placeholders(self, key: str, stage: StageConfig, job_placeholders: tuple[str, ...]) -> None:
+        _validate_external_inputs(
+            key, stage, [*job_placeholders, *(f"parameters.{name}" for name in self.parameters)]
+        )
         if stage.command is not None:
             placeholders = [
                 *job_placeholders,
+                *COMMAND_PLACEHOLDERS,
+                *(f"external_inputs.{name}" for name in stage.external_inputs),
                 *(f"parameters.{name}" for name in self.parameters),
                 *(f"output.{name}" for name in stage.outputs if name != LOG_OUTPUT),
                 *(f"{kind}.{name}" for kind in ("inputs", "input_list") for name in stage.inputs),
             ]
             validate_command(f"{key}.command", stage.command, placeholders)
+
+
+def _validate_external_inputs(stage_name: str, stage: StageConfig, placeholders: list[str]) -> None:
+    for name, spec in stage.external_inputs.items():
+        key = f"{stage_name}.external_inputs.{name}"
+        if f"external_{name}" in stage.outputs:
+            raise ValueError(f"{key} and the output external_{name} would have the same provenance columns")
+        if spec.sha256_column is not None and stage_name == "patch":
+            raise ValueError(
+                f"{key}.sha256_column is not allowed; a patch job has no row of the exposure table"
+            )
+        for path in spec.list_paths():
+            if not path.startswith(("/", "{")):
+                raise ValueError(f"{key}.path = {path!r} must be absolute")
+            for item in list_placeholders(path):
+                if ("row.COLUMN" if item.startswith("row.") else item) not in placeholders:
+                    raise ValueError(
+                        f"{key}.path: unknown placeholder {{{item}}}; "
+                        f"expected one of {', '.join(placeholders)}"
+                    )
 
 
 def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:

@@ -14,6 +14,7 @@ from pyroaring import BitMap
 
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE, Digests
+from skyledger.formats.external import build_external_columns
 from skyledger.formats.merge import UNKNOWN_COUNT, MergedRows, merge_completions
 from skyledger.formats.rows_header import get_output_kinds
 from skyledger.protocol.codec import serialize_jobs
@@ -154,6 +155,7 @@ def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> t
         ),
         **_build_outcome_columns(request, merged, is_excluded),
         **_build_output_columns(merged, is_excluded),
+        **build_external_columns(merged.external_inputs),
     }
     header = ManifestHeader(
         campaign=request.campaign,

@@ -16,7 +16,7 @@ from skyledger.formats.rows_header import (
     get_output_kinds,
     get_record_dtype,
 )
-from skyledger.protocol.files import FileKind, FileRef, hash_manifests
+from skyledger.protocol.files import ExternalFile, FileKind, FileRef, hash_manifests
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
 
@@ -38,6 +38,7 @@ class MergedRows:
     dropped_row_counts: NDArray[np.int64]  # UNKNOWN_COUNT for rows of version 1. Empty for an image block.
     usage: Records
     table_leaves: dict[str, Records]  # For each of the patch stage's `tables`.
+    external_inputs: list[dict[str, ExternalFile]]  # Empty if no job has any.
 
 
 def merge_completions(request: SealRequest, completions: Sequence[Completion]) -> MergedRows:
@@ -95,6 +96,14 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         ]
         leaves = np.frombuffer(b"".join(parts), TABLE_LEAF_DTYPE).reshape(-1, len(tables))[winners]
         table_leaves = dict(zip(tables, leaves.T, strict=True))
+    external_inputs = []
+    if any(rows.external_inputs for rows in sources):
+        files = [
+            item
+            for rows, job_count in zip(sources, job_counts, strict=True)
+            for item in rows.external_inputs or [{}] * job_count
+        ]
+        external_inputs = [files[index] for index in winners.tolist()]
     return MergedRows(
         sources,
         source_index,
@@ -106,6 +115,7 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         dropped_row_counts,
         usage,
         table_leaves,
+        external_inputs,
     )
 
 

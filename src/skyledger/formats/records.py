@@ -5,16 +5,18 @@ from collections.abc import Sequence
 import numpy as np
 
 from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.external import find_file_readers, list_search_columns, read_external_files
 from skyledger.formats.manifest import Manifest, format_pack_column
 from skyledger.formats.row_groups import RowGroups
-from skyledger.protocol.trace import JobRecord, OutputRecord, RowSelection
+from skyledger.protocol.trace import JobRecord, OutputRecord, RowSelection, RowsState, SelectedRows
 
 
-def list_index_columns(selection: RowSelection) -> list[str]:
-    """Return the columns that `find_jobs` and `count_catalog_rows` read."""
+def list_index_columns(manifest: Manifest, selection: RowSelection) -> list[str]:
+    """Return the columns that `find_jobs` and `select_rows` read whole."""
     return [
         *(("exposure_id", "detector") if selection.images else ()),
         *(("catalog_row_count",) if selection.counted_jobs else ()),
+        *(list_search_columns(manifest.file.schema.names, key) if (key := selection.external_file) else ()),
     ]
 
 
@@ -28,7 +30,20 @@ def find_jobs(manifest: Manifest, selection: RowSelection) -> list[int]:
     return [jobs_by_image[image] for image in selection.images]
 
 
-def count_catalog_rows(manifest: Manifest, jobs: Sequence[int]) -> list[int]:
+def select_rows(
+    manifest: Manifest, selection: RowSelection, jobs: list[int], state: RowsState
+) -> SelectedRows:
+    """`jobs` is from `find_jobs`."""
+    readers = []
+    if key := selection.external_file:
+        readers = find_file_readers(
+            manifest.read_columns(list_search_columns(manifest.file.schema.names, key)), key
+        )
+    row_counts = _count_catalog_rows(manifest, selection.counted_jobs)
+    return SelectedRows(state, read_records(manifest, jobs), row_counts, readers)
+
+
+def _count_catalog_rows(manifest: Manifest, jobs: Sequence[int]) -> list[int]:
     if not jobs:
         return []
     row_counts: list[int] = (
@@ -46,5 +61,5 @@ def read_records(manifest: Manifest, jobs: Sequence[int]) -> list[JobRecord]:
                 pack = packs[row[format_pack_column(kind)]] if row[f"{name}_size"] else None
                 outputs[name] = OutputRecord(digest, row[f"{name}_size"], pack, row[f"{name}_offset"])
         fields = {name: row[name] for name in JobRecord.__struct_fields__ if name in row}
-        records.append(JobRecord(outputs=outputs, **fields))
+        records.append(JobRecord(outputs=outputs, external_inputs=read_external_files(row) or None, **fields))
     return records

@@ -58,6 +58,7 @@ class Outcomes:
     exclusions: Mapping[int, str] = field(default_factory=dict)  # Reasons by job number, not by index.
     duration_s: ArrayLike = 0.0  # 0 if it was not measured, like the next.
     peak_memory_mib: ArrayLike = 0
+    external_inputs: NDArray[np.object_] | None = None  # See `Rows.external_inputs`.
 
 
 def build_completion(
@@ -124,6 +125,7 @@ def build_completion(
         dropped_row_counts,
         usage.take(order).tobytes(),
         table_leaves,
+        external_inputs=[] if outcomes.external_inputs is None else list(outcomes.external_inputs[order]),
     )
     files = [file for file, _ in packs]
     completion = Completion(

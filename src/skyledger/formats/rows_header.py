@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from skyledger.protocol.files import FileKind, Message
+from skyledger.protocol.files import ExternalFile, FileKind, Message
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stored import AddedIn
@@ -49,6 +49,8 @@ class Rows(Message, frozen=True):
     usage: Annotated[bytes, AddedIn(2)] = b""  # One `USAGE_DTYPE` item for each record. Empty in version 1.
     # For each record and each of the stage's `tables`, one `TABLE_LEAF_DTYPE` item. Empty means all zeros.
     table_leaves: Annotated[bytes, AddedIn(2)] = b""
+    # Parallel to `records`, by name. Empty if the stage declares none.
+    external_inputs: Annotated[list[dict[str, ExternalFile]], AddedIn(2)] = []
 
 
 _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
@@ -113,6 +115,8 @@ def validate_completion(
     table_leaf_bytes = len(jobs) * len(pipeline.patch.tables) * is_patch_block * TABLE_LEAF_DTYPE.itemsize
     if len(rows.table_leaves) not in (0, table_leaf_bytes):
         raise ValueError(f"table_leaves has {len(rows.table_leaves)} bytes; expected {table_leaf_bytes}")
+    if len(rows.external_inputs) not in (0, len(jobs)):
+        raise ValueError(f"external_inputs has {len(rows.external_inputs)} items; expected {len(jobs)}")
     records = np.frombuffer(rows.records, dtype)
     if rows.string_ids and (
         is_patch_block or records["exposure_id"].view("<u8").max() >= len(rows.string_ids)

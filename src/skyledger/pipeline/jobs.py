@@ -8,10 +8,12 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from skyledger.pipeline.external import expand_paths
 from skyledger.pipeline.inputs import InputBatch, PatchInputs
 from skyledger.pipeline.rows import RowColumn
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.healpix import compute_corners
+from skyledger.specs.pipeline import ExternalInputSpec
 
 OutputColumn: TypeAlias = "Sequence[bytes | pa.Table | None] | NDArray[Any] | pa.Array"
 
@@ -36,6 +38,7 @@ class ImageJob:
     parameters: Mapping[str, Any]
     row: Mapping[str, Any] = field(default_factory=dict)  # Of the exposure table, by column name.
     detector_name: str = ""
+    external_inputs: Mapping[str, str] = field(default_factory=dict)  # Paths, by name.
 
 
 @dataclass(slots=True, eq=False)
@@ -55,6 +58,7 @@ class ImageBatch:
     parameters: Mapping[str, Any]
     row: RowColumn | NDArray[np.object_] | None = None
     detector_names: Mapping[int, str] = field(default_factory=dict)  # By `detector`.
+    external_input_specs: Mapping[str, ExternalInputSpec] = field(default_factory=dict)
 
     def __len__(self) -> int:
         return len(self.detector)
@@ -63,6 +67,8 @@ class ImageBatch:
         values = [column.item(index) for column in self._list_columns()]
         job = ImageJob(*values, *self._list_other_fields(index))
         job.detector_name = self.detector_names.get(job.detector, "")
+        if self.external_input_specs:
+            job.external_inputs = expand_paths(self.external_input_specs, job, self.site)
         return job
 
     def __iter__(self) -> Iterator[ImageJob]:
@@ -72,7 +78,7 @@ class ImageBatch:
         """Return a copy that has only the jobs at `indexes`."""
         columns = [column[indexes] for column in self._list_columns()]
         batch = ImageBatch(*columns, *self._list_other_fields(indexes))
-        batch.detector_names = self.detector_names
+        batch.detector_names, batch.external_input_specs = self.detector_names, self.external_input_specs
         return batch
 
     def _list_columns(self) -> list[Any]:
@@ -96,6 +102,7 @@ class PatchJob:
     site: str
     attempt: int  # From 1.
     parameters: Mapping[str, Any]
+    external_inputs: Mapping[str, str] = field(default_factory=dict)  # Paths, by name.
 
     @property
     def corners(self) -> list[tuple[float, float]]:
@@ -120,6 +127,7 @@ class PatchBatch:
     site: str
     attempt: int
     parameters: Mapping[str, Any]
+    external_input_specs: Mapping[str, ExternalInputSpec] = field(default_factory=dict)
 
     @property
     def corners(self) -> NDArray[np.float64]:
@@ -131,7 +139,10 @@ class PatchBatch:
 
     def __getitem__(self, index: int) -> PatchJob:
         patch, ra, dec = self.patch.item(index), self.ra.item(index), self.dec.item(index)
-        return PatchJob(patch, ra, dec, self.inputs[index], *self._list_scalars())
+        job = PatchJob(patch, ra, dec, self.inputs[index], *self._list_scalars())
+        if self.external_input_specs:
+            job.external_inputs = expand_paths(self.external_input_specs, job, self.site)
+        return job
 
     def __iter__(self) -> Iterator[PatchJob]:
         return map(self.__getitem__, range(len(self)))
@@ -139,7 +150,9 @@ class PatchBatch:
     def select_jobs(self, indexes: IntArray) -> "PatchBatch":
         """Return a copy that has only the jobs at `indexes`."""
         patch, ra, dec = self.patch[indexes], self.ra[indexes], self.dec[indexes]
-        return PatchBatch(patch, ra, dec, [self.inputs[index] for index in indexes], *self._list_scalars())
+        batch = PatchBatch(patch, ra, dec, [self.inputs[index] for index in indexes], *self._list_scalars())
+        batch.external_input_specs = self.external_input_specs
+        return batch
 
     def _list_scalars(self) -> list[Any]:
         return [self.order, self.site, self.attempt, self.parameters]

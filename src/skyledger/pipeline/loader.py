@@ -59,16 +59,17 @@ class Pipeline:
 def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None) -> Pipeline:
     """Raises `InputError`. Modules are imported from `sys.path`, which should include `directory`."""
     for name, config in spec.stages.items():
-        _check_permission(name, config, allowed)
+        check_permission(name, config, allowed)
     code = InstalledCode(spec, directory)
     code.verify_digest()
     _unload_modules({str(path) for path in code.files.values() if path.suffix == ".py"})
-    stages = {
-        name: _load_command(name, config, directory) if config.command else load_function(name, config)
-        for name, config in spec.stages.items()
-    }
+    stages = {name: load_stage(name, config, directory) for name, config in spec.stages.items()}
     code.verify_digest()  # An installation may have been in progress.
     return Pipeline(spec, code, stages)
+
+
+def load_stage(name: str, config: StageSpec, directory: Path | None) -> Stage:
+    return _load_command(name, config, directory) if config.command else load_function(name, config)
 
 
 def load_function(name: str, config: StageSpec) -> FunctionStage:
@@ -91,10 +92,12 @@ def load_function(name: str, config: StageSpec) -> FunctionStage:
     return FunctionStage(config, function, style)
 
 
-def _check_permission(name: str, config: StageSpec, allowed: Sequence[AllowedPipeline]) -> None:
+def check_permission(name: str, config: StageSpec, allowed: Sequence[AllowedPipeline]) -> None:
     """An allowed package includes its submodules. A command must be allowed with exactly its arguments."""
     if config.command is None:
-        packages = [SYNTHETIC_MODULE, *(entry for entry in allowed if isinstance(entry, str))]
+        packages = [entry for entry in allowed if isinstance(entry, str)]
+        if not config.external_inputs:  # They would disclose the digests of the site's files.
+            packages.append(SYNTHETIC_MODULE)
         is_allowed = any(f"{config.module_name}.".startswith(f"{package}.") for package in packages)
     else:
         is_allowed = config.command in allowed

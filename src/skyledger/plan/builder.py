@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from skyledger.config.campaign import CampaignConfig, SkyConfig
+from skyledger.config.command import list_placeholders
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.plan import limits
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
@@ -21,6 +22,7 @@ from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
 from skyledger.plan.survey import load_survey
 from skyledger.plan.tables.exposure_table import Survey
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.system.errors import InputError
 
 
 def build_plan(config: CampaignConfig) -> Plan:
@@ -28,6 +30,7 @@ def build_plan(config: CampaignConfig) -> Plan:
 
 
 def plan_survey(survey: Survey, config: CampaignConfig) -> Plan:
+    _check_external_columns(resolve_pipeline(config.pipeline), survey.rows.names)
     plan = assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline))
     return replace(
         plan,
@@ -52,6 +55,18 @@ def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline
     limits.SHARD_INPUTS.check_count(np.add.reduceat(job_counts, first_cells).max() * patches_per_image)
     graph = _build_graph(scan, shards, exposures, sky.patch_order, extent_order)
     return Plan(graph, pipeline, sky.patch_order, camera, exposures, shards, scan.patches)
+
+
+def _check_external_columns(pipeline: PipelineSpec, columns: tuple[str, ...]) -> None:
+    for name, spec in pipeline.image.external_inputs.items():
+        placeholders = [item for path in spec.list_paths() for item in list_placeholders(path)]
+        used = [item.removeprefix("row.") for item in placeholders if item.startswith("row.")]
+        for column in filter(None, [*used, spec.sha256_column]):
+            if column not in columns:
+                raise InputError(
+                    f"pipeline.image.external_inputs.{name}: job.row has no column {column!r}; "
+                    f"it has {list(columns)}"
+                )
 
 
 def _estimate_job_counts(scan: ScanResult, cells: IntArray, extent_order: int) -> FloatArray:

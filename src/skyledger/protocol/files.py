@@ -42,6 +42,14 @@ class FileRef(Message, frozen=True):
         return f"{self.kind.name.lower()} file {self.digest.hex()[:16]}{location}"
 
 
+class ExternalFile(Message, frozen=True):
+    """A file outside skyledger, as a worker found it when a job read it."""
+
+    path: str
+    sha256: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    size: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+
+
 class DroppedRows(Message, frozen=True):
     """The catalog rows that a block's jobs returned outside their patches."""
 

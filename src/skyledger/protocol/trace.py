@@ -8,7 +8,7 @@ from typing import Literal
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
-from skyledger.protocol.files import FileRef, Message
+from skyledger.protocol.files import ExternalFile, FileRef, Message
 from skyledger.protocol.storage import SealRequest
 
 MAX_QUERY_RECORDS = 1024  # It bounds the selections of a query too.
@@ -23,6 +23,7 @@ class RowSelection(Message, frozen=True):
     jobs: list[int] = []
     images: list[tuple[int | str, int]] = []  # Instead of `jobs`: exposure ids and detectors.
     counted_jobs: list[int] = []  # Patch jobs for which only the catalog's row count is needed.
+    external_file: str | None = None  # A path or a hexadecimal digest, whose readers to find.
 
 
 class OutputRecord(Message, frozen=True):
@@ -50,6 +51,7 @@ class JobRecord(Message, frozen=True):
     dropped_row_count: int | None = None  # Also None if it was not counted.
     duration_s: float | None = None  # None if it was not measured, like the next.
     peak_memory_mib: int | None = None
+    external_inputs: dict[str, ExternalFile] | None = None
 
 
 class SelectedRows(Message, frozen=True):
@@ -58,12 +60,13 @@ class SelectedRows(Message, frozen=True):
     state: RowsState
     records: list[JobRecord] = []
     catalog_row_counts: list[int] = []
+    file_readers: list[int] = []  # The jobs that read `external_file`.
 
 
 class RowQuery(Message, frozen=True):
     campaign: str
     selections: list[RowSelection]
-    includes_provisional: bool = False  # Each selection must then be one item of `jobs`.
+    includes_provisional: bool = False  # An unsealed block gives only the first of a selection's `jobs`.
 
 
 class RowExtraction(Message, frozen=True):

@@ -22,6 +22,16 @@ _CATALOG_COLUMN = re.compile(rf"(.*\S) *: *((?:{_CATALOG_TYPES})(?:\[\])?)")
 _FUNCTION_REFERENCE = re.compile(r"\w+(\.\w+)*:\w+")
 
 
+class ExternalInputSpec(StoredMap, frozen=True):
+    """A file outside skyledger that each job of a stage reads."""
+
+    path: str | dict[str, str]  # With placeholders. A table has one for each site.
+    sha256_column: str | None = None  # Of the exposure table.
+
+    def list_paths(self) -> list[str]:
+        return [self.path] if isinstance(self.path, str) else list(self.path.values())
+
+
 class StageSpec(StoredMap, frozen=True):
     """One stage. It has a `command`, or else a `function` or a `batch_function` as "module:name"."""
 
@@ -41,6 +51,7 @@ class StageSpec(StoredMap, frozen=True):
     max_memory_gb: Annotated[float | None, AddedIn(2)] = None  # For a job that was killed for its memory.
     tables: Annotated[tuple[str, ...], AddedIn(2)] = ()  # Published outputs that become HATS catalogs too.
     table_columns: Annotated[dict[str, tuple[str, ...]], AddedIn(2)] = {}  # Their `catalog_columns`.
+    external_inputs: Annotated[dict[str, ExternalInputSpec], AddedIn(2)] = {}
 
     @property
     def is_batch(self) -> bool:
@@ -56,7 +67,12 @@ class StageSpec(StoredMap, frozen=True):
         for key, reference in (("function", self.function), ("batch_function", self.batch_function)):
             if reference is not None and not _FUNCTION_REFERENCE.fullmatch(reference):
                 raise ValueError(f'{key} = {reference!r} must have the form "module:name"')
-        for key, names in (("outputs", self.outputs), ("inputs", self.inputs), ("publish", self.publish)):
+        for key, names in (
+            ("outputs", self.outputs),
+            ("inputs", self.inputs),
+            ("publish", self.publish),
+            ("external_inputs", tuple(self.external_inputs)),
+        ):
             if len(set(names)) != len(names):
                 raise ValueError(f"{key} = {list(names)} contains a duplicate")
             for name in names:

@@ -21,6 +21,7 @@ from skyledger.worker.context import WorkerContext
 from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.fetching import UnreadableInputError
 from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable, encode_jobs
+from skyledger.worker.locations import locate_outputs
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.polling import MIN_POLL_INTERVAL_S
 from skyledger.worker.preparation import LeasePreparer
@@ -58,7 +59,7 @@ class CampaignRunner:
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
         self._memory_requests: list[MemoryRequest] = []
-        self._preparer = LeasePreparer(plan, expander, context.site, context.stores)
+        self._preparer = LeasePreparer(plan, expander, context.site, partial(locate_outputs, context.stores))
         self._stager = InputStager(context)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, name, self._table)
@@ -189,6 +190,8 @@ class CampaignRunner:
 
         try:
             batch, inputs = await self._preparer.prepare_batch(lease)
+            if batch.external_input_specs:  # `CheckedCall` replaces the item of each job that runs.
+                lease.provenance["external_inputs"] = np.full(len(batch), {}, object)
             if lease.grant.exclusion_reason is not None:
                 self._exclude_jobs(lease, batch, lease.grant.exclusion_reason)
             elif inputs is None:

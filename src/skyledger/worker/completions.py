@@ -121,11 +121,14 @@ class CompletionBuffer:
         attempts = {
             name: columns.pop(name) for name in ("attempt", "finished_at", "duration_s", "peak_memory_mib")
         }
+        external_inputs = columns.pop("external_inputs", None)
         provenance = PatchProvenance(**columns) if "patch" in columns else ImageProvenance(**columns)
         outputs = {name: _select_values(column, rows) for name, column in merged.outputs.items()}
         excluded = np.flatnonzero(np.isin(rows, list(merged.exclusions)))
         exclusions = {jobs.item(index): merged.exclusions[rows.item(index)] for index in excluded}
-        return Outcomes(jobs, provenance, outputs, exclusions=exclusions, **attempts)
+        return Outcomes(
+            jobs, provenance, outputs, exclusions=exclusions, external_inputs=external_inputs, **attempts
+        )
 
     def _gather_lease_columns(self) -> dict[str, NDArray[Any]]:
         pieces = defaultdict(list)

@@ -1,6 +1,5 @@
 """Finds the packs, offsets and checksums of a lease's inputs."""
 
-from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -13,18 +12,16 @@ from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, LocationsRequest
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import process_items
 from skyledger.worker.fetching import retry_read
+from skyledger.worker.leases import LeaseState
 
 MAX_CONCURRENT_MANIFESTS = 32
 
 
 async def locate_outputs(
-    stores: StoreClient,
-    manifests: Sequence[FileRef],
-    names: tuple[str, ...],
-    blocks: IntArray,
-    jobs: IntArray,
+    stores: StoreClient, lease: LeaseState, blocks: IntArray, jobs: IntArray
 ) -> OutputLocations:
-    """Return one row for each (block, job), with the packs of all `manifests` in one list."""
+    """Return one row for each (block, job), with the packs of all input manifests in one list."""
+    manifests, names = lease.grant.inputs, lease.pipeline.patch.inputs
     outputs = {
         name: OutputColumns(*(np.empty(len(jobs), dtype) for dtype in COLUMN_DTYPES.values()))
         for name in names

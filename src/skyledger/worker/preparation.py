@@ -1,6 +1,7 @@
 """Turns a lease into the batch that the pipeline receives, and locates its inputs."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -14,12 +15,13 @@ from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.healpix import compute_centers
 from skyledger.plan.plan import Plan
-from skyledger.store.client import StoreClient
 from skyledger.worker.leases import LeaseState
-from skyledger.worker.locations import locate_outputs
 from skyledger.worker.staging import LeaseInputs
 
 MAX_CONCURRENT_PATCH_LEASES = 4
+
+# Takes the block and the job of each image that a lease reads.
+InputLocator = Callable[[LeaseState, IntArray, IntArray], Awaitable[OutputLocations]]
 
 
 class _InputGraph(NamedTuple):
@@ -32,10 +34,10 @@ class _InputGraph(NamedTuple):
 
 
 class LeasePreparer:
-    def __init__(self, plan: Plan, expander: PlanExpander, site: str, stores: StoreClient) -> None:
+    def __init__(self, plan: Plan, expander: PlanExpander, site: str, locate_inputs: InputLocator) -> None:
         self._plan = plan
         self._site = site
-        self._stores = stores
+        self._locate_inputs = locate_inputs
         self._expander = expander
         self._image_lock = asyncio.Lock()  # Keeps image leases in the leader's order.
         self._patch_limit = asyncio.Semaphore(MAX_CONCURRENT_PATCH_LEASES)
@@ -47,7 +49,8 @@ class LeasePreparer:
                 return await asyncio.to_thread(self._describe_images, lease), None
         async with self._patch_limit:
             inputs = await asyncio.to_thread(self._select_inputs, lease)
-            locations = await self._locate_inputs(lease, inputs)
+            blocks, jobs = inputs.shard.block[inputs.images], inputs.shard.job[inputs.images]
+            locations = await self._locate_inputs(lease, blocks, jobs)
             return await asyncio.to_thread(self._describe_patches, lease, inputs, locations)
 
     def _select_inputs(self, lease: LeaseState) -> _InputGraph:
@@ -59,12 +62,6 @@ class LeasePreparer:
         new_indexes = is_read.cumsum(dtype=np.int32) - 1
         offsets = np.append(0, (stops - starts).cumsum())
         return _InputGraph(shard, np.flatnonzero(is_read), offsets, new_indexes.take(edges))
-
-    async def _locate_inputs(self, lease: LeaseState, inputs: _InputGraph) -> OutputLocations:
-        blocks, jobs = inputs.shard.block[inputs.images], inputs.shard.job[inputs.images]
-        return await locate_outputs(
-            self._stores, lease.grant.inputs, self._plan.pipeline.patch.inputs, blocks, jobs
-        )
 
     def _describe_images(self, lease: LeaseState) -> ImageBatch:
         jobs = self._expander.expand_image_block(lease.grant.block)
@@ -79,6 +76,7 @@ class LeasePreparer:
             parameters=lease.pipeline.parameters,
             row=RowColumn(self._plan.rows, exposure_index, detector),
             detector_names=self._plan.camera.names_by_number,
+            external_input_specs=lease.pipeline.image.external_inputs,
         )
 
     def _describe_patches(
@@ -112,5 +110,6 @@ class LeasePreparer:
             self._site,
             grant.attempt,
             lease.pipeline.parameters,
+            lease.pipeline.patch.external_inputs,
         )
         return batch, LeaseInputs(locations, groups, columns)

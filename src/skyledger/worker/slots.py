@@ -13,8 +13,9 @@ from skyledger.pipeline.loader import Pipeline
 from skyledger.pipeline.versions import CodeMismatchError
 from skyledger.protocol.resources import NO_RESOURCES, WorkerCapacity
 from skyledger.system.clock import get_time
-from skyledger.worker.calls import JobGroup, SlotCall
+from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.context import WorkerContext
+from skyledger.worker.external_inputs import CheckedCall, FileHasher
 from skyledger.worker.failures import OutOfMemoryError
 from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.function_calls import TIME_SLICE_S, AsyncCall
@@ -70,6 +71,7 @@ class SlotPool:
         self._listener = listener
         self._tasks = asyncio.TaskGroup()
         self._fork_server = ForkServer()
+        self._hasher = FileHasher()
         self._functions = FunctionPool(ProcessContext(self._fork_server, outbox, self._tasks))
         self._urgent_queue: deque[JobGroup] = deque()
         self._normal_queue: deque[JobGroup] = deque()
@@ -169,6 +171,11 @@ class SlotPool:
 
     def _create_call(self, allocation: _Allocation) -> SlotCall:
         group, on_results = allocation.group, partial(self._accept_results, allocation)
+        if group.stage.config.external_inputs:
+            return CheckedCall(group, self._hasher, partial(self._create_stage_call, group), on_results)
+        return self._create_stage_call(group, on_results)
+
+    def _create_stage_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
         if group.is_cooperative and not group.lease.is_isolated:
             return AsyncCall(group, on_results)
         if group.stage.config.command:

@@ -6,7 +6,7 @@ import msgspec
 import pyarrow as pa
 
 from skyledger.formats.manifest import Manifest
-from skyledger.formats.records import count_catalog_rows, find_jobs, read_records
+from skyledger.formats.records import find_jobs, select_rows
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.trace import RowSelection, SelectedRows
@@ -33,8 +33,7 @@ def open_tracer(directory: Path) -> Tracer:
         try:
             with pa.memory_map(str(path)) as file:
                 manifest = Manifest(file.read_buffer())
-            records = read_records(manifest, find_jobs(manifest, selection))
-            return SelectedRows("accepted", records, count_catalog_rows(manifest, selection.counted_jobs))
+            return select_rows(manifest, selection, find_jobs(manifest, selection), "accepted")
         except (OSError, ValueError, LookupError) as error:
             raise InputError(f"cannot read the manifest {path}: {error}") from error
 

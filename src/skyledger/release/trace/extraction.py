@@ -9,7 +9,12 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.formats.manifest import Manifest, build_manifest
-from skyledger.formats.records import count_catalog_rows, find_jobs, list_index_columns, read_records
+from skyledger.formats.records import (
+    find_jobs,
+    list_index_columns,
+    read_records,
+    select_rows,
+)
 from skyledger.formats.row_groups import RowGroups, get_footer_size
 from skyledger.formats.rows_header import decode_rows, encode_rows
 from skyledger.net.leader import LeaderClient
@@ -56,11 +61,10 @@ class RowExtractor:
         await copy.load_suffix(get_footer_size(copy.contents))
         manifest = await asyncio.to_thread(Manifest, copy.contents)
         groups = RowGroups(manifest)
-        await copy.load_ranges(groups.locate_columns(list_index_columns(selection)))
+        await copy.load_ranges(groups.locate_columns(list_index_columns(manifest, selection)))
         jobs = await asyncio.to_thread(find_jobs, manifest, selection)
         await copy.load_ranges(groups.locate_rows(jobs))
-        records = await asyncio.to_thread(read_records, manifest, jobs)
-        return SelectedRows(extraction.state, records, count_catalog_rows(manifest, selection.counted_jobs))
+        return await asyncio.to_thread(select_rows, manifest, selection, jobs, extraction.state)
 
     async def _read_logged_row(self, request: SealRequest, job: int) -> list[JobRecord]:
         """Find the first completion with `job` (R3), and read it as if it were a whole block."""

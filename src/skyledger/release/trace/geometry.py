@@ -30,7 +30,7 @@ def iterate_patch_inputs(plan: Plan, patch: int) -> Iterator[tuple[int, int]]:
 
 
 def list_overlapped_patches(plan: Plan, indexes: IntArray, detectors: IntArray) -> list[list[int]]:
-    """Return the ascending patches that read each image of one exposure."""
+    """Return the ascending patches that read each image."""
     overlaps: set[tuple[int, int]] = set()
     for chunk, footprints in PlanExpander(plan).project_chunks(indexes, detectors):
         for face, quads in footprints.quads.items():

@@ -12,7 +12,7 @@ class TracedImage(msgspec.Struct, kw_only=True):
     detector: int | str  # The survey's name for it.
     band: str
     exposure: dict[str, Any]  # Its row of the exposure table, which may locate the raw file.
-    is_exposure_verified: bool = False  # That row is only declared: nothing compares it with the raw file.
+    is_exposure_verified: bool = False  # The worker found a checksum of that row to match its file.
     patches: list[int]  # Those of this trace that it overlaps.
     block: int
     state: RowsState = "unaccepted"
@@ -35,12 +35,23 @@ class Impact(msgspec.Struct, kw_only=True):
     catalog_row_count: int
 
 
+class FileReaders(msgspec.Struct, kw_only=True):
+    """Totals of the accepted jobs that read an external input, on every page."""
+
+    file: str  # A path or a SHA-256.
+    image_job_count: int
+    patch_job_count: int
+    unaccepted_block_count: int  # These were not searched, like the next.
+    unreachable_block_count: int
+
+
 class Trace(msgspec.Struct, kw_only=True):
     campaign: str
     root_digest: str | None  # None until the campaign is published.
     code_digests: dict[str, str]  # By pipeline version.
     object_id: int | None = None
     impact: Impact | None = None  # Set if the trace starts from an exposure.
+    readers: FileReaders | None = None  # Set if it starts from a file. The jobs are then in block order.
     patches: list[TracedPatch]
     images: list[TracedImage]  # One page, ordered by exposure id and detector.
     next_offset: int | None  # None on the last page.
@@ -52,6 +63,11 @@ def describe_record(record: JobRecord) -> dict[str, Any]:
     fields["outputs"] = {
         name: {"sha256": output.sha256.hex(), "size": output.size} for name, output in record.outputs.items()
     }
+    if record.external_inputs:
+        fields["external_inputs"] = {
+            name: {"path": file.path, "sha256": file.sha256.hex(), "size": file.size}
+            for name, file in record.external_inputs.items()
+        }
     if record.input_digest:
         fields["input_digest"] = record.input_digest.hex()
     return fields

@@ -9,9 +9,6 @@ from urllib.parse import quote
 
 from skyledger.release.trace.model import Trace, TracedImage
 
-# Only the pipeline reads a raw file, so its location and checksum are the exposure table's claims.
-_UNVERIFIED = {"skyledger:declared_by": "exposure table", "skyledger:verified": False}
-
 
 def build_prov_document(trace: Trace, input_names: Sequence[str]) -> dict[str, Any]:
     """`input_names` are the image outputs that patch jobs read. Jobs without a result are omitted."""
@@ -51,7 +48,8 @@ class _Document:
         key = {"exposure_id": image.exposure_id, "detector": image.detector}
         activity = self.add_job(("image", *key.values()), key, image.result)
         raw_image = self.add_element("entity", _format_id("raw", *key.values()), key | {"band": image.band})
-        self.sections["entity"][raw_image] |= _format_attributes("column", image.exposure) | _UNVERIFIED
+        origin = {"skyledger:declared_by": "exposure table", "skyledger:verified": image.is_exposure_verified}
+        self.sections["entity"][raw_image] |= _format_attributes("column", image.exposure) | origin
         self.add_relation("used", activity=activity, entity=raw_image)
         for name in input_names if image.result["outputs"] else ():
             for reader in readers:
@@ -60,6 +58,7 @@ class _Document:
     def add_job(self, path: Sequence[object], key: Mapping[str, object], result: Mapping[str, Any]) -> str:
         attributes = {**key, **result}
         outputs, finished_at = attributes.pop("outputs"), attributes.pop("finished_at")
+        external_inputs = attributes.pop("external_inputs", {})
         activity, version = (
             self.add_element("activity", _format_id(*path), attributes),
             result["pipeline_version"],
@@ -76,6 +75,9 @@ class _Document:
             {"version": version, "code_digest": self._code_digests.get(version)},
         )
         self.add_relation("wasAssociatedWith", activity=activity, agent=worker, plan=pipeline)
+        for name, file in external_inputs.items():
+            entity = self.add_element("entity", _format_id("file", file["sha256"], file["path"]), file)
+            self.add_relation("used", activity=activity, entity=entity, role=name)
         for name, output in outputs.items():
             entity = self.add_element("entity", f"{activity}/{name}", output)
             self.add_relation("wasGeneratedBy", entity=entity, activity=activity)

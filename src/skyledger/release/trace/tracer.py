@@ -1,7 +1,8 @@
 """Joins edges, which the plan gives, with the rows of accepted manifests."""
 
 import itertools
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
@@ -21,13 +22,22 @@ from skyledger.protocol.trace import (
     SelectedRows,
 )
 from skyledger.release.trace.geometry import iterate_patch_inputs, list_overlapped_patches
-from skyledger.release.trace.model import Impact, Trace, TracedImage, TracedPatch, describe_record
+from skyledger.release.trace.model import (
+    FileReaders,
+    Impact,
+    Trace,
+    TracedImage,
+    TracedPatch,
+    describe_record,
+)
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import gather_pair, run_pipelined
 from skyledger.system.errors import InputError
 
 ItemT = TypeVar("ItemT")
+
+SEARCHED_BLOCKS_PER_QUERY = 128
 
 
 class Page(NamedTuple):
@@ -52,7 +62,7 @@ class Tracer:
     root_digest: str | None
     pipelines: list[PipelineSpec]
     expander: PlanExpander
-    read_rows: Callable[[list[RowSelection]], Awaitable[list[SelectedRows]]]
+    read_rows: Callable[[list[RowSelection]], Coroutine[None, None, list[SelectedRows]]]
 
     async def trace_object(self, object_id: int, page: Page) -> Trace:
         patch, row = divmod(object_id, OBJECTS_PER_PATCH)
@@ -88,6 +98,39 @@ class Tracer:
         )
         return trace
 
+    async def trace_file(self, file: str, page: Page) -> Trace:
+        """Search every accepted manifest for `file`, an absolute path or a hexadecimal SHA-256."""
+        plan, graph = self.expander.plan, self.expander.plan.graph
+        selections = [RowSelection(block, external_file=file) for block in range(graph.block_count)]
+        replies: list[SelectedRows] = []
+        await run_pipelined(
+            map(self.read_rows, split_batches(selections, SEARCHED_BLOCKS_PER_QUERY)), replies.extend
+        )
+        readers = ((block, job) for block, rows in enumerate(replies) for job in rows.file_readers)
+        page_jobs, next_offset = _select_page(readers, page)
+        images: list[_Image] = []
+        patches = set()
+        for block, jobs in _group_by_block(page_jobs):
+            if graph.is_patch_block(block):
+                patches.update(self.expander.list_patches(block)[jobs].tolist())
+            else:
+                block_images = self.expander.expand_image_block(block)
+                indexes, detectors = block_images.exposure_index[jobs], block_images.detector[jobs]
+                overlaps = list_overlapped_patches(plan, indexes, detectors)
+                images += map(_Image, indexes.tolist(), detectors.tolist(), overlaps)
+        trace, _ = await self._build_trace(
+            images, sorted(patches.union(_list_patches(images))), [], next_offset
+        )
+        counts, states = [len(rows.file_readers) for rows in replies], Counter(rows.state for rows in replies)
+        trace.readers = FileReaders(
+            file=file,
+            image_job_count=sum(counts[graph.shard_count :]),
+            patch_job_count=sum(counts[: graph.shard_count]),
+            unaccepted_block_count=states["unaccepted"],
+            unreachable_block_count=states["unreachable"],
+        )
+        return trace
+
     async def _build_trace(
         self, images: list[_Image], patches: list[int], counted_patches: list[int], next_offset: int | None
     ) -> tuple[Trace, list[int]]:
@@ -115,6 +158,14 @@ class Tracer:
         counts: list[int] = []
         batches = split_batches(queries, MAX_QUERY_RECORDS, lambda query: max(len(query[1]), 1))
         await run_pipelined(map(self._run_queries, batches), counts.extend)
+        checking_versions = {
+            item.version
+            for item in self.pipelines
+            if any(spec.sha256_column for spec in item.image.external_inputs.values())
+        }
+        for image in trace.images:
+            if image.result and "external_inputs" in image.result:
+                image.is_exposure_verified = image.result["pipeline_version"] in checking_versions
         return trace, counts
 
     async def _run_queries(self, queries: list[_Query]) -> list[int]:
@@ -177,8 +228,8 @@ async def connect_tracer(client: OperatorClient, campaign: str | None = None) ->
     return Tracer(outline.name, root_digest, outline.pipelines, expander, read_rows)
 
 
-def _select_page(images: Iterable[_Image], page: Page) -> tuple[list[_Image], int | None]:
-    remaining = itertools.islice(images, page.offset, None)
+def _select_page(items: Iterable[ItemT], page: Page) -> tuple[list[ItemT], int | None]:
+    remaining = itertools.islice(items, page.offset, None)
     selected = list(itertools.islice(remaining, page.limit))
     return selected, page.offset + len(selected) if next(remaining, None) else None
 

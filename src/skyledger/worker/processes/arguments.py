@@ -9,6 +9,7 @@ import msgspec
 
 from skyledger.config.command import expand_placeholders, list_placeholders
 from skyledger.pipeline import ImageJob, PatchJob
+from skyledger.pipeline.external import MissingValueError, get_job_value
 from skyledger.pipeline.loader import CommandStage
 from skyledger.worker.failures import ProcessError
 
@@ -60,14 +61,10 @@ class ArgumentBuilder:
                 return ",".join(f"{ra},{dec}" for ra, dec in self._job.corners)
             case "job_file":
                 return self._write_file("job.json", msgspec.json.encode(self._describe_job()))
-            case "row" | "parameters":
-                values = getattr(self._job, kind)
-                if values.get(name) is None:
-                    raise ProcessError(
-                        f"{{{placeholder}}} has no value; job.{kind} has the keys {list(values)}"
-                    )
-                return values[name]
-        return getattr(self._job, kind)
+        try:
+            return get_job_value(self._job, placeholder)
+        except MissingValueError as error:
+            raise ProcessError(str(error)) from error
 
     def _describe_job(self) -> dict[str, Any]:
         job = self._job

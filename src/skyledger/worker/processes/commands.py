@@ -47,7 +47,7 @@ class CommandCall(SlotCall):
         name = Path(self._stage.program).name
         async with self._fork_server.open_child(name, self.group.lease.grant.resources) as child:
             try:
-                log, duration_s, peak_memory_mib = await _run_program(self._stage, batch, child)
+                log, duration_s, peak_memory_mib = await run_program(self._stage, batch, child)
             except (ProcessError, ExcludeJob) as error:
                 await asyncio.to_thread(self._code.verify_digest)
                 if self.group.can_retry_with_more_memory(error):
@@ -58,7 +58,7 @@ class CommandCall(SlotCall):
             async with self._outbox.reserve_capacity(
                 await asyncio.to_thread(_measure_outputs, config, child)
             ):
-                results = await asyncio.to_thread(_read_results, config, batch, child, log)
+                results = await asyncio.to_thread(read_results, config, batch, child.scratch_directory, log)
                 results.indexes = self.group.indexes
                 results.duration_s, results.peak_memory_mib = duration_s, peak_memory_mib
                 await child.stop()  # The next job of this slot needs the directory's space.
@@ -66,7 +66,7 @@ class CommandCall(SlotCall):
         return []
 
 
-async def _run_program(
+async def run_program(
     stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess
 ) -> tuple[str, float, int]:
     """Return the log, the duration and the peak memory, or else raise `ProcessError` or `ExcludeJob`."""
@@ -93,7 +93,7 @@ async def _run_program(
 def _measure_outputs(config: StageSpec, child: ChildProcess) -> int:
     byte_count = 0
     for name in config.outputs:
-        with contextlib.suppress(OSError):  # `_read_results` reports it.
+        with contextlib.suppress(OSError):  # `read_results` reports it.
             byte_count += (child.scratch_directory / config.get_file_name(name)).stat().st_size
     return byte_count
 
@@ -109,13 +109,11 @@ async def _build_arguments(builder: ArgumentBuilder) -> list[str]:
         await asyncio.gather(thread, return_exceptions=True)
 
 
-def _read_results(
-    config: StageSpec, batch: ImageBatch | PatchBatch, child: ChildProcess, log: str
-) -> Results:
+def read_results(config: StageSpec, batch: ImageBatch | PatchBatch, directory: Path, log: str) -> Results:
     def read_output(name: str) -> bytes | pa.Table:
         if name == LOG_OUTPUT:
             return log.encode()
-        path = child.scratch_directory / config.get_file_name(name)
+        path = directory / config.get_file_name(name)
         try:
             if not path.is_file():
                 raise ValueError(f"the command exited with code 0, but wrote no file {path.name!r}")

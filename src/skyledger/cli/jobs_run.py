@@ -1,0 +1,170 @@
+"""`skyledger jobs run`."""
+
+import contextlib
+import hashlib
+import os
+import sys
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from skyledger.cli.common import (
+    DEFAULT_CLUSTER_PATH,
+    CampaignOption,
+    ClusterOption,
+    DetectorOption,
+    ExposureOption,
+    JsonOption,
+    PatchOption,
+    SiteOption,
+    create_directory,
+    print_diagnostic,
+    print_json,
+    print_text,
+    run_as_operator,
+    run_coroutine,
+)
+from skyledger.cli.jobs_get import parse_job_key
+from skyledger.client.lookup import JobKey, find_job
+from skyledger.client.operator import OperatorClient
+from skyledger.client.plans import load_plan
+from skyledger.config.campaign import load_campaign
+from skyledger.config.pipeline import resolve_pipeline
+from skyledger.pipeline import ImageBatch, PatchBatch
+from skyledger.pipeline.loader import Stage, check_permission, load_stage
+from skyledger.plan.builder import build_plan
+from skyledger.plan.expansion import PlanExpander
+from skyledger.specs.pipeline import PipelineSpec
+from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.worker.local_preparation import prepare_job
+from skyledger.worker.local_run import run_job
+from skyledger.worker.results import Results
+
+PreparedJob = tuple[Stage, ImageBatch | PatchBatch]
+
+
+def run_local_job(
+    campaign_path: Annotated[
+        Path | None,
+        typer.Argument(
+            metavar="[CAMPAIGN.toml]", help="Use this file's pipeline. An image job then needs no cluster."
+        ),
+    ] = None,
+    exposure_id: ExposureOption = None,
+    detector: DetectorOption = None,
+    patch: PatchOption = None,
+    uses_debugger: Annotated[
+        bool, typer.Option("--pdb", help="Start the debugger where the job raises.")
+    ] = False,
+    output_directory: Annotated[
+        Path | None, typer.Option("--output", help="Directory for the job's outputs. Default: discard them.")
+    ] = None,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run one job on this machine with its real inputs. Records nothing."""
+    key = parse_job_key(exposure_id, detector, patch)
+    output_directory = output_directory and create_directory("--output", output_directory)
+    try:
+        with _redirect_stdout() if as_json else contextlib.nullcontext():
+            if campaign_path and patch is None:
+                stage, batch = _prepare_from_file(campaign_path, key, site)
+            elif cluster_path.exists():
+                prepare = partial(_prepare_from_cluster, cluster_path, campaign_path, campaign, key)
+                stage, batch = run_as_operator(cluster_path, site, prepare)
+            else:
+                remedy = (
+                    "pass CAMPAIGN.toml to run without one"
+                    if patch is None
+                    else "a patch job's inputs are there"
+                )
+                raise InputError(f"the cluster file {cluster_path} does not exist; {remedy}")
+            results = run_job(stage, batch, uses_debugger=uses_debugger)
+        answer = _describe_results(results)
+        for name, output in answer["outputs"].items():
+            if output_directory:
+                output["path"] = output_directory / name
+                output["path"].write_bytes(results.outputs[name].data)
+    except OSError as error:
+        raise SkyledgerError(f"cannot write the job's files: {error}") from error
+    (print_json if as_json else _print_answer)(answer)
+    if results.failures:
+        raise typer.Exit(1)
+
+
+def _prepare_from_file(campaign_path: Path, key: JobKey, site: str | None) -> PreparedJob:
+    config = load_campaign(campaign_path)
+    expander = PlanExpander(plan := build_plan(config))
+    job = find_job(expander, key)
+    site = site or next(name for name in config.shares if plan.graph.can_run(job.block, name))
+    batch = run_coroutine(prepare_job(expander, plan.pipeline, job, site))
+    return _import_stage(plan.pipeline, batch.stage_name, campaign_path.parent), batch
+
+
+async def _prepare_from_cluster(
+    cluster_path: Path, campaign_path: Path | None, campaign: str | None, key: JobKey, client: OperatorClient
+) -> PreparedJob:
+    config = load_campaign(campaign_path) if campaign_path else None
+    await client.avoid_stale_peers()
+    outline = await client.get_outline(campaign or (config.name if config else None))
+    expander = PlanExpander(await load_plan(client, outline))
+    job, stage_name = find_job(expander, key), "patch" if isinstance(key, int) else "image"
+    directory: Path | None
+    if campaign_path and config:
+        pipeline, directory = resolve_pipeline(config.pipeline), campaign_path.parent
+        if missing := set(pipeline.patch.inputs) - set(outline.pipeline.image.outputs):
+            raise InputError(f"patch.inputs: campaign {outline.name} has no image output {min(missing)!r}")
+    else:  # Any operator may have submitted the pipeline, so it must be one that this site allows.
+        pipeline, site = outline.pipeline, client.cluster.sites[client.site]
+        check_permission(stage_name, pipeline.stages[stage_name], site.allowed_pipelines)
+        directory = None if site.pipeline_path is None else cluster_path.parent / site.pipeline_path
+    stage = _import_stage(pipeline, stage_name, directory)
+    return stage, await prepare_job(expander, pipeline, job, client.site, (client, outline.name))
+
+
+def _import_stage(pipeline: PipelineSpec, name: str, directory: Path | None) -> Stage:
+    """Unlike a worker, ignore the code digest, so that edited code can be tried."""
+    if directory:
+        directory = directory.resolve()
+        sys.path.append(str(directory))
+    sys.dont_write_bytecode = True  # Python would reuse it after an edit of equal size in the same second.
+    return load_stage(name, pipeline.stages[name], directory)
+
+
+@contextlib.contextmanager
+def _redirect_stdout() -> Iterator[None]:
+    """Send what the pipeline and its child processes print to stderr."""
+    saved_descriptor = os.dup(1)
+    os.dup2(2, 1)
+    try:
+        with contextlib.redirect_stdout(sys.stderr):
+            yield
+    finally:
+        os.dup2(saved_descriptor, 1)
+        os.close(saved_descriptor)
+
+
+def _describe_results(results: Results) -> dict[str, Any]:
+    outcome = "failed" if results.failures else "excluded" if results.exclusions else "succeeded"
+    outputs = {
+        name: {"sha256": hashlib.sha256(column.data).hexdigest(), "size": len(column.data)}
+        for name, column in results.outputs.items()
+        if outcome == "succeeded"
+    }
+    message = (results.failures | results.exclusions).get(0)
+    return {"outcome": outcome, "message": message, "log": results.log, "outputs": outputs}
+
+
+def _print_answer(answer: dict[str, Any]) -> None:
+    message = answer["message"] or ""
+    if answer["log"]:
+        print_diagnostic(answer["log"].rstrip())
+        message = message.partition("\n")[0]  # The rest repeats the log.
+    print_text(f"{answer['outcome']}{message and ': '}{message}")
+    for name, output in answer["outputs"].items():
+        print_text(f"  {output.get('path', name)}: {output['size']:,} bytes, SHA-256 {output['sha256']}")

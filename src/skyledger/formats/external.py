@@ -1,0 +1,58 @@
+"""A manifest's columns for external inputs: `external_NAME_path`, `_sha256` and `_size`."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
+from skyledger.formats.digests import DIGEST_DTYPE
+from skyledger.protocol.files import ExternalFile
+
+_PATH_COLUMN = re.compile(r"external_(\w+)_path")
+_NO_FILE = ExternalFile("", bytes(32), 0)
+
+
+def build_external_columns(jobs: Sequence[Mapping[str, ExternalFile]]) -> dict[str, pa.Array]:
+    """A job's values are null if it did not run, or if its pipeline version does not declare the name."""
+    columns = {}
+    for name in sorted(set[str]().union(*jobs)):
+        files = [job.get(name, _NO_FILE) for job in jobs]
+        is_null = np.array([file is _NO_FILE for file in files])
+        paths = [file.path for file in files]
+        digests = np.frombuffer(b"".join(file.sha256 for file in files), DIGEST_DTYPE)
+        columns[f"external_{name}_path"] = encode_strings(np.arange(len(paths)), paths, is_null)
+        columns[f"external_{name}_sha256"] = convert_to_arrow(digests, is_null)
+        columns[f"external_{name}_size"] = convert_to_arrow(np.array([file.size for file in files]), is_null)
+    return columns
+
+
+def read_external_files(row: Mapping[str, Any]) -> dict[str, ExternalFile]:
+    return {
+        name: ExternalFile(*(row[f"external_{name}_{field}"] for field in ExternalFile.__struct_fields__))
+        for name in _list_names(row)
+        if row[f"external_{name}_path"] is not None
+    }
+
+
+def list_search_columns(columns: Iterable[str], key: str) -> list[str]:
+    """Return those of `columns` that can contain `key`, which is an absolute path or a hexadecimal digest."""
+    return [f"external_{name}_{'path' if key.startswith('/') else 'sha256'}" for name in _list_names(columns)]
+
+
+def find_file_readers(table: pa.Table, key: str) -> list[int]:
+    """Return the ascending jobs that read the file. `table` has the columns of `list_search_columns`."""
+    jobs: set[int] = set()
+    for column in table.columns:
+        if key.startswith("/"):
+            jobs.update(job for job, path in enumerate(column.to_pylist()) if path == key)
+        else:
+            is_match = convert_to_numpy(column, DIGEST_DTYPE) == np.void(bytes.fromhex(key))
+            jobs.update(np.flatnonzero(is_match & ~get_null_mask(column)).tolist())
+    return sorted(jobs)
+
+
+def _list_names(columns: Iterable[str]) -> list[str]:
+    return [match[1] for match in map(_PATH_COLUMN.fullmatch, columns) if match]

@@ -1,0 +1,31 @@
+"""The paths of the files outside skyledger that a job reads."""
+
+from collections.abc import Mapping
+
+from skyledger.config.command import expand_placeholders
+from skyledger.specs.pipeline import ExternalInputSpec
+
+
+class MissingValueError(LookupError):
+    """A placeholder has no value for this job."""
+
+
+def get_job_value(job: object, placeholder: str) -> object:
+    """Return a field of `job`, or an item of its `row` or `parameters`."""
+    field, _, key = placeholder.partition(".")
+    value = getattr(job, field)
+    if not key:
+        return value
+    if value.get(key) is None:
+        raise MissingValueError(f"{{{placeholder}}} has no value; job.{field} has the keys {list(value)}")
+    return value[key]
+
+
+def expand_paths(inputs: Mapping[str, ExternalInputSpec], job: object, site: str) -> dict[str, str]:
+    paths = {}
+    for name, spec in inputs.items():
+        template = spec.path if isinstance(spec.path, str) else spec.path.get(site)
+        if template is None:
+            raise MissingValueError(f"external_inputs.{name}.path has no entry for the site {site}")
+        paths[name] = expand_placeholders(template, lambda placeholder: get_job_value(job, placeholder))
+    return paths

@@ -1,0 +1,161 @@
+"""Hashes the files that a stage declares in `external_inputs`, and checks them before and after each call."""
+
+import asyncio
+import hashlib
+import os
+import stat
+import threading
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+from cachetools import LRUCache
+
+from skyledger.pipeline import ImageBatch, PatchBatch
+from skyledger.pipeline.external import MissingValueError, get_job_value
+from skyledger.plan.arrays import IntArray
+from skyledger.protocol.files import ExternalFile
+from skyledger.system.process import count_cores
+from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
+from skyledger.worker.failures import ProcessError
+from skyledger.worker.results import Results
+
+MAX_CACHED_DIGESTS = 65_536
+
+_Signature = tuple[int, ...]  # It changes whenever the file's contents may have.
+
+
+class HashedFile(NamedTuple):
+    record: ExternalFile
+    signature: _Signature
+
+
+@dataclass(slots=True)
+class _CacheEntry:
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    digest: bytes | None = None
+
+
+class FileHasher:
+    """Reads a file that many jobs share once, for as long as it is unchanged. It is thread-safe."""
+
+    def __init__(self) -> None:
+        # Its own threads, so that a slow filesystem cannot delay the worker's reports.
+        self.executor = ThreadPoolExecutor(count_cores(), "external-inputs")
+        self._entries: LRUCache[tuple[str, _Signature], _CacheEntry] = LRUCache(MAX_CACHED_DIGESTS)
+        self._lock = threading.Lock()
+
+    def hash_job_files(
+        self, batch: ImageBatch | PatchBatch, index: int
+    ) -> dict[str, HashedFile] | ProcessError:
+        """Blocks. Return the job's files by name, or the error that fails its attempt."""
+        files = {}
+        try:
+            job = batch[index]
+            for name, path in job.external_inputs.items():
+                files[name] = self._hash_file(path)
+                if column := batch.external_input_specs[name].sha256_column:
+                    _check_digest(files[name].record, column, get_job_value(job, f"row.{column}"))
+        except MissingValueError as error:
+            return ProcessError(f"external_inputs: {error}")
+        except (OSError, ValueError) as error:
+            return ProcessError(f"external_inputs.{name}: {error}")
+        return files
+
+    def _hash_file(self, path: str) -> HashedFile:
+        signature = _read_signature(path)
+        with self._lock:
+            entry = self._entries.setdefault((path, signature), _CacheEntry())
+        with entry.lock:
+            if entry.digest is None:
+                with open(path, "rb") as file:
+                    entry.digest = hashlib.file_digest(file, "sha256").digest()
+            return HashedFile(ExternalFile(path, entry.digest, signature[0]), signature)
+
+
+class CheckedCall(SlotCall):
+    """Runs the call that `create_call` returns, for jobs whose external inputs are as declared."""
+
+    group: JobGroup
+
+    def __init__(
+        self,
+        group: JobGroup,
+        hasher: FileHasher,
+        create_call: Callable[[ResultsCallback], SlotCall],
+        on_results: ResultsCallback,
+    ) -> None:
+        super().__init__(group, on_results)
+        self._hasher = hasher
+        self._create_call = create_call
+        self._files: dict[int, dict[str, HashedFile]] = {}  # By a job's index in the lease.
+
+    async def run(self) -> list[IntArray]:
+        loop, executor = asyncio.get_running_loop(), self._hasher.executor
+        if errors := await loop.run_in_executor(executor, self._hash_files):
+            rows = np.array(list(errors))
+            failures = self._converter.convert_job_results(self.group.indexes[rows], list(errors.values()))
+            self._emit_results(rows, failures)
+            return self.list_pending_jobs()
+        unchecked: asyncio.Queue[Results | None] = asyncio.Queue()  # At most one item for each job.
+        call = asyncio.create_task(self._create_call(unchecked.put_nowait).run())
+        call.add_done_callback(lambda _: unchecked.put_nowait(None))
+        try:
+            while results := await unchecked.get():
+                await loop.run_in_executor(executor, self._record_files, results)
+                self._emit_results(np.flatnonzero(np.isin(self.group.indexes, results.indexes)), results)
+        finally:
+            call.cancel()
+            await asyncio.wait([call])
+        return call.result()
+
+    def _hash_files(self) -> dict[int, ProcessError]:
+        """Return the errors by row."""
+        errors = {}
+        for row, index in enumerate(self.group.indexes.tolist()):
+            if isinstance(files := self._hasher.hash_job_files(self.group.batch, index), ProcessError):
+                errors[row] = files
+            else:
+                self._files[index] = files
+        return errors
+
+    def _record_files(self, results: Results) -> None:
+        records = self.group.lease.provenance["external_inputs"]
+        for row, index in enumerate(results.indexes.tolist()):
+            records[index] = {name: file.record for name, file in self._files[index].items()}
+            if row not in results.failures and (error := _find_change(self._files[index])):
+                results.exclusions.pop(row, None)
+                results.leaves.pop(row, None)
+                results.add_error(row, error)
+
+
+def _read_signature(path: str) -> _Signature:
+    """The size is its first item."""
+    if not os.path.isabs(path):
+        raise ValueError(f"{path!r} is not an absolute path")
+    status = os.stat(path)
+    if not stat.S_ISREG(status.st_mode):
+        raise ValueError(f"{path} is not a regular file")
+    return status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _check_digest(file: ExternalFile, column: str, value: object) -> None:
+    expected = value.hex() if isinstance(value, bytes) else str(value).strip().lower().removeprefix("sha256:")
+    if file.sha256.hex() != expected:
+        raise ValueError(
+            f"{file.path} has SHA-256 {file.sha256.hex()}, "
+            f"but column {column!r} of the exposure table has {expected}"
+        )
+
+
+def _find_change(files: Mapping[str, HashedFile]) -> ProcessError | None:
+    for name, (record, signature) in files.items():
+        try:
+            # A job that only makes a hard link to the file changes the last item.
+            if _read_signature(record.path)[:-1] != signature[:-1]:
+                raise ValueError(f"{record.path} changed while the job ran")
+        except (OSError, ValueError) as error:
+            return ProcessError(f"external_inputs.{name}: {error}")
+    return None
