@@ -91,3 +91,23 @@ def test_output_directory_with_a_users_release_is_refused(tmp_path):
     with pytest.raises(InputError, match="not from an earlier run"), lock_output_directory(tmp_path):
         pass
     assert [path.name for path in tmp_path.iterdir()] == ["release"]
+
+
+@requires_proc
+def test_usage_includes_running_descendants(tmp_path):
+    script = (
+        "import time\ndata = b'x' * (50 << 20)\n"
+        "while time.process_time() < 0.25: pass\nprint('ready')\ntime.sleep(100)"
+    )
+
+    async def run_process():
+        async with open_process_group(tmp_path) as group, asyncio.timeout(30):
+            process = group.add_process("parent", ["sh", "-c", '"$0" -c "$1" & wait', sys.executable, script])
+            process.start()
+            while "ready" not in process.log_path.read_text():
+                await asyncio.sleep(0.02)
+        return process
+
+    process = asyncio.run(run_process())
+    assert process.cpu_s >= 0.2
+    assert process.peak_rss_bytes >= 50 << 20

@@ -15,6 +15,7 @@ from typing import IO
 
 from skyledger.system.errors import InputError, SkyledgerError
 from skyledger.system.process import SHARED_MEMORY_DIRECTORY
+from skyledger.system.procfs import list_descendants, read_cpu_seconds, read_proc_file
 
 EXIT_POLL_INTERVAL_S = 0.005
 LOG_FLUSH_TIMEOUT_S = 1.0
@@ -68,9 +69,11 @@ class Process:
     def send_signal(self, signal_number: signal.Signals) -> None:
         if self.pid is None:
             return
-        if signal_number == signal.SIGKILL:
+        if signal_number == signal.SIGKILL and not self._is_killed:
             self._is_killed = True
-            self.peak_rss_bytes = max(self.peak_rss_bytes, _read_peak_rss(self.pid))
+            descendants = list_descendants(self.pid)  # `wait4` omits those that are still running.
+            self.cpu_s += sum(map(read_cpu_seconds, descendants))
+            self.peak_rss_bytes = max(self.peak_rss_bytes, *map(_read_peak_rss, [self.pid, *descendants]))
         elif signal_number == signal.SIGCONT:
             self._is_stopped = False
         os.kill(self.pid, signal_number)
@@ -178,8 +181,5 @@ def _read_peak_rss(pid: int) -> int:
 
 def _read_status_field(pid: int, name: str) -> str:
     """Return "0" where /proc is absent."""
-    try:
-        match = re.search(rf"{name}:\s*(\w+)", Path(f"/proc/{pid}/status").read_text())
-    except OSError:
-        return "0"
+    match = re.search(rf"{name}:\s*(\w+)", read_proc_file(f"/proc/{pid}/status").decode(errors="replace"))
     return match[1] if match else "0"

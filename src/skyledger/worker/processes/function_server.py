@@ -19,10 +19,11 @@ from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import StageSpec
+from skyledger.system.procfs import read_resident_bytes
 from skyledger.worker.calls import StageJobs
 from skyledger.worker.function_calls import AsyncCall, BlockingCall
 from skyledger.worker.processes.channel import BlockingChannel
-from skyledger.worker.processes.memory import PeakMeter, read_resident_bytes
+from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.results import Results
 
 

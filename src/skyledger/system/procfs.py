@@ -1,0 +1,32 @@
+"""Reads the resource usage of running processes. One that has exited has no usage and no descendants."""
+
+import contextlib
+import glob
+import mmap
+import os
+
+
+def read_resident_bytes(pid: int) -> int:
+    """Return the resident memory that no file backs."""
+    pages = read_proc_file(f"/proc/{pid}/statm").split()
+    return (int(pages[1]) - int(pages[2])) * mmap.PAGESIZE if pages else 0
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Return the user and system time of the process, and of the children that it has waited for."""
+    fields = read_proc_file(f"/proc/{pid}/stat").rpartition(b")")[2].split()
+    return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+
+
+def list_descendants(pid: int) -> list[int]:
+    pids = [pid]
+    for parent in pids:
+        for path in glob.glob(f"/proc/{parent}/task/*/children"):
+            pids.extend(map(int, read_proc_file(path).split()))
+    return pids[1:]
+
+
+def read_proc_file(path: str) -> bytes:
+    with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+        return file.read()
+    return b""
