@@ -43,6 +43,7 @@ from skyledger.protocol.resources import (
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
+from skyledger.system.garbage import collect_garbage_on_growth
 from skyledger.system.limits import detect_core_count, detect_memory_mib
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import pin_process, tune_process
@@ -243,6 +244,7 @@ def _serve_node(
             logging.getLogger(__name__).info("%s started", name)
             async with open_background_tasks() as start_task:
                 start_task(watch_cluster_file(cluster, cluster_path))
+                start_task(collect_garbage_on_growth())
                 await run_node(network)
 
     configure_logging(name, identity.site)
