@@ -40,6 +40,14 @@ def test_steady_flow_of_large_outputs_does_not_starve_the_frontier():
     assert fetched_blocks == [I0, BORDER, P1]
 
 
+def test_large_manifests_starve_neither_the_frontier_nor_large_outputs():
+    seal = build_seal(I0)
+    manifest = Offer(replace(seal, manifest=replace(seal.manifest, size=17 << 20)), with_inputs=False)
+    frontier = Offer(replace(build_seal(BORDER), input_bytes=1 << 30), with_inputs=True)
+    outputs = Offer(replace(build_seal(P1), published_bytes=1 << 30), with_inputs=False)
+    assert rank_offer(frontier) > rank_offer(manifest) == rank_offer(outputs)
+
+
 def test_receipt_without_inputs_is_declared_once_its_readers_are_accepted():
     site = SiteHarness(site=WESTHAVEN)
     images = [build_seal(I0), build_seal(BORDER)]

@@ -205,9 +205,9 @@ class Receiver:
 def rank_offer(offer: Offer) -> float:
     """Return the priority of `offer` within the checkpoints' share of a link.
 
-    Frontier packs may become unnecessary, so they follow manifests. They precede large published outputs,
-    whose steady flow would otherwise keep the next checkpoint waiting for ever.
+    Frontier packs may become unnecessary, so they follow small offers. They precede large manifests and
+    published outputs, whose steady flow would otherwise starve the next checkpoint.
     """
     if offer.with_inputs:
         return 1.0
-    return 2.0 if offer.seal.published_bytes < SMALL_FILE_BYTES else 0.0
+    return 2.0 if offer.size < SMALL_FILE_BYTES else 0.0
