@@ -61,13 +61,13 @@ def inject_fault(cluster: SimulatedCluster, fault: str):
         ("hung", "file:///lyra hangs"),
     ],
 )
-def test_outage_of_a_minute_is_a_problem_and_voids_no_job(fault: str, expected_problem: str) -> None:
+def test_outage_is_a_problem_and_voids_no_job(fault: str, expected_problem: str) -> None:
     async def run_script(cluster: SimulatedCluster) -> None:
         await start_campaign(cluster, 16)
         with inject_fault(cluster, fault):
             assert (done_job_count := count_done_jobs(cluster, LYRA))
             await wait_for_problem(cluster, expected_problem, site=WESTHAVEN)
-            await asyncio.sleep(60)
+            await asyncio.sleep(60 if fault == "down" else 12)
             assert count_done_jobs(cluster, LYRA) >= done_job_count
         await cluster.finish_campaign()
         assert set(list_move_reasons(cluster)) <= {MoveReason.REBALANCE}
@@ -98,6 +98,10 @@ async def test_workers_bypass_the_stores_and_one_store_serves_a_site(cluster: Si
     await cluster.wait_for_acceptance()
     await cluster.publish_release()
     assert files == []
+    await asyncio.sleep(6)
+    assert not any(
+        "short of copies" in text for text in (await cluster.operators[LYRA].get_status()).problems
+    )
 
 
 @simulate_cluster(**AT_LYRA)

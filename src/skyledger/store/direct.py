@@ -20,7 +20,7 @@ from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
-THREAD_COUNT = 8
+THREAD_COUNT = 32  # One worker serves a whole machine.
 READ_TIMEOUT_S = 120.0
 SLOW_WRITE_S = 10.0
 MIN_WRITE_BYTES_PER_S = 2e6

@@ -12,7 +12,7 @@ from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.ledger import Reassign, Receipt
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, BlockFiles, FetchOptions, Purpose
+from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.registry.block_states import STATES_WITH_RESULTS
 from skyledger.registry.campaign import SiteCampaign
@@ -103,7 +103,7 @@ class Repairer:
         site, machine = self._context.site, self._context.machine
         down_stores = self._monitor.list_down_stores()
         stores = {store for store, _ in machine.audited_tokens.items() - self._audit_tokens.items()}
-        may_lack_files = len(down_stores) >= SHARED_FILE_COPIES
+        may_lack_files = self._monitor.may_lack_files()
         if not may_lack_files and (not stores or get_time() - self._tokens_changed_at < REPORT_AUDIT_AFTER_S):
             return
         awaits_audit = may_lack_files and not self._audit_tokens.keys().isdisjoint(down_stores)

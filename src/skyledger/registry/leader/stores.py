@@ -13,6 +13,7 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.storage import (
     MAX_REQUESTED_BLOCKS,
+    SHARED_FILE_COPIES,
     BlockKey,
     Retention,
     RetentionUpdate,
@@ -112,6 +113,11 @@ class StoreMonitor:
         failed = {store for store, heartbeat in self._heartbeats.items() if heartbeat.disk_failure}
         return [name for name, heard_at in self._heard_at.items() if heard_at < since and name not in failed]
 
+    def may_lack_files(self) -> bool:
+        """Return whether the stores that are down can be the only ones to serve a file."""
+        server_count = len(self._heard_at) if self._context.machine.storage.url else SHARED_FILE_COPIES
+        return len(self.list_down_stores()) >= server_count
+
     def count_writable_stores(self) -> int:
         down_stores = set(self.list_down_stores())
         return sum(item.is_writable and store not in down_stores for store, item in self._heartbeats.items())
@@ -141,6 +147,8 @@ class StoreMonitor:
             for store, heartbeat in self._heartbeats.items()
         }
         oldest = get_time() - REPLACE_COPIES_AFTER_S
+        if self._context.machine.storage.url and max(self._heard_at.values()) > oldest:
+            return tokens  # One store serves every file.
         return {store: token for store, token in tokens.items() if self._heard_at.get(store, oldest) > oldest}
 
     def compute_expiry_delay(self) -> float | None:
