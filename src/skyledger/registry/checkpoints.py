@@ -1,13 +1,13 @@
 """Which sealed blocks to copy to which site, and which are ready for a checkpoint (R5, R6).
 
 Manifests and published outputs must cross a link in any case, so they go at once. INPUT packs that only
-this site reads go only if they lie on the frontier of a frozen *target* set of patch blocks. The next
-target is frozen when the last is accepted, so a slow link gets rare checkpoints with short frontiers.
+this site reads go only if they lie on the frontier of a *target* set of patch blocks. While the links keep
+up, that is all the sealed ones. Otherwise it is chosen for a short frontier, and may include unfinished ones.
 One missing receipt can block the whole target, so an overdue offer is *hedged*: the third site gets it too.
 """
 
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from skyledger.ledger.rules import select_acceptable_blocks
@@ -15,9 +15,11 @@ from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import CheckpointBlock, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.outbound import Handoff, OutboundLink
+from skyledger.registry.frontier import find_frontier, select_target
+from skyledger.registry.outbound import WINDOW_S, Handoff, OutboundLink
 
 FAILURE_BACKOFF_S = 1.0
+CONGESTION_TIMEOUT_S = 2 * WINDOW_S  # Long enough for the next handoff to prove slow too.
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,13 +36,16 @@ class CheckpointPlanner:
         self._handoffs: dict[Offer, list[Handoff]] = {}  # The oldest first, and at most one for each site.
         self._receipts: dict[Seal, Receipt] = {}
         self._failures: dict[Seal, _HandoffFailure] = {}
-        self._target: dict[int, Seal] = {}
-        self._frozen_at = float("-inf")
+        self._target: dict[int, Seal | None] = {}
+        self._selected_at = self._congested_at = float("-inf")
 
-    def start_handoffs(self, live_sites: Sequence[str], now: float) -> list[Handoff]:
+    def start_handoffs(
+        self, live_sites: Sequence[str], now: float, schedule: Iterable[int] = ()
+    ) -> list[Handoff]:
+        """`schedule` is the order in which the site runs its blocks."""
         sites = [site for site in live_sites if now - self._links[site].failed_at > FAILURE_BACKOFF_S]
         seals, graph = self._list_seals(), self.campaign.graph
-        frontier = self._find_frontier(seals, now)
+        frontier = self._find_frontier(seals, schedule, now)
         started = []
         for block, seal in seals.items():
             if reader_sites := [site for site in self.campaign.list_reader_sites(block) if site in sites]:
@@ -98,22 +103,41 @@ class CheckpointPlanner:
     def _list_seals(self) -> dict[int, Seal]:
         return {block: progress.seal for block, progress in self.campaign.progress.items() if progress.seal}
 
-    def _find_frontier(self, seals: dict[int, Seal], now: float) -> set[int]:
+    def _find_frontier(self, seals: dict[int, Seal], schedule: Iterable[int], now: float) -> set[int]:
         """Return the image blocks whose INPUT packs must be copied before the target can be accepted."""
-        graph, ledger = self.campaign.graph, self.campaign.ledger
-        self._target = {block: seal for block, seal in self._target.items() if seals.get(block) == seal}
-        if not self._target and now - self._frozen_at >= self.campaign.policy.checkpoint_interval_s:
-            self._target = {block: seal for block, seal in seals.items() if graph.is_patch_block(block)}
-            if self._target:
-                self._frozen_at = now
-            elif self.campaign.exceeds_unaccepted_limit():
-                return set(seals)
-        return {
-            block
-            for shard in self._target
-            for block in graph.inputs[shard]
-            if any(reader not in self._target for reader in ledger.list_unaccepted_readers(block))
+        campaign, is_congested = self.campaign, self._detect_congestion(now)
+        self._target = {
+            block: seal
+            for block, seal in self._target.items()
+            if (campaign.is_assigned(block) if is_congested else seal and seals.get(block) == seal)
         }
+        is_due = now - self._selected_at >= campaign.policy.checkpoint_interval_s
+        if is_due and (is_congested or not self._target):
+            shards = list(filter(campaign.graph.is_patch_block, seals))
+            if campaign.exceeds_unaccepted_limit():
+                schedule = ()  # The site starts no further shard.
+                if not shards:
+                    return set(seals)
+            if is_congested:
+                shards = self._select_short_frontier(seals, itertools.chain(schedule, shards))
+            self._target = {block: seals.get(block) for block in shards}
+            if shards:
+                self._selected_at = now
+        return find_frontier(campaign, self._target)
+
+    def _detect_congestion(self, now: float) -> bool:
+        for offer, (handoff, *_) in self._handoffs.items():
+            if offer.with_inputs and not handoff.is_overdue and now - handoff.started_at > WINDOW_S:
+                self._congested_at = now
+        return now - self._congested_at < CONGESTION_TIMEOUT_S
+
+    def _select_short_frontier(self, seals: dict[int, Seal], blocks: Iterable[int]) -> list[int]:
+        campaign = self.campaign
+        shards = filter(campaign.is_assigned, dict.fromkeys(filter(campaign.graph.is_patch_block, blocks)))
+        offered = {offer.seal for offer in self._handoffs if offer.with_inputs}
+        offered.update(seal for seal, receipt in self._receipts.items() if receipt.has_inputs)
+        offered_blocks = {block for block, seal in seals.items() if seal in offered}
+        return select_target(campaign, sorted(shards, key=lambda shard: shard not in seals), offered_blocks)
 
     def _start_handoff(
         self,

@@ -11,6 +11,7 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.checkpoints import CheckpointPlanner
 from skyledger.registry.entries import BlockSealed
 from skyledger.registry.leader.context import LeaderContext, log_failed_step
+from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.replication import FAILURE_CAUSES
@@ -30,10 +31,13 @@ HOLDINGS_INTERVAL_S = 5.0
 class Checkpointer:
     """Idle while the site's copy of the ledger is stale, since its blocks may have been revoked."""
 
-    def __init__(self, context: LeaderContext, link: LedgerLink, peers: Peers) -> None:
+    def __init__(
+        self, context: LeaderContext, link: LedgerLink, peers: Peers, dispatcher: Dispatcher
+    ) -> None:
         self._context = context
         self._link = link
         self._peers = peers
+        self._dispatcher = dispatcher
         self.block_unreadable: EventSource[str, int] = EventSource()  # With the campaign's name.
         self._planner: CheckpointPlanner | None = None
         self._handoff_ended: EventSource[()] = EventSource()
@@ -86,7 +90,9 @@ class Checkpointer:
             for site, aged in self._peers.get_reports().items():
                 received_bytes = aged.report.sum_received_bytes(self._context.site)
                 planner.record_traffic(site, received_bytes, get_time() - aged.age_s)
-            for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time()):
+            scheduler = self._dispatcher.scheduler
+            schedule = scheduler.queue.ranks if scheduler and scheduler.campaign is planner.campaign else ()
+            for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time(), schedule):
                 self._context.start_task(self._run_handoff, planner, handoff)
             await asyncio.sleep(_compute_planning_interval(planner))
 

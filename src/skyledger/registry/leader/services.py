@@ -41,7 +41,7 @@ class LeaderServices:
         self.recorder = OutcomeRecorder(context)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context)
-        checkpointer = Checkpointer(context, link, peers)
+        checkpointer = Checkpointer(context, link, peers, self.dispatcher)
         self.reporter = Reporter(
             context,
             peers,
