@@ -8,21 +8,26 @@ from skyledger.config.campaign import Policy
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.specs.policy import PolicySpec
 
-_BALANCING = "skyledger.registry.scheduling.balancing"
+_SCHEDULING = "skyledger.registry.scheduling"
+_BALANCING = f"{_SCHEDULING}.balancing"
 _estimate_backlog = Balancer._estimate_backlog
 
 ABLATIONS: dict[str, dict[str, object]] = {
     "none": {},
     "rebalancing": {f"{_BALANCING}.IMBALANCE_RATIO": 0.0},
     "persistence": {"skyledger.registry.scheduling.reassignment.PERSISTENCE_SHARE": 0.0},
-    "link-delay": {f"{_BALANCING}.Balancer._estimate_link_delay": lambda *_: 0.0},
     "new-border": {f"{_BALANCING}.Balancer._list_new_border": lambda *_: []},
     "backlog-correction": {
         f"{_BALANCING}.Balancer._estimate_backlog": lambda self, report: _estimate_backlog(
             self, replace(report, capacity=replace(report.capacity, has_runnable_jobs=False))
         )
     },
-    "first-shard-quota": {f"{_BALANCING}.FIRST_SHARD_QUOTA_RATIO": 1},
+    "border-cost": {f"{_SCHEDULING}.borders.BorderModel.compute_cost": lambda *_: 0.0},
+    "frontier-load": {f"{_SCHEDULING}.borders.FRONTIER_SHARE": 0.0},
+    "source-order": {"benchmarks.policies.site.sort_sources": lambda _, sites: sites},
+    "greedy-sweep": {f"{_SCHEDULING}.ordering.MAX_GREEDY_SHARDS": 0},
+    "import-penalty": {f"{_SCHEDULING}.ordering.IMPORT_PENALTY": 0.0},
+    "short-frontier": {"skyledger.registry.checkpoints.CONGESTION_TIMEOUT_S": 0.0},
     "speed-noise": {f"{_BALANCING}.SPEED_NOISE_RATIO": 1.0},
     "deep-fields-first": {"skyledger.plan.regions.DEEP_FIELD_FACTOR": math.inf},
     "early-push": {

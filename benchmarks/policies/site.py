@@ -7,16 +7,16 @@ from typing import TYPE_CHECKING
 
 from benchmarks.policies.links import Download
 from benchmarks.policies.slots import Slots
+from skyledger.ledger.mobility import sort_sources
 from skyledger.protocol.files import FileKind, FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import AddHolder, Checkpoint, Command, Receipt
-from skyledger.protocol.operator import Transfer
 from skyledger.protocol.sites import Capacity, Offer, SiteReport
 from skyledger.protocol.storage import Purpose
 from skyledger.protocol.work import Completion
 from skyledger.registry.block_states import BlockState
 from skyledger.registry.checkpoints import CheckpointPlanner
 from skyledger.registry.entries import ENTRY_CODEC, BlockSealed, Entry, PendingReassignment
-from skyledger.registry.leader.receiving import SLOW_TRANSFER_S, rank_offer
+from skyledger.registry.leader.receiving import rank_offer
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.outbound import Handoff
 from skyledger.registry.scheduling import reassignment
@@ -45,7 +45,6 @@ class Site:
         self._planner = CheckpointPlanner(self.campaign, model.store_counts)
         self._reassignment = reassignment.ReassignmentMachine(self._machine)
         self.downloads: dict[tuple[int, int, bool], Download] = {}  # By block, epoch and `is_input`.
-        self._fetches: dict[Offer, float] = {}  # With their start times.
         self._proposals: set[type] = set()
 
     def run_jobs(self) -> None:
@@ -69,7 +68,8 @@ class Site:
         live_sites = {name: site for name, site in self._model.sites.items() if site.is_connected}
         for name, site in live_sites.items():
             self._planner.record_traffic(name, site.report.sum_received_bytes(self.name), now)
-        for handoff in self._planner.start_handoffs([name for name in live_sites if name != self.name], now):
+        peers = [name for name in live_sites if name != self.name]
+        for handoff in self._planner.start_handoffs(peers, now, self.slots.scheduler.queue.ranks):
             on_end = partial(self._call_after, RECEIPT_LATENCY, self._end_handoff, handoff)
             self._call_after(OFFER_LATENCY, live_sites[handoff.site].fetch_block, handoff.offer, on_end)
         if blocks := self._planner.select_checkpoint():
@@ -94,12 +94,10 @@ class Site:
         def end_download(key: tuple[int, int, bool]) -> None:
             pending.remove(key)
             if not pending:
-                self._fetches.pop(offer, None)
                 if all(self.downloads[key].received_bytes >= size for key, size in sizes.items()):
                     self._apply_entry(Receipt(seal, self.name, offer.with_inputs))
                 on_end()
 
-        self._fetches.setdefault(offer, self._model.now)
         for key, size in sizes.items():
             self.request_bytes(key, size, partial(end_download, key), rank_offer(offer))
 
@@ -119,7 +117,7 @@ class Site:
         holders = set(record.holders or [record.owner]) - {self.name}
         sources = [name for name, site in model.sites.items() if name in holders and site.is_connected]
         if download.link is None and download.received_bytes < size and sources and self.is_connected:
-            download.link = model.links[sources[0], self.name]
+            download.link = model.links[sort_sources(model.campaign, sources)[0], self.name]
             download.link.downloads.append(download)
         if download.link:
             download.callbacks.append(on_end)
@@ -150,7 +148,7 @@ class Site:
         self._apply_entry(BlockSealed(Seal(manifest, inputs_digest, input_bytes, published_bytes, 0, 1, 0)))
 
     def _build_report(self) -> SiteReport:
-        campaign, scheduler, now = self.campaign, self.slots.scheduler, self._model.now
+        campaign, scheduler = self.campaign, self.slots.scheduler
         records = campaign.ledger.records
         return SiteReport(
             self.name,
@@ -172,11 +170,6 @@ class Site:
                 for (source, target), link in self._model.links.items()
                 if target == self.name
             },
-            slow_transfers=tuple(
-                Transfer(0, now - since, 0, records[offer.seal.manifest.block].owner, self.name, offer.size)
-                for offer, since in self._fetches.items()
-                if now - since > SLOW_TRANSFER_S
-            ),
         )
 
     def _handle_event(self, event: reassignment.Event) -> None:

@@ -2,7 +2,6 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.plan.partition import assign_blocks
-from skyledger.protocol.operator import Transfer
 from skyledger.protocol.sites import Capacity, SiteReport
 from skyledger.registry.scheduling.balancing import Balancer
 from tests.ledger.fixtures import CAMPAIGN, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness
@@ -13,13 +12,12 @@ SHARD_OWNERS = [LYRA] * 40 + [NORTHMOOR] * 25 + [WESTHAVEN] * 35
 OWNERS = SHARD_OWNERS + [SHARD_OWNERS[readers[-1]] for readers in GRAPH.readers[100:]]
 
 
-def build_balancer(has_runnable_jobs=True, slow_transfers=(), graph=GRAPH, **slot_counts):
+def build_balancer(has_runnable_jobs=True, graph=GRAPH, **slot_counts):
     site = SiteHarness(LedgerHarness(OWNERS, graph), LYRA)
     reports = {
         name: SiteReport(
             name,
             campaign=CAMPAIGN,
-            slow_transfers=slow_transfers,
             capacity=Capacity(slot_count=count, can_work=count > 0, has_runnable_jobs=has_runnable_jobs),
         )
         for name, count in slot_counts.items()
@@ -63,19 +61,13 @@ def test_balanced_sites_move_nothing():
     assert balancer.find_recipient() is None
 
 
-def test_slow_site_gives_up_its_unstarted_shards_next_to_the_recipient():
+def test_slow_site_gives_up_the_unstarted_shards_with_the_shortest_border():
     balancer, schedule = build_balancer(lyra=30, westhaven=35, northmoor=35)
     started_interior = 100 + 39
     moves = balancer.plan_rebalance(
         balancer.find_recipient(), schedule, lambda block: block != started_interior and OWNERS[block] == LYRA
     )
-    assert list_shards(moves, NORTHMOOR) == list(range(29, 39))
-
-
-def test_nothing_is_moved_over_a_link_whose_backlog_exceeds_the_gain():
-    transfer = Transfer(100, age_s=3600.0, block=0, source=LYRA, target=NORTHMOOR, size=1)
-    balancer, schedule = build_balancer(slow_transfers=(transfer,), lyra=30, westhaven=35, northmoor=35)
-    assert balancer.plan_rebalance(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA) == []
+    assert list_shards(moves, NORTHMOOR) == list(range(10))  # Shards 29 to 38 would add two borders.
 
 
 def test_border_blocks_make_up_a_fraction_of_a_shard():

@@ -27,3 +27,8 @@ def split_unaccepted_blocks(campaign: Campaign, owner: str, sites: Iterable[str]
     """Return `owner`'s unaccepted blocks that can move to another one of `sites`, and those that cannot."""
     movable = find_movable_blocks(campaign, owner, sites)
     return movable, campaign.unaccepted_blocks[owner] - movable
+
+
+def sort_sources(campaign: Campaign, sites: Iterable[str]) -> list[str]:
+    """Put first the site with the least unaccepted work, whose links have the least frontier to carry."""
+    return sorted(sites, key=lambda site: campaign.totals[site].unaccepted_job_count)

@@ -34,6 +34,10 @@ class SiteTotals:
     def accepted_job_count(self) -> int:
         return self.accepted_image_job_count + self.accepted_patch_job_count
 
+    @property
+    def unaccepted_job_count(self) -> int:
+        return self.job_count - self.accepted_job_count
+
 
 class Campaign:
     """One campaign's records, with running totals and an index by the sequence of the last change."""

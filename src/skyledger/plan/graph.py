@@ -1,6 +1,10 @@
 """The block graph: all that the ledger and the schedulers know about a plan."""
 
+import itertools
 from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
 
 from skyledger.specs.stored import StoredMap
 
@@ -41,6 +45,12 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
             for reader in readers:
                 inputs[reader].append(block)
         return inputs
+
+    @cached_property
+    def reader_arrays(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """The concatenated readers of all image blocks, and the index at which each block's begin."""
+        counts = np.fromiter(map(len, self.readers[self.shard_count :]), np.intp)
+        return np.fromiter(itertools.chain.from_iterable(self.readers), np.intp), counts.cumsum() - counts
 
     @cached_property
     def patch_job_count(self) -> int:

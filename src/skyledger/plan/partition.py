@@ -80,7 +80,7 @@ def _balance_image_blocks(graph: BlockGraph, owners: list[str], shares: Mapping[
             loads[target], owners[block] = load, target
 
 
-def _spread_directions(count: int) -> NDArray[np.float64]:
+def spread_directions(count: int) -> NDArray[np.float64]:
     """Return unit vectors on a Fibonacci lattice."""
     heights = (np.arange(count) + 0.5) * 2 / count - 1
     angles = np.arange(count) * np.pi * (3 - np.sqrt(5))
@@ -103,7 +103,7 @@ class _Bisector:
                 borders[pair] += job_count
         self._border_shards = np.array(list(borders), dtype=np.intp).reshape(-1, 2).T
         self._border_jobs = np.array(list(borders.values()), dtype=np.float64)
-        self._heights = _spread_directions(DIRECTION_COUNT) @ np.array(graph.shard_centers).T
+        self._heights = spread_directions(DIRECTION_COUNT) @ np.array(graph.shard_centers).T
         self._site_sets = graph.site_sets
         self._costs_by_site_set = np.zeros((len(graph.site_sets), graph.shard_count))
         for block, index in enumerate(graph.site_set_indexes, graph.shard_count):

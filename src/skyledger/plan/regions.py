@@ -1,5 +1,6 @@
 """Orderings of shards that keep each site's remaining sky compact."""
 
+import math
 import statistics
 from collections.abc import Sequence
 
@@ -7,7 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.plan.graph import BlockGraph
+from skyledger.plan.partition import spread_directions
 
+CUT_COUNT = 16
 DEEP_FIELD_FACTOR = 3.0
 
 
@@ -42,6 +45,16 @@ def order_by_affinity(
         return []
     scores = _measure_distances(graph, shards, near) - _measure_distances(graph, shards, far)
     return [shards[index] for index in np.argsort(scores, kind="stable")]
+
+
+def list_compact_orders(graph: BlockGraph, shards: Sequence[int]) -> list[NDArray[np.intp]]:
+    """Return `shards` as given, and in orders whose prefixes are half-planes or discs around one of them."""
+    indexes = np.array(shards, np.intp)
+    if not shards:
+        return [indexes]
+    centers = np.array([graph.shard_centers[shard] for shard in shards])
+    directions = np.vstack([spread_directions(CUT_COUNT), centers[:: math.ceil(len(shards) / CUT_COUNT)]])
+    return [indexes, *indexes[np.argsort(-directions @ centers.T)]]
 
 
 def _measure_distances(

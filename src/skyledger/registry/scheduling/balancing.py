@@ -3,11 +3,15 @@
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
+import numpy as np
+from numpy.typing import NDArray
+
 from skyledger.ledger.mobility import find_movable_blocks
-from skyledger.plan.regions import order_by_affinity
+from skyledger.plan.regions import list_compact_orders, order_by_affinity
 from skyledger.protocol.ledger import Move
 from skyledger.protocol.sites import SiteReport
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.scheduling.borders import BorderModel
 
 # A site gives up work only if another would finish this much sooner. Small differences are noise, and
 # those that are real grow, relative to the remaining time, until they pass this ratio.
@@ -16,8 +20,7 @@ MIN_GAIN_S = 1.0
 MOVE_LATENCY_S = 1.5  # From the jobs that a report counts until the recipient starts its new ones.
 SPEED_NOISE_RATIO = 1.5
 ON_DEMAND_SHARE = 0.25
-# Moving one shard of up to twice the quota leaves a smaller imbalance than moving nothing.
-FIRST_SHARD_QUOTA_RATIO = 2
+IMBALANCE_PENALTY = 0.2  # The images on a link that are as costly as one job above or below the quota.
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,9 +68,18 @@ class Balancer:
         quota = total_work * first.work_per_s / (first.work_per_s + second.work_per_s) - first.work
         near, far = (self._ledger.list_shards(site) for site in recipients)
         shards = order_by_affinity(self._graph, list(filter(self._graph.is_patch_block, blocks)), near, far)
-        taken = self._take_shards(shards, set(blocks), quota) | self._select_awaited_blocks(
-            blocks, recipients[0]
-        )
+        shard_work, splits = self._measure_shard_work(blocks), []
+        for order in list_compact_orders(self._graph, shards):
+            count = np.abs(np.append(0, shard_work[order].cumsum()) - quota).argmin()
+            splits.append(dict(zip(recipients, np.split(order, [count]), strict=True)))
+        borders = BorderModel(self._ledger, self._reports, blocks)
+        split = min(splits, key=borders.compute_cost)
+        taken = {
+            block
+            for block, site in borders.assign_image_blocks(split, blocks).items()
+            if site == recipients[0]
+        }
+        taken.update(split[recipients[0]].tolist())
         first_movable, second_movable = (
             set(find_movable_blocks(self._ledger, owner, [site])) for site in recipients
         )
@@ -114,28 +126,34 @@ class Balancer:
         self, recipient: str, schedule: Sequence[int], is_unstarted: Callable[[int], bool]
     ) -> list[Move]:
         """Give `recipient` unstarted shards of `schedule`, so that the sites finish together."""
-        if not self._is_gain_sufficient(recipient, moved_work=0.0, next_work=0.0):
+        if not self._is_gain_sufficient(recipient, 0.0):
             return []  # No shard can pass this test, so skip the cost of ordering them.
-        quota, unrunnable = self._compute_quota(recipient), self._ledger.find_unrunnable_blocks(recipient)
-        moved: dict[int, None] = {}
-        moved_work = 0.0
-
-        def is_movable(block: int) -> bool:
-            return is_unstarted(block) and block not in unrunnable
-
-        for shard in self._list_movable_shards(schedule, recipient, is_unstarted):
-            blocks = [shard, *filter(is_movable, self._list_departing_inputs(shard, moved))]
-            work = self._measure_work(blocks)
-            max_work = quota if moved else FIRST_SHARD_QUOTA_RATIO * quota
-            if moved_work + work > max_work or not self._is_gain_sufficient(recipient, moved_work, work):
-                break
-            moved |= dict.fromkeys(blocks)
-            moved_work += work
+        if not (shards := self._list_movable_shards(schedule, recipient, is_unstarted)):
+            return []
+        graph, quota = self._graph, self._compute_quota(recipient)
+        movable = set(filter(is_unstarted, schedule)).difference(
+            self._ledger.find_unrunnable_blocks(recipient)
+        )
+        shard_work, regions = self._measure_shard_work(movable), []
+        for order in list_compact_orders(graph, shards):
+            work = shard_work[order].cumsum()
+            last = int(np.abs(work - quota).argmin())
+            for index in range(max(0, last - 1), last + 1):
+                if self._is_gain_sufficient(recipient, work[index]):
+                    regions.append((order[: index + 1], IMBALANCE_PENALTY * abs(work[index] - quota)))
+        if not regions:
+            return []
+        borders = BorderModel(self._ledger, self._reports, movable)
+        region, _ = min(regions, key=lambda item: borders.compute_cost({recipient: item[0]}) + item[1])
+        inputs = sorted({block for shard in region for block in graph.inputs[shard]} & movable)
+        owners = borders.assign_image_blocks({recipient: region, self._campaign.site: region[:0]}, inputs)
+        moved = [*region.tolist(), *(block for block in inputs if owners[block] == recipient)]
+        quota -= self._measure_work(moved)
         # The new border crosses the link whichever side runs it, so it makes up the last fraction of a shard.
-        for block in self._list_new_border(moved, is_movable):
-            if moved_work + self._graph.job_counts[block] <= quota:
-                moved[block] = None
-                moved_work += self._graph.job_counts[block]
+        for block in self._list_new_border(owners):
+            if graph.job_counts[block] <= quota:
+                moved.append(block)
+                quota -= graph.job_counts[block]
         return [self._campaign.describe_move(block, recipient) for block in moved]
 
     def _compute_quota(self, recipient: str) -> float:
@@ -147,17 +165,10 @@ class Balancer:
         spare_capacity = common_s * other.work_per_s - other.work
         return min(surplus_work, spare_capacity)
 
-    def _is_gain_sufficient(self, recipient: str, moved_work: float, next_work: float) -> bool:
-        """Return whether `recipient` would finish `next_work` sooner than this site, after `moved_work`."""
+    def _is_gain_sufficient(self, recipient: str, work: float) -> bool:
+        """Return whether `recipient` would finish sooner with `work` added than this site would now."""
         own, other = self._backlogs[self._campaign.site], self._backlogs[recipient]
-        own_s = Backlog(own.work - moved_work, own.work_per_s).duration_s
-        other_s = Backlog(other.work + moved_work + next_work, other.work_per_s).duration_s
-        # The new border's images must cross the link, behind whatever is already waiting there.
-        return other_s + MIN_GAIN_S + self._estimate_link_delay(recipient) <= own_s
-
-    def _estimate_link_delay(self, recipient: str) -> float:
-        transfers = self._reports[recipient].slow_transfers
-        return max((item.age_s for item in transfers if item.source == self._campaign.site), default=0.0)
+        return Backlog(other.work + work, other.work_per_s).duration_s + MIN_GAIN_S <= own.duration_s
 
     def _list_movable_shards(
         self, schedule: Sequence[int], recipient: str, is_unstarted: Callable[[int], bool]
@@ -175,20 +186,8 @@ class Balancer:
         # A disc around one shard has a shorter border than a strip along the recipient's region.
         return order_by_affinity(graph, nearest, nearest[:1])
 
-    def _list_new_border(self, moved: Collection[int], is_unstarted: Callable[[int], bool]) -> list[int]:
-        inputs = {block for shard in moved for block in self._graph.inputs[shard]}
-        return sorted(filter(is_unstarted, inputs.difference(moved)))
-
-    def _list_departing_inputs(self, shard: int, moved: Collection[int]) -> list[int]:
-        """Return the inputs of `shard` that no shard staying at this site reads."""
-        return [
-            block
-            for block in self._graph.inputs[shard]
-            if all(
-                reader == shard or reader in moved or not self._campaign.is_assigned(reader)
-                for reader in self._graph.readers[block]
-            )
-        ]
+    def _list_new_border(self, owners: Mapping[int, str]) -> list[int]:
+        return [block for block, site in owners.items() if site == self._campaign.site]
 
     def _select_awaited_blocks(self, blocks: Sequence[int], site: str) -> set[int]:
         shards, readers = set(self._ledger.list_shards(site)), self._graph.readers
@@ -207,6 +206,18 @@ class Balancer:
 
     def _measure_work(self, blocks: Collection[int]) -> float:
         return sum(self._graph.job_counts[block] * self._get_work_per_job(block) for block in blocks)
+
+    def _measure_shard_work(self, blocks: Collection[int]) -> NDArray[np.float64]:
+        """Return the work of each shard's patch jobs, and of its part of the image jobs in `blocks`."""
+        graph, job_counts = self._graph, np.array(self._graph.job_counts, np.float64)
+        readers, offsets = graph.reader_arrays
+        reader_counts = np.diff(offsets, append=len(readers))
+        is_included = np.isin(np.arange(graph.shard_count, graph.block_count), list(blocks))
+        parts = np.repeat(is_included * job_counts[graph.shard_count :] / reader_counts, reader_counts)
+        return (
+            np.bincount(readers, parts, graph.shard_count)
+            + self._patch_work * job_counts[: graph.shard_count]
+        )
 
     def _get_work_per_job(self, block: int) -> float:
         return self._patch_work if self._graph.is_patch_block(block) else 1.0

@@ -1,0 +1,92 @@
+"""The images that each link would still have to carry after some shards change their owner."""
+
+import functools
+import itertools
+from collections.abc import Collection, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyledger.ledger.mobility import sort_sources
+from skyledger.ledger.state import Campaign
+
+FRONTIER_SHARE = 0.15  # The images that a site's checkpoints would send, per unaccepted job.
+
+ShardMoves = Mapping[str, NDArray[np.intp]]  # By recipient.
+
+
+class BorderModel:
+    """A set of sites is a bit mask. A block must travel from a site that has it to each that reads it."""
+
+    def __init__(self, ledger: Campaign, sites: Collection[str], movable_blocks: Collection[int]) -> None:
+        """At least two `sites` can send and receive. `movable_blocks` can run at any site that reads them."""
+        graph = self._graph = ledger.graph
+        self._sites = sort_sources(ledger, sites)
+        self._link_shares = _tabulate_link_shares(len(sites))
+        self._job_counts = np.array(graph.job_counts, np.float64)
+        self._holders = np.zeros(graph.block_count, np.intp)
+        owners = np.zeros(graph.block_count, np.intp)
+        frontier_loads = (1 - np.eye(len(sites))) * FRONTIER_SHARE / (len(sites) - 1)
+        for index, site in enumerate(self._sites):
+            owners[np.array(ledger.unaccepted_blocks[site].to_array(), np.intp)] = 1 << index
+            self._holders[np.array(ledger.held_blocks[site].to_array(), np.intp)] |= 1 << index
+            frontier_loads[index] *= ledger.totals[site].unaccepted_job_count
+        self._holders |= owners
+        self._holders[list(movable_blocks)] = 0
+        self._shard_owners = owners[: graph.shard_count]
+        self._frontier_loads = frontier_loads.ravel()
+
+    def compute_cost(self, moves: ShardMoves) -> float:
+        """Return the norm of the links' loads, in images. The busiest links dominate it."""
+        return float(np.linalg.norm(self._sum_loads(self._find_reader_sites(moves))))
+
+    def assign_image_blocks(self, moves: ShardMoves, blocks: Collection[int]) -> dict[int, str]:
+        """Give each of the movable `blocks` to the site of `moves` that reads it and loads the links least.
+
+        A block that none of those sites reads is omitted.
+        """
+        reader_sites, owners = self._find_reader_sites(moves), {}
+        loads = self._sum_loads(np.where(self._holders, reader_sites, 0))
+        candidates = sum(1 << self._sites.index(site) for site in moves)
+        for block in sorted(blocks, key=self._graph.job_counts.__getitem__, reverse=True):
+            readers = reader_sites.item(block)
+            if len(indexes := _list_sites(readers & candidates)) > 1:
+                shares = self._link_shares[[1 << index for index in indexes], readers]
+                options = loads + self._job_counts[block] * shares
+                best = int(np.square(options).sum(axis=1).argmin())
+                loads, indexes = options[best], [indexes[best]]
+            if indexes:
+                owners[block] = self._sites[indexes[0]]
+        return owners
+
+    def _sum_loads(self, reader_sites: NDArray[np.intp]) -> NDArray[np.float64]:
+        shares = self._link_shares.reshape(-1, len(self._frontier_loads))
+        job_counts = np.bincount(
+            self._holders << len(self._sites) | reader_sites, self._job_counts, len(shares)
+        )
+        return np.asarray(job_counts @ shares + self._frontier_loads)
+
+    def _find_reader_sites(self, moves: ShardMoves) -> NDArray[np.intp]:
+        owners = self._shard_owners.copy()
+        for site, shards in moves.items():
+            owners[shards] = 1 << self._sites.index(site)
+        readers, offsets = self._graph.reader_arrays
+        return np.append(np.zeros_like(owners), np.bitwise_or.reduceat(owners[readers], offsets))
+
+
+@functools.cache
+def _list_sites(mask: int) -> list[int]:
+    return [index for index in range(mask.bit_length()) if mask >> index & 1]
+
+
+@functools.cache
+def _tabulate_link_shares(site_count: int) -> NDArray[np.float64]:
+    """Return each link's share of a block, by the masks of its holders and of its readers' sites."""
+    loads = np.zeros((1 << site_count, 1 << site_count, site_count, site_count))
+    for holders, readers in itertools.product(range(1 << site_count), repeat=2):
+        # A site fetches from the first holder. A block without one may run at any reader's site.
+        for source in (sources := _list_sites(holders)[:1] or _list_sites(readers)):
+            loads[holders, readers, source, _list_sites(readers & ~holders & ~(1 << source))] = 1 / len(
+                sources
+            )
+    return loads.reshape(*loads.shape[:2], -1)
