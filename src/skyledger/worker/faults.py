@@ -4,7 +4,7 @@ import errno
 import logging
 import tempfile
 
-from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
+from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, MIN_HOLD_S
 from skyledger.system.clock import get_time
 from skyledger.system.text import truncate_text
 
@@ -26,6 +26,7 @@ def describe_temporary_directory(error: OSError) -> str:
 
 class LocalFaults:
     def __init__(self) -> None:
+        self.hold_s = MIN_HOLD_S  # The front end's. In a large fleet, an overload lasts longer.
         self._problem = ""
         self._suspended_until = float("-inf")
         self._first_failure_times: dict[object, float] = {}  # By delivery.
@@ -50,7 +51,7 @@ class LocalFaults:
 
     def record_delivery_failure(self, delivery: object, problem: str) -> None:
         now = get_time()
-        if (age_s := now - self._first_failure_times.setdefault(delivery, now)) >= STALL_TIMEOUT_S:
+        if (age_s := now - self._first_failure_times.setdefault(delivery, now)) >= STALL_TIMEOUT_S * self.hold_s / MIN_HOLD_S:
             if not self.is_stalled:
                 logger.error("leaving unreported jobs to other workers after %.0f s: %s", age_s, problem)
             self._stalled_deliveries.add(delivery)

@@ -38,7 +38,6 @@ MAX_CONCURRENT_DELIVERIES = 16
 MAX_REPORT_FAILURES = 64
 LEADER_TIMEOUT_S = 3.0  # Several attempts fit in STALL_TIMEOUT_S.
 MIN_RETRY_DELAY_S = 0.05
-MAX_RETRY_DELAY_S = 1.0
 
 _BufferKey = tuple[int, int, bytes, str]  # Block, epoch, digest of the input manifests and pipeline version.
 
@@ -201,7 +200,8 @@ class Outbox:
 
         There is no limit on attempts, since results may have taken hours. MAX_UNREPORTED_BYTES bounds them.
         """
-        faults, backoff = self._context.faults, Backoff(MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S)
+        faults = self._context.faults
+        backoff = Backoff(MIN_RETRY_DELAY_S * faults.hold_s, faults.hold_s)  # A larger fleet retries less often.
         try:
             while True:
                 try:

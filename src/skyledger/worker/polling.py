@@ -62,7 +62,7 @@ class Poller:
                 await asyncio.sleep(min(backoff.record_failure(), max_delay_s))
                 continue
             backoff.reset_delay()
-            self._hold_s = response.hold_s
+            self._hold_s = self._faults.hold_s = response.hold_s
             if response.reply:
                 self._open_poll = None
                 apply_reply(response.reply)
