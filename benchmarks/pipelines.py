@@ -24,6 +24,12 @@ async def echo_job_after_sleep(job: ImageJob) -> dict[str, bytes]:
     return echo_job(job)
 
 
+async def sleep_without_output(job: ImageJob) -> dict[str, bytes]:
+    """An empty output needs no pack, so only the front ends and the registry do any work."""
+    await asyncio.sleep(job.parameters["seconds"] * random.uniform(0.5, 1.5))
+    return {"image": b""}
+
+
 def echo_batch(batch: ImageBatch) -> BatchResult:
     return BatchResult(dict.fromkeys(IMAGE_OUTPUTS, compute_job_ids(batch)))
 
