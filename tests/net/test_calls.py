@@ -125,7 +125,7 @@ async def test_reset_connection_is_redialed_without_back_off(harness):
 
 @run_on_loop
 async def test_only_idle_connections_are_closed(harness, short_timeouts, monkeypatch):
-    monkeypatch.setattr(transport, "IDLE_TIMEOUT_S", SILENCE_TIMEOUT_S)
+    monkeypatch.setattr(transport, "IDLE_TIMEOUT_S", SILENCE_TIMEOUT_S / transport.WORKER_IDLE_FACTOR)
     client, server = await harness.start_processes("a-store-0", "b-store-0")
     call = client.start_call("b-store-0", WAIT)
     await wait_until(lambda: server.started_count)

@@ -59,7 +59,9 @@ class WorkerTable:
         elif record.has_timed_out:
             self.changed_at.setdefault(name, now)
         record.is_connected, record.has_timed_out = not request.is_final, request.is_final
-        self._set_deadline(record, now + compute_worker_timeout(min(max(request.hold_s, self.hold_s), MAX_HOLD_S)))
+        self._set_deadline(
+            record, now + compute_worker_timeout(min(max(request.hold_s, self.hold_s), MAX_HOLD_S))
+        )
         return record
 
     def record_disconnection(self, record: WorkerRecord, now: float) -> None:

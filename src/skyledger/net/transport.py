@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
-from skyledger.config.cluster import ClusterConfig, Node
+from skyledger.config.cluster import ClusterConfig, Node, Role
 from skyledger.net.admission import Admission
 from skyledger.net.channel import Channel
 from skyledger.net.codec import decode_body, encode_body
@@ -26,6 +26,8 @@ from skyledger.net.tls import Credentials
 from skyledger.system.errors import InputError, SkyledgerError
 
 IDLE_TIMEOUT_S = 60.0
+# A worker's connections outlast a typical job. With 60 s, handshakes took half of the stores' CPU time.
+WORKER_IDLE_FACTOR = 10
 
 _PROCESS_NAME = re.compile(r"[!-~]{1,255}")  # It is sent to proxies in an HTTP header.
 
@@ -172,11 +174,14 @@ class TlsNetwork:
         return Channel(self._dialer, self._tasks, node, None if is_endpoint else via_site)
 
     async def _close_idle_connections(self) -> None:
+        timeout_s = IDLE_TIMEOUT_S * (WORKER_IDLE_FACTOR if self.identity.role == Role.WORKER else 1)
         while True:
-            await asyncio.sleep(IDLE_TIMEOUT_S / 4)
+            await asyncio.sleep(timeout_s / 4)
             now = self._loop.time()
             for key, channel in list(self._channels.items()):
-                if now - channel.used_at > IDLE_TIMEOUT_S and not channel.has_pending_calls:
+                if now - channel.used_at > timeout_s and not channel.has_pending_calls:
                     self._channels.pop(key).close("idle timeout")
             # Live clients close first, so the server's close never races with a new request.
-            self._server.close_connections("idle timeout", inactive_since=now - 2 * IDLE_TIMEOUT_S)
+            self._server.close_connections(
+                "idle timeout", inactive_since=now - 2 * WORKER_IDLE_FACTOR * IDLE_TIMEOUT_S
+            )

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterable, Sequence
 
-from skyledger.config.cluster import ClusterConfig
+from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.caps import Direction, create_budgets
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef
@@ -11,6 +11,7 @@ from skyledger.store.health import SiteHealth
 from skyledger.store.placement import Placement, PlacementKey, get_file_key
 from skyledger.system.clock import get_time
 
+MAX_CONTROL_LANE_BYTES = 256 << 10
 FULL_DISK_BACKOFF_S = 2.0
 LOCAL_PROBE_TIMEOUT_S = 0.25
 REMOTE_PROBE_TIMEOUT_S = 2.0
@@ -48,6 +49,10 @@ class StorePeers:
 
     def _get_site_health(self, store: str) -> SiteHealth:
         return self.health[self.cluster.nodes[store].site]
+
+    def is_small_transfer(self, size: int) -> bool:
+        """Return whether to use the control lane, which spares a store a second handshake per worker."""
+        return size <= MAX_CONTROL_LANE_BYTES and self._network.identity.role == Role.WORKER
 
     def is_down(self, store: str) -> bool:
         health = self._get_site_health(store)

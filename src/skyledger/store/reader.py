@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
-from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import MAX_REQUEST_FILES, READ_RANGES, FileRanges, FileState
 from skyledger.store.concurrency import split_batches
@@ -140,6 +140,8 @@ class RangeReader:
     @contextlib.contextmanager
     def _reserve_lane(self, store: str, size: int, lane_count: int) -> Iterator[int]:
         lane = choose_lane(self._pending_bytes[store], lane_count, LANE_BYTES - size)
+        if self._peers.is_small_transfer(size):
+            lane = CONTROL_LANE
         self._pending_bytes[store][lane] += size
         try:
             yield lane

@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import cast
 
-from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FIRST_BULK_LANE, PUT_PIECES, FileState, Piece
 from skyledger.store.concurrency import split_batches
@@ -56,7 +56,9 @@ async def _write_to_store(peers: StorePeers, store: str, uploads: list[Upload]) 
             for upload, offset, size in batch
         ]
         timeout_s = PUT_TIMEOUT_S + sum(piece.file.size for piece in pieces) / MIN_COMMIT_BYTES_PER_S
-        reply = await peers.call_store(store, PUT_PIECES, pieces, timeout_s=timeout_s, lane=FIRST_BULK_LANE)
+        is_small = peers.is_small_transfer(sum(piece.file.size for piece in pieces))
+        lane = CONTROL_LANE if is_small else FIRST_BULK_LANE
+        reply = await peers.call_store(store, PUT_PIECES, pieces, timeout_s=timeout_s, lane=lane)
         if isinstance(reply, RpcError):
             failure = reply
             if reply.code == ErrorCode.UNAVAILABLE:

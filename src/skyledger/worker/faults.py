@@ -51,7 +51,9 @@ class LocalFaults:
 
     def record_delivery_failure(self, delivery: object, problem: str) -> None:
         now = get_time()
-        if (age_s := now - self._first_failure_times.setdefault(delivery, now)) >= STALL_TIMEOUT_S * self.hold_s / MIN_HOLD_S:
+        if (
+            age_s := now - self._first_failure_times.setdefault(delivery, now)
+        ) >= STALL_TIMEOUT_S * self.hold_s / MIN_HOLD_S:
             if not self.is_stalled:
                 logger.error("leaving unreported jobs to other workers after %.0f s: %s", age_s, problem)
             self._stalled_deliveries.add(delivery)

@@ -201,7 +201,9 @@ class Outbox:
         There is no limit on attempts, since results may have taken hours. MAX_UNREPORTED_BYTES bounds them.
         """
         faults = self._context.faults
-        backoff = Backoff(MIN_RETRY_DELAY_S * faults.hold_s, faults.hold_s)  # A larger fleet retries less often.
+        backoff = Backoff(
+            MIN_RETRY_DELAY_S * faults.hold_s, faults.hold_s
+        )  # A larger fleet retries less often.
         try:
             while True:
                 try:

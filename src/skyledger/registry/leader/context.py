@@ -58,9 +58,10 @@ class LeaderContext:
     def other_sites(self) -> list[str]:
         return [site for site in self.cluster.sites if site != self.site]
 
-    async def commit_entry(self, entry: Entry, version: int | None = None) -> CompletionResult | None:
+    def commit_entry(self, entry: Entry, version: int | None = None) -> Awaitable[CompletionResult | None]:
+        """Append `entry` now. A future needs no task of its own, unlike a coroutine in `gather`."""
         self._check_term()
-        return await self.group.propose(ENTRY_CODEC.encode(entry, version or self.machine.cluster_version))
+        return self.group.propose(ENTRY_CODEC.encode(entry, version or self.machine.cluster_version))
 
     async def wait_for_batch_turn(self, item_count: int) -> None:
         """Admit one large batch of a front end per iteration of the event loop.
