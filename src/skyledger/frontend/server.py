@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import logging
 import math
-from collections.abc import Callable
 from random import Random
 
 from skyledger.frontend.reports import LEADER_TIMEOUT_S, ReportRelay
@@ -29,15 +28,7 @@ EXPIRY_INTERVAL_S = 0.25
 
 
 class FrontEnd:
-    def __init__(
-        self,
-        store: str,
-        network: Network,
-        leader: LeaderClient,
-        random: Random,
-        get_leader: Callable[[], str | None],
-    ) -> None:
-        self._node, self._get_leader = store, get_leader
+    def __init__(self, store: str, network: Network, leader: LeaderClient, random: Random) -> None:
         self._name = f"{store}.{random.getrandbits(32):08x}"
         self._leader = leader
         self._backoff = Backoff(RETRY_DELAY_S, MAX_RETRY_DELAY_S)
@@ -57,8 +48,6 @@ class FrontEnd:
                 await self._run_session(session)
 
     async def _poll_work(self, _caller: Identity, request: PollRequest) -> FrontEndReply:
-        if (leader := self._get_leader()) != self._node:
-            raise RpcError(ErrorCode.NOT_LEADER, f"{self._node} is not the leader", leader=leader)
         if (record := self._workers.record_poll(request, get_time())) is None:
             raise RpcError(ErrorCode.UNAVAILABLE, f"poll {request.sequence} of {request.worker} is outdated")
         self._release_call(request.worker)

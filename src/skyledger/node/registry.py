@@ -7,10 +7,8 @@ from random import Random
 from typing import Any
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.frontend.server import FrontEnd
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.ledger.server import LedgerServer
-from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Identity, Network
 from skyledger.protocol.deployment import GET_INCARNATION
 from skyledger.protocol.operator import GET_NODE_STATUS, GroupStatus, NodeStatus
@@ -90,9 +88,6 @@ class RegistryNode:
         self._registry_server = RegistryServer(
             name, cluster, network, self.registry_group, self.registry, self.ledger
         )
-        self._front_end = FrontEnd(
-            name, network, LeaderClient(network, [name]), random, lambda: self.registry_group.leader
-        )
         self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
         network.register_handler(GET_NODE_STATUS, self._get_status)
         network.register_handler(GET_INCARNATION, self._get_incarnation)
@@ -109,7 +104,6 @@ class RegistryNode:
             tasks.create_task(self._disk_monitor.run())
             for part in (self.registry_group, self.ledger_group, self._registry_server, self._ledger_server):
                 tasks.create_task(part.run())
-            tasks.create_task(self._front_end.run())
             tasks.create_task(run_compaction(self.registry_group, self.registry))
 
     async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:

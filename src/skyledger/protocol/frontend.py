@@ -55,6 +55,6 @@ class ReportResult(Message, frozen=True):
     refusal: tuple[ErrorCode, str] | None = None  # Set instead of `reply`.
 
 
-_STORES = (Role.REGISTRY,)
+_STORES = (Role.STORE,)
 RELAY_POLLS = Method("frontend.polls", PollBatch, ReplyBatch, _STORES)
 RELAY_REPORTS = Method("frontend.reports", list[ReportRequest], list[ReportResult], _STORES)

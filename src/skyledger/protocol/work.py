@@ -189,5 +189,5 @@ def compute_worker_timeout(hold_s: float) -> float:
 
 
 POLL_WORK = Method("work.poll", PollRequest, FrontEndReply, local_roles=(Role.WORKER,), is_held=True)
-PROBE_LEADER = Method("work.probe", type(None), type(None), local_roles=(Role.WORKER, Role.REGISTRY))
+PROBE_LEADER = Method("work.probe", type(None), type(None), local_roles=(Role.WORKER, Role.STORE))
 REPORT_WORK = Method("work.report", ReportRequest, ReportReply, local_roles=(Role.WORKER,))

@@ -56,7 +56,7 @@ async def run_worker(
     stores = StoreClient(network, cluster)
     store_names = random.sample(cluster.list_nodes(site, Role.STORE), len(cluster.sites[site].stores))
     store_names.sort(key=lambda store: store != home_store)
-    front_end, faults = LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)), LocalFaults()
+    front_end, faults = LeaderClient(network, store_names), LocalFaults()
     context = WorkerContext(
         worker_id=f"{name}.{random.getrandbits(32):08x}",
         site=site,
@@ -68,7 +68,7 @@ async def run_worker(
         leader=LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)),
         stores=stores,
         home=stores.get_home(home_store),
-        near_store=store_names[0],
+        near_store=front_end.target,
         poller=Poller(front_end, faults),
         faults=faults,
         loader=loader or CampaignLoader(),
