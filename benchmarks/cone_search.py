@@ -71,7 +71,7 @@ def check_replies(replies: list[Reply], release_directory: Path, radius: float) 
     centers = compute_vectors([reply.ra for reply in replies], [reply.dec for reply in replies]).T
     chord = 2 * np.sin(np.radians(radius) / 2)
     expected_ids: list[list[int]] = [[] for _ in replies]
-    for path in release_directory.glob("catalog/**/*.parquet"):
+    for path in release_directory.glob("catalog/dataset/**/*.parquet"):
         table = pq.ParquetFile(path).read(["ra", "dec", "object_id"], use_threads=False)
         vectors, object_ids = compute_vectors(table["ra"], table["dec"]), table["object_id"].to_numpy()
         is_near = (centers >= vectors.min(axis=1) - chord) & (centers <= vectors.max(axis=1) + chord)

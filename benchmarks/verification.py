@@ -9,6 +9,7 @@ import hashlib
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -25,6 +26,7 @@ from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.release import AcceptedBlock, ExpectedBlock, ShardAudit
 from skyledger.protocol.storage import SealRequest
 from skyledger.release.audit.shard import verify_shard
+from skyledger.release.collection.model import CollectionSettings
 from skyledger.release.sources import StoreSource
 from skyledger.system.process import tune_process
 
@@ -117,7 +119,16 @@ def measure_shards(plan: Plan, sample_size: int) -> None:
         expected = {
             block: ExpectedBlock(SITE, 1, seal.manifest.digest) for block, seal, _ in files.blocks.values()
         }
-        audit = ShardAudit(CAMPAIGN, PLAN_DIGEST, shard, expected, [plan.pipeline.version], files.schema)
+        settings = msgspec.json.encode(CollectionSettings(CAMPAIGN, plan.patch_order, tables=("catalog",)))
+        audit = ShardAudit(
+            CAMPAIGN,
+            PLAN_DIGEST,
+            shard,
+            expected,
+            [plan.pipeline.version],
+            settings,
+            {"catalog": files.schema},
+        )
         started_at = time.process_time()
         result = asyncio.run(verify_shard(StoreSource(files, files.blocks.values()), expander, audit))
         assert not result.problems, result.problems

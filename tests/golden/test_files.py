@@ -1,8 +1,11 @@
 """Released Raft logs, store files, plans, exports and wire frames open whole, with the same meaning."""
 
 import json
+from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
+import requests
 
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
@@ -15,6 +18,7 @@ from skyledger.store.container import open_container
 from skyledger.store.layout import FILES_DIRECTORY, format_path, list_files
 from skyledger.system.disk import LocalDisk
 from tests.golden.files import CLUSTER_ARCHIVES, RELEASE_DIRECTORIES, extract_cluster, format_test_id
+from tests.release.servers import serve_release
 
 
 @pytest.fixture(scope="module", params=CLUSTER_ARCHIVES, ids=format_test_id)
@@ -75,6 +79,21 @@ def test_export_gives_the_released_traces(directory, run_command):
     for kind, selection in selections.items():
         result = run_command("trace", *selection, "--release", directory / "export", "--json")
         assert remove_new_keys(json.loads(result.stdout), expected[kind]) == expected[kind]
+
+
+def test_export_is_served(directory):
+    export = directory / "export"
+    row = pq.read_table(export / "catalog/dataset").to_pylist()[0]
+    with serve_release(export) as url:
+        for path in filter(Path.is_file, export.glob("catalog/**/*")):
+            assert requests.get(f"{url}/{path.relative_to(export)}").content == path.read_bytes()
+        assert requests.get(url).json()["row_count"] == pq.read_table(export / "catalog/dataset").num_rows
+        assert f"{url}/catalog" in requests.get(url, headers={"Accept": "text/html"}).text
+        assert (
+            f"<TD>{row['object_id']}<"
+            in requests.get(f"{url}/cone?RA={row['ra']}&DEC={row['dec']}&SR=1e-3").text
+        )
+        assert str(row["dec"]) in requests.get(f"{url}/object?id={row['object_id']}").text
 
 
 def remove_new_keys(value, expected):

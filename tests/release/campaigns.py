@@ -1,6 +1,7 @@
 """A finished campaign in memory, behind the interface of `OperatorClient`."""
 
 import asyncio
+import dataclasses
 import functools
 import hashlib
 from dataclasses import dataclass, field
@@ -18,6 +19,7 @@ from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.manifest import build_manifest
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.ledger.view import build_status
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -43,6 +45,8 @@ POINTINGS = [(0.0, 0.0), (358.0, 0.8), (10.0, 89.7), (200.0, -89.9)]
 EXCLUDED_DETECTOR = 94
 PATCH_ORDER = 4
 ROWS_PER_PATCH = 100
+MARGIN_ARCSEC = 900
+DESCRIPTION = '<b>Flux</b> & "error"<script>document.title = 1</script>'
 
 CLUSTER = ClusterConfig(
     {site: SiteConfig((), tuple(f"{site}-{index}.invalid:1" for index in range(2))) for site in SITES}
@@ -51,7 +55,7 @@ CLUSTER = ClusterConfig(
 _get_expander = functools.cache(PlanExpander)
 
 
-def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalog")) -> Plan:
+def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalog"), tables=()) -> Plan:
     path = directory / "exposures.csv"
     rows = [
         f"{id_prefix}{11 - index},{ra},{dec},raw/{11 - index}.fits\n"
@@ -60,12 +64,19 @@ def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalo
     path.write_text("".join(["id,ra,dec,raw\n", *rows]))
     pipeline = PipelineConfig(
         image=StageConfig(("mask", "image", "psf"), "pipeline:calibrate"),
-        patch=StageConfig(("coadd", "catalog"), "pipeline:stack", inputs=("mask", "image"), publish=publish),
+        patch=StageConfig(
+            ("coadd", "catalog", *tables),
+            "pipeline:stack",
+            inputs=("mask", "image"),
+            publish=publish,
+            file_names={"coadd": "coadd.fits.fz"} if tables else {},
+            tables=tables,
+        ),
     )
     exposures = ExposuresConfig(str(path), {"id": "id", "ra": "ra", "dec": "dec"})
-    return build_plan(
-        CampaignConfig(NAME, exposures, pipeline, CameraConfig("lsstcam"), SkyConfig(PATCH_ORDER, 0, 1000))
-    )
+    # Partitions of up to three leaves, so that some are merged and others are not.
+    sky = SkyConfig(PATCH_ORDER, 0, 1000, catalog_margin_arcsec=MARGIN_ARCSEC, catalog_partition_mib=0.012)
+    return build_plan(CampaignConfig(NAME, exposures, pipeline, CameraConfig("lsstcam"), sky))
 
 
 @dataclass
@@ -246,6 +257,35 @@ class FakeCampaign:
         seal, manifest = build_manifest(request, [completion])
         self.stores.add_files([*packs, (seal.manifest, manifest)], holders)
         self.blocks[block] = BlockRecord(block, record.owner, record.epoch, seal, holders)
+
+
+class TableCampaign(FakeCampaign):
+    """Adds the dependent table `forced`, with two rows per object, whose schema varies between patches."""
+
+    def make_catalog(self, patch):
+        table = super().make_catalog(patch)
+        field = table.field("flux").with_metadata({"unit": "nJy", "description": DESCRIPTION})
+        return table.set_column(2, field, table["flux"])
+
+    def make_forced_table(self, patch, catalog):
+        rows = np.tile(np.arange(catalog.num_rows), 2)
+        visits = pa.array(
+            [None if patch % 3 == 0 else 7] * len(rows), [pa.null(), pa.int8(), pa.int32()][patch % 3]
+        )
+        return pa.table({"catalog_row": rows, "forced_flux": catalog["flux"].take(rows), "visit": visits})
+
+    def make_patch_outcomes(self, shard):
+        outcomes, leaves = super().make_patch_outcomes(shard), []
+        for patch in outcomes.provenance.patch:
+            catalog = _add_outside_row(self.make_catalog(patch))
+            leaves.append(
+                encode_table_leaf(self.make_forced_table(patch, catalog), catalog, patch, PATCH_ORDER)
+            )
+        outcomes.outputs["forced"] = pa.array([leaf.contents for leaf in leaves], pa.large_binary())
+        counts = np.array([(leaf.row_count, leaf.schema_id) for leaf in leaves])
+        return dataclasses.replace(
+            outcomes, provenance=dataclasses.replace(outcomes.provenance, table_leaves=counts)
+        )
 
 
 def make_coadd(patch: int) -> bytes:

@@ -3,7 +3,8 @@ import shutil
 
 import pytest
 
-from tests.release.campaigns import FakeCampaign, FakeStores, make_plan
+from tests.release.campaigns import FakeCampaign, FakeStores, TableCampaign, make_plan
+from tests.release.servers import serve_release
 
 
 @pytest.fixture(scope="session")
@@ -28,6 +29,22 @@ def campaign(campaign_template):
 def intact_release(plan, tmp_path_factory):
     """Shared between tests, which must not modify it."""
     return FakeCampaign(plan).publish_and_export(tmp_path_factory.mktemp("intact") / "release")
+
+
+@pytest.fixture(scope="session")
+def table_campaign(tmp_path_factory):
+    return TableCampaign(make_plan(tmp_path_factory.mktemp("plan"), tables=("forced",)))
+
+
+@pytest.fixture(scope="session")
+def table_release(table_campaign, tmp_path_factory):
+    return table_campaign.publish_and_export(tmp_path_factory.mktemp("tables") / "release")
+
+
+@pytest.fixture(scope="module", params=["export", "stores"])
+def table_url(request, table_campaign, table_release):
+    with serve_release(table_release if request.param == "export" else table_campaign) as url:
+        yield url
 
 
 @pytest.fixture

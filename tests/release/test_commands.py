@@ -1,6 +1,7 @@
 import contextlib
 import json
 
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -32,7 +33,7 @@ def test_check_publish_export_and_verify(run_command, tmp_path):
     assert verified == (0, {"problems": [], "summary": summary})
     for name in ("excluded_job_count", "catalog_row_count", "dropped_row_count"):
         assert checked[name] == summary[name] > 0
-    assert summary["dropped_row_count"] == len(list(directory.glob("catalog/**/Npix=*")))
+    assert summary["dropped_row_count"] == len(pq.read_table(directory / "catalog/dataset")["patch"].unique())
     assert "756 image jobs" in run_command("verify", directory)[1]
 
 

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from skyledger.protocol.files import FileKind
-from skyledger.release import export
+from skyledger.release import copying, export
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import InputError, SkyledgerError
@@ -49,7 +49,7 @@ def test_sha256sum_checks_every_other_file(intact_release):
 def test_export_is_identical_with_a_dead_site_and_small_batches(
     campaign, intact_release, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(export, "BATCH_BYTES", 1000)
+    monkeypatch.setattr(copying, "BATCH_BYTES", 1000)
     campaign.stores.dead_site = "westhaven"
     assert read_tree(campaign.publish_and_export(tmp_path / "release")) == read_tree(intact_release)
 

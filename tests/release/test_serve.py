@@ -1,11 +1,13 @@
 """Astronomers' clients read the catalog server, from an export and from the stores."""
 
 import asyncio
-import contextlib
+import io
 import json
 import re
 import shutil
+import socket
 import subprocess
+import time
 from types import SimpleNamespace
 from urllib.parse import urlsplit
 
@@ -14,51 +16,35 @@ import pyarrow as pa
 import pytest
 import pyvo
 import requests
+from astropy.io.votable import parse_single_table
 
 from skyledger.deploy.processes import SKYLEDGER_COMMAND
 from skyledger.formats.catalog import encode_leaf, read_leaf_schema
-from skyledger.ledger.state import Campaign
-from skyledger.net.http import create_listeners, open_http_server
 from skyledger.plan import search
 from skyledger.plan.healpix import compute_positions
+from skyledger.release.collection.model import Collection, CollectionSettings
 from skyledger.release.publish import publish_release
-from skyledger.release.serve import cone, leaves, responses
-from skyledger.release.serve.cache import ByteSemaphore, LoadingCache
+from skyledger.release.serve import cone, leaves, responses, server, votable
+from skyledger.release.serve.cache import ByteSemaphore
 from skyledger.release.serve.catalog import Catalog, CatalogFile
 from skyledger.release.serve.exported import ExportedRelease
-from skyledger.release.serve.server import build_application
-from skyledger.release.serve.stored import StoredRelease
 from skyledger.system.concurrency import gather_results
+from skyledger.system.errors import SkyledgerError
 from tests.end_to_end.commands import run_command
-from tests.net.http_thread import serve_in_thread
 from tests.release.campaigns import FakeCampaign
+from tests.release.servers import serve_release
 from tests.release.test_hats import CONES, compute_separations
 
 PARTITIONS_PATH = "catalog/partition_info.csv"
-
-
-@contextlib.asynccontextmanager
-async def open_server(create_release, allowed_origins=(), allowed_hosts=()):
-    async with asyncio.TaskGroup() as tasks:
-        releases = {"dr1": create_release(tasks)}
-        application = build_application(releases, tasks, 40_000, allowed_origins)
-        async with open_http_server(application, *create_listeners("127.0.0.1", 0, 1), allowed_hosts) as url:
-            yield f"{url}dr1"
+PUBLIC_NAMES = ("collection.properties", "catalog", "margins", "outputs")
 
 
 @pytest.fixture(scope="module", params=["export", "stores"])
 def url(request, plan, intact_release):
-    def create_release(tasks):
-        if request.param == "export":
-            return ExportedRelease(intact_release)
-        campaign = Campaign(client.spec, 1)
-        campaign.records = client.blocks
-        return StoredRelease(client, campaign, client.release, LoadingCache(tasks, 2, lambda _: 1))
-
     client = FakeCampaign(plan)
     asyncio.run(publish_release(client))
     client.stores.dead_site = "northmoor"
-    with serve_in_thread(open_server(create_release)) as url:
+    with serve_release(intact_release if request.param == "export" else client) as url:
         yield url
 
 
@@ -70,7 +56,8 @@ def select_fluxes(campaign, ra, dec, radius):
 
 def test_every_file_equals_the_export(url, intact_release, monkeypatch):
     monkeypatch.setattr(responses, "CHUNK_BYTES", 1000)
-    paths = [path for path in (intact_release / "catalog").rglob("*") if path.is_file()]
+    paths = [path for path in intact_release.rglob("*") if path.is_file()]
+    paths = [path for path in paths if path.relative_to(intact_release).parts[0] in PUBLIC_NAMES]
     assert len(paths) > 10
     for path in paths:
         assert requests.get(f"{url}/{path.relative_to(intact_release)}").content == path.read_bytes()
@@ -88,7 +75,7 @@ def test_paths_outside_the_catalog_are_not_found(url, plan):
 
 
 def test_byte_ranges(url, intact_release):
-    path = max((intact_release / "catalog").rglob("*.parquet"))
+    path = max((intact_release / "catalog").rglob("Npix=*"))
     leaf_url, contents = f"{url}/{path.relative_to(intact_release)}", path.read_bytes()
     for byte_range, status, expected in [
         ("4-11", 206, contents[4:12]),
@@ -139,6 +126,43 @@ def test_pyvo_matches_brute_force(url, campaign):
     assert len(service.search((180, 0), 1)) == 0
 
 
+def search_leaf(contents, query, read_sizes):
+    """Search a catalog whose only leaf is that of patch 77,777."""
+
+    async def read_range(offset, size):
+        read_sizes.append(size)
+        return contents[offset : offset + size]
+
+    async def open_leaf(_collection, patch):
+        return CatalogFile(len(contents), read_range) if patch == 77_777 else None
+
+    async def search_cone():
+        tables = {"catalog": SimpleNamespace(schema=read_leaf_schema(contents))}
+        files = SimpleNamespace(campaign="dr1", open_leaf=open_leaf)
+        catalog = Catalog(files, Collection(CollectionSettings("dr1", 9), tables))
+        async with asyncio.TaskGroup() as tasks:
+            return await cone.ConeSearcher(tasks, 0).search_cone(catalog, query)
+
+    result = asyncio.run(search_cone())
+    return b"".join(votable.encode_table(result.header, result.batches))
+
+
+def test_wide_catalog_is_read_by_column():
+    generator = np.random.default_rng(0)
+    ra, dec = compute_positions(np.full(2000, 77_777), 9, *generator.random((2, 2000)))
+    values = generator.integers(0, 2**24, (600, 2000))
+    columns = {f"c{index}": row.astype(["i4", "f4", "i8"][index % 3]) for index, row in enumerate(values)}
+    table = pa.table({"shape": [{"a": 1, "b": 2}] * 2000, **columns, "dec": dec, "ra": ra})
+    contents = encode_leaf(table, 77_777, 9).contents
+    rows = np.flatnonzero(search.compute_separations(ra, dec, ra[0], dec[0]) <= 0.01)
+    for indexes in (list(range(600)), [5, 500]):
+        read_sizes, names = [], [f"c{index}" for index in indexes]
+        body = search_leaf(contents, cone.ConeQuery(ra[0], dec[0], 0.01, 2, ("shape", *names)), read_sizes)
+        found = parse_single_table(io.BytesIO(body)).array[["ra", *names]].data.tolist()
+        assert sorted(found) == sorted((ra[row], *values[indexes, row]) for row in rows)
+    assert sum(read_sizes) < len(contents) / 20
+
+
 @pytest.mark.parametrize("tail_bytes", [100, leaves.TAIL_BYTES])
 def test_cones_read_only_the_row_groups_that_they_overlap(monkeypatch, tail_bytes):
     monkeypatch.setattr(leaves, "TAIL_BYTES", tail_bytes)
@@ -146,22 +170,8 @@ def test_cones_read_only_the_row_groups_that_they_overlap(monkeypatch, tail_byte
     contents = encode_leaf(pa.table({"ra": ra, "dec": dec, "row": np.arange(len(ra))}), 77_777, 9).contents
     read_sizes = []
 
-    async def read_range(offset, size):
-        read_sizes.append(size)
-        return contents[offset : offset + size]
-
-    async def open_leaf(patch, _order):
-        return CatalogFile(len(contents), read_range) if patch == 77_777 else None
-
-    async def search_cone(*circle):
-        catalog = Catalog(
-            SimpleNamespace(campaign="dr1", open_leaf=open_leaf), 9, 0, read_leaf_schema(contents)
-        )
-        async with asyncio.TaskGroup() as tasks:
-            return await cone.ConeSearcher(tasks, 0).search_cone(catalog, cone.ConeQuery(*circle, 2))
-
     for circle in zip(ra, dec, [0.003] * 38 + [0.03, 0.2], strict=False):
-        rows = re.findall(rb"(\d+)</TD></TR>", asyncio.run(search_cone(*circle)))
+        rows = re.findall(rb"(\d+)</TD></TR>", search_leaf(contents, cone.ConeQuery(*circle), read_sizes))
         expected = np.flatnonzero(search.compute_separations(ra, dec, *circle[:2]) <= circle[2])
         assert sorted(map(int, rows)) == expected.tolist()
     assert sum(read_sizes) < 0.5 * 40 * len(contents)
@@ -182,6 +192,7 @@ def test_verbosity_selects_columns_and_names_ignore_case(url):
         ({"SR": "nan"}, "SR: expected"),
         ({"SR": 90}, "SR: expected decimal degrees from 0 to 58.63"),
         ({"SR": 5}, "over 10 rows"),
+        ({"COLUMNS": "flux,size"}, "no column 'size'"),
         ({"VERB": 1.5}, "VERB: expected an integer"),
     ],
 )
@@ -193,12 +204,58 @@ def test_bad_query_is_reported_in_a_votable(url, monkeypatch, parameters, messag
 
 
 def test_missing_leaf_is_an_error_instead_of_an_empty_result(release_copy):
-    path = next(release_copy.glob("catalog/**/*.parquet"))
-    shutil.rmtree(path.parent)
-    with serve_in_thread(open_server(lambda _: ExportedRelease(release_copy))) as url:
+    path = next(release_copy.glob("catalog/**/Npix=*"))
+    with serve_release(release_copy) as url:
+        shutil.rmtree(release_copy / "catalog/dataset")
+        shutil.rmtree(release_copy / "leaves")
         assert requests.get(f"{url}/{path.relative_to(release_copy)}").status_code == 503
         response = requests.get(f"{url}/cone?RA=0&DEC=0&SR=1")
         assert (response.status_code, 'name="Error"' in response.text) == (503, True)
+
+
+@pytest.mark.parametrize("pattern", ["catalog/**/Npix=*", "catalog/partition_info.csv", "margins/**/Npix=*"])
+def test_damaged_export_is_refused(release_copy, pattern):
+    path = next(release_copy.glob(pattern))
+    with serve_release(release_copy) as url:
+        path.write_bytes(path.read_bytes()[::-1])
+        assert requests.get(f"{url}/{path.relative_to(release_copy)}").status_code == 503
+    for _ in ("changed", "missing"):
+        with pytest.raises(SkyledgerError, match=f"is damaged: .*{path.name}"):
+            ExportedRelease(release_copy)
+        path.unlink(missing_ok=True)
+
+
+def test_stalled_download_frees_its_request_slot(intact_release, monkeypatch):
+    async def open_endless_file(*_):
+        return CatalogFile(1 << 40, lambda _offset, size: asyncio.sleep(0, bytes(size)))
+
+    monkeypatch.setattr(ExportedRelease, "open_public_file", open_endless_file)
+    monkeypatch.setattr(responses, "STALL_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(server, "MAX_CONCURRENT_REQUESTS", 1)
+    with (
+        serve_release(intact_release) as url,
+        socket.create_connection(("127.0.0.1", urlsplit(url).port)) as stalled,
+    ):
+        stalled.sendall(b"GET /dr1/catalog/file HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        assert stalled.recv(12) == b"HTTP/1.1 200"
+        deadline = time.monotonic() + 30
+        while requests.get(url).status_code != 200:
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+
+
+@pytest.mark.parametrize(
+    ("public_url", "headers", "expected"),
+    [
+        (None, {"X-Forwarded-Proto": "https", "Host": "localhost"}, "https://localhost/dr1"),
+        (None, {"X-Forwarded-Host": "a.invalid, b", "X-Forwarded-Prefix": "/x/"}, "http://a.invalid/x/dr1"),
+        (None, {"Forwarded": 'proto=https;host="a.invalid:8443"'}, "https://a.invalid:8443/dr1"),
+        ("https://b.invalid/sky/", {"X-Forwarded-Host": "a.invalid"}, "https://b.invalid/sky/dr1"),
+    ],
+)
+def test_urls_are_those_of_the_proxy(intact_release, public_url, headers, expected):
+    with serve_release(intact_release, public_url=public_url) as url:
+        assert requests.get(url, headers=headers).json()["url"] == expected
 
 
 def test_command_reports_a_directory_without_a_release(tmp_path):
@@ -240,7 +297,7 @@ def test_byte_semaphore_bounds_concurrent_reservations():
     [("*", ["*", "*"]), ("https://viewer.invalid", ["https://viewer.invalid", None])],
 )
 def test_only_allowed_origins_may_read(intact_release, allowed_origin, expected):
-    with serve_in_thread(open_server(lambda _: ExportedRelease(intact_release), [allowed_origin])) as url:
+    with serve_release(intact_release, allowed_origins=[allowed_origin]) as url:
         replies = [
             requests.get(url, headers={"Origin": f"https://{name}.invalid"}) for name in ("viewer", "other")
         ]
@@ -250,14 +307,13 @@ def test_only_allowed_origins_may_read(intact_release, allowed_origin, expected)
 def test_loopback_server_refuses_other_host_names(intact_release):
     expected = {"localhost:9000": 200, "[::1]:9000": 200, "Proxy.invalid:443": 200}
     expected |= {"other.invalid": 403, "127.0.0.1.other.invalid": 403, "localhost.invalid": 403}
-    server = open_server(lambda _: ExportedRelease(intact_release), allowed_hosts=["proxy.invalid"])
-    with serve_in_thread(server) as url:
+    with serve_release(intact_release, allowed_hosts=["proxy.invalid"]) as url:
         assert {host: requests.get(url, headers={"Host": host}).status_code for host in expected} == expected
 
 
 def test_replaced_export_is_not_served_under_the_earlier_root_digest(release_copy, tmp_path):
     expected = (release_copy / PARTITIONS_PATH).read_bytes()
-    with serve_in_thread(open_server(lambda _: ExportedRelease(release_copy))) as url:
+    with serve_release(release_copy) as url:
         shutil.copytree(release_copy.rename(tmp_path / "previous"), release_copy)
         (release_copy / PARTITIONS_PATH).write_text("Norder,Npix\n")
         assert requests.get(f"{url}/{PARTITIONS_PATH}").content == expected

@@ -17,6 +17,8 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import BlockRecord
 from skyledger.release.audit.leaves import check_leaf
+from skyledger.release.collection import parquet
+from skyledger.release.collection.model import CollectionSettings
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
@@ -31,7 +33,15 @@ FILE_PATTERNS = [
     "catalog/hats.properties",
     "catalog/partition_info.csv",
     "catalog/dataset/_common_metadata",
-    "catalog/dataset/*/*/*.parquet",
+    "catalog/dataset/Norder=3/*/*.parquet",
+    "catalog/dataset/Norder=4/*/*.parquet",
+    "catalog/dataset/_metadata",
+    "catalog/per_partition_statistics.parquet",
+    "catalog/skymap.fits",
+    "collection.properties",
+    "index/catalog.leaves.parquet",
+    "leaves/catalog/*",
+    "margins/catalog/dataset/*/*/*.parquet",
     "outputs/coadd/*/*/*.bin",
     "provenance/images/*.parquet",
     "provenance/patches/*.parquet",
@@ -106,6 +116,16 @@ def test_removed_row_fails(release_copy, pattern):
     assert_tampering_detected(release_copy)
 
 
+def test_files_of_another_parquet_writer_are_compared_by_value(release_copy, monkeypatch):
+    path = find_largest_file(release_copy, "margins/catalog/dataset/*/*/*")
+    changed = parquet.encode_table(pq.ParquetFile(path).read()[1:])
+    monkeypatch.setattr(parquet, "get_writer_id", lambda: "another build")
+    monkeypatch.setattr(parquet, "choose_encodings", lambda schema: None)
+    assert verify_release(release_copy).problems == []
+    path.write_bytes(changed)
+    assert_tampering_detected(release_copy)
+
+
 def test_changed_or_missing_checksum_file_fails(release_copy):
     path = release_copy / "SHA256SUMS"
     text = path.read_text()
@@ -172,11 +192,12 @@ def test_every_catalog_row_is_checked(campaign, column, change, message):
     values, schema, sink = table[column].to_numpy().copy(), table.schema, io.BytesIO()
     values[7] += change
     pq.write_table(table.set_column(schema.get_field_index(column), schema.field(column), [values]), sink)
+    settings = CollectionSettings("dr1", PATCH_ORDER)
     if message is None:
-        assert check_leaf(sink.getvalue(), 2, PATCH_ORDER, schema) == ROWS_PER_PATCH
+        assert check_leaf(sink.getvalue(), 2, "catalog", schema, settings) == ROWS_PER_PATCH
     else:
         with pytest.raises(ValueError, match=message):
-            check_leaf(sink.getvalue(), 2, PATCH_ORDER, schema)
+            check_leaf(sink.getvalue(), 2, "catalog", schema, settings)
 
 
 # The remaining releases have consistent digests: they are what a defect in the cluster would publish.

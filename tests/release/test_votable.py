@@ -4,7 +4,8 @@ import math
 import pyarrow as pa
 from astropy.io import votable
 
-from skyledger.release.serve.votable import encode_table
+from skyledger.release.serve.blocks import build_blocks
+from skyledger.release.serve.votable import encode_header, encode_table
 
 TEXT = '<b>"λ" & δ</b>'
 
@@ -18,13 +19,17 @@ def test_astropy_reads_every_kind_of_column():
             "count": pa.array([None, 2**32 - 1], pa.uint32()),
             "mask": pa.array([2**64 - 1, 0], pa.uint64()),
             "spectrum": [[1.5, None], [2.5]],
+            "time": pa.array([10**18 + 1, None], pa.timestamp("ns")),
+            "times": pa.array([[{"at": 1}], []], pa.list_(pa.struct({"at": pa.time64("ns")}))),
+            "pairs": pa.array([[("a", 1)], []], pa.map_(pa.string(), pa.date32())),
             "token": [b"\xff\x00", b""],
             TEXT: [TEXT, "\x00"],
         }
     )
     fields = [field.with_metadata({"description": TEXT}) for field in table.schema]
+    batches = [build_blocks(rows, range(table.num_columns)) for rows in (table[:1], table[1:])]
     parsed = votable.parse_single_table(
-        io.BytesIO(encode_table(TEXT, fields, [table[:1], table[:0], table[1:]]))
+        io.BytesIO(b"".join(encode_table(encode_header(TEXT, fields), batches)))
     )
     columns = parsed.to_table(use_names_over_ids=True)
     assert [values.tolist() for values in columns["spectrum"]] == [[1.5, None], [2.5]]
@@ -34,6 +39,9 @@ def test_astropy_reads_every_kind_of_column():
         "flag": [True, None],
         "count": [None, 2**32 - 1],
         "mask": [str(2**64 - 1), "0"],
+        "time": ["2001-09-09 01:46:40.000000001", ""],
+        "times": ["[{'at': '00:00:00.000000001'}]", "[]"],
+        "pairs": ["[('a', '1970-01-02')]", "[]"],
         "token": ["ff00", ""],
         TEXT: [TEXT, "\ufffd"],
     }

@@ -20,7 +20,7 @@ async def check_leaves(cluster: SimulatedCluster, client: OperatorClient, watche
             file = cluster.monitor.ledger.facts[name].get_manifest(shard)
             manifest = Manifest(await client.stores.read_file(file, list(cluster.config.sites)))
             for row in manifest.read_columns(["patch", "catalog_sha256"]).to_pylist():
-                leaf = await release.open_leaf(row["patch"], catalog.order)
+                leaf = await release.open_leaf(catalog.collection, row["patch"])
                 assert hashlib.sha256(await leaf.read_contents()).digest() == row["catalog_sha256"]
 
 

@@ -1,5 +1,6 @@
 """Catalog schemas that differ between patches are unified or reported while the jobs run."""
 
+import dataclasses
 from unittest import mock
 
 import pyarrow as pa
@@ -63,6 +64,29 @@ def test_declared_columns_unify_order_and_types(run_patches):
 def test_catalog_that_would_conflict_fails_its_attempt(run_patches, catalog, catalog_columns, expected):
     (message,) = run_patches([catalog], catalog_columns).get_failure_messages().values()
     assert expected in message
+
+
+def test_manifest_counts_the_rows_of_other_tables(create_site):
+    def create_tables(job):
+        catalog = pa.table({"ra": [job.ra + 10, job.ra], "dec": [job.dec] * 2})
+        return {
+            "coadd": b"",
+            "catalog": catalog,
+            "forced": pa.table({"catalog_row": [0, 1] * (job.patch % 3)}),
+        }
+
+    async def run_campaign():
+        async with site.start_worker(1):
+            await site.run_block(IMAGE_BLOCK)
+            return await site.run_block(PATCH_BLOCK)
+
+    site = create_site(patch=create_tables)
+    outputs = ("forced", "coadd", "catalog")
+    patch = replace(site.pipeline.patch, outputs=outputs, publish=outputs, tables=("forced",))
+    site.pipeline = replace(site.pipeline, patch=patch)
+    site.plan = dataclasses.replace(site.plan, pipeline=site.pipeline)
+    manifest = run_simulation(run_campaign()).to_pydict()
+    assert manifest["forced_row_count"] == [patch % 3 for patch in manifest["patch"]]
 
 
 def test_final_schema_is_remembered_after_a_revoked_report(create_site):

@@ -17,6 +17,7 @@ from skyledger.cli.common import (
     SiteOption,
     create_duration_option,
     format_catalog_rows,
+    open_operator,
     print_diagnostic,
     print_json,
     print_text,
@@ -101,7 +102,11 @@ def run_export(
 ) -> None:
     """Copy the published release from the stores into a directory."""
     summary = run_as_operator(
-        cluster_path, site, lambda client: export_release(client, output_directory, campaign)
+        cluster_path,
+        site,
+        lambda client: export_release(
+            client, output_directory, campaign, open_client=partial(open_operator, cluster_path, client.site)
+        ),
     )
     if as_json:
         print_json(summary)

@@ -35,7 +35,8 @@ from skyledger.system.process import count_cores, tune_process
 if TYPE_CHECKING:
     from skyledger.release.serve.catalog import ReleaseFiles
 
-DEFAULT_PROCESS_COUNT = min(4, count_cores())
+MAX_DEFAULT_PROCESS_COUNT = 4
+MIN_CACHE_MIB_PER_PROCESS = 128  # About what a process needs besides its cache.
 
 
 class ServerUrls(msgspec.Struct):
@@ -60,9 +61,19 @@ def serve_releases(
             "Default: none on a loopback address, and otherwise all.",
         ),
     ] = None,
+    public_url: Annotated[
+        str | None,
+        typer.Option(help="The server's URL as readers see it. Default: from each request's headers."),
+    ] = None,
     process_count: Annotated[
-        int, typer.Option("--processes", min=1, max=MAX_PROCESS_COUNT, help="Process count.")
-    ] = DEFAULT_PROCESS_COUNT,
+        int | None,
+        typer.Option(
+            "--processes",
+            min=1,
+            max=MAX_PROCESS_COUNT,
+            help="Process count. Default: one per core and per 128 MiB of cache, up to 4.",
+        ),
+    ] = None,
     cache_mib: Annotated[
         int, typer.Option(min=0, max=1 << 24, help="Cone searches' cache, over all processes.")
     ] = 512,
@@ -70,6 +81,9 @@ def serve_releases(
 ) -> None:
     """Serve published catalogs over HTTP, as HATS files and through IVOA Simple Cone Search."""
     origins = [_parse_origin(origin) for origin in allowed_origins or ()]
+    public_url = public_url and _parse_public_url(public_url)
+    default_count = min(MAX_DEFAULT_PROCESS_COUNT, count_cores(), cache_mib // MIN_CACHE_MIB_PER_PROCESS)
+    server_count = process_count or default_count or 1
 
     @contextlib.asynccontextmanager
     async def open_server(listener: socket.socket, tasks: asyncio.TaskGroup) -> AsyncIterator[ServerUrls]:
@@ -78,15 +92,19 @@ def serve_releases(
 
         async with _open_releases(release_directory, cluster_path, site, tasks) as releases:
             default_origins = [] if is_loopback(listener) else ["*"]
-            cache_bytes = (cache_mib << 20) // process_count
-            application = build_application(releases, tasks, cache_bytes, origins or default_origins)
+            cache_bytes = (cache_mib << 20) // server_count
+            application = build_application(
+                releases, tasks, cache_bytes, origins or default_origins, public_url
+            )
             async with open_http_server(application, listener, allowed_hosts or ()) as url:
-                yield ServerUrls(url, [describe_urls(url, release) for release in releases.values()])
+                yield ServerUrls(
+                    url, [describe_urls(public_url or url, release) for release in releases.values()]
+                )
 
     tune_process()
     with contextlib.suppress(KeyboardInterrupt):
         run_processes(
-            create_listeners(host, port, process_count), open_server, print_json if as_json else _print_urls
+            create_listeners(host, port, server_count), open_server, print_json if as_json else _print_urls
         )
 
 
@@ -118,9 +136,13 @@ def _parse_origin(text: str) -> str:
     return origin
 
 
+def _parse_public_url(text: str) -> str:
+    if not re.fullmatch(r'https?://[^/?#\s"][^?#\s"]*', text):
+        raise InputError(f"--public-url is {text!r}; expected a URL such as https://example.org/releases")
+    return text.rstrip("/") + "/"
+
+
 def _print_urls(urls: ServerUrls) -> None:
     print_text(f"Serving {len(urls.releases)} release(s) at {urls.url}")
     for release in urls.releases:
-        print_text(
-            "{campaign}\n  HATS:        {hats_url}\n  cone search: {cone_search_url}".format(**release)
-        )
+        print_text("{campaign}\n  page, lsdb:  {url}\n  cone search: {cone_search_url}".format(**release))

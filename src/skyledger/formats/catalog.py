@@ -93,10 +93,10 @@ def read_leaf_schema(contents: Buffer) -> pa.Schema:
 
 def format_schema(schema: pa.Schema) -> str:
     """Return what all leaves of a release must share: column names, order, types and units."""
-    return ", ".join(map(_format_column, schema))
+    return ", ".join(map(format_column, schema))
 
 
-def _format_column(column: pa.Field) -> str:
+def format_column(column: pa.Field) -> str:
     unit = get_column_metadata(column).get("unit")
     return f"{column.name}: {column.type}" + (f" [{unit}]" if unit else "")
 
@@ -137,17 +137,18 @@ def _argsort_stably(values: NDArray[np.int64]) -> NDArray[np.int64]:
     return np.sort(keys << index_bits | np.arange(len(keys))) & ((1 << index_bits) - 1)
 
 
+def choose_encodings(schema: pa.Schema) -> dict[str, str]:
+    floats = (field.name for field in schema if pa.types.is_floating(field.type))
+    return dict.fromkeys(ADDED_COLUMNS, "DELTA_BINARY_PACKED") | dict.fromkeys(floats, "BYTE_STREAM_SPLIT")
+
+
 def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
-    encodings = dict.fromkeys(ADDED_COLUMNS, "DELTA_BINARY_PACKED")
-    encodings.update(
-        (field.name, "BYTE_STREAM_SPLIT") for field in table.schema if pa.types.is_floating(field.type)
-    )
     sink = pa.BufferOutputStream()
     with pq.ParquetWriter(
         sink,
         table.schema,
         use_dictionary=False,
-        column_encoding=encodings,
+        column_encoding=choose_encodings(table.schema),
         compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
         write_statistics=[INDEX_COLUMN],
         store_schema=False,

@@ -1,10 +1,12 @@
 """Converts a finished leaf to the schema of other leaves, if that changes no value."""
 
+from collections.abc import Mapping
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
-from skyledger.formats.catalog import format_schema, read_leaf_schema, rewrite_leaf
+from skyledger.formats.catalog import format_column, format_schema, read_leaf_schema, rewrite_leaf
 from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES, CatalogSchema
 from skyledger.tables.arrow import get_column_metadata
 
@@ -44,6 +46,51 @@ def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
     if errors:
         raise ValueError("; ".join(errors))
     return rewrite_leaf(pa.Table.from_arrays(columns, schema=expected))
+
+
+def unify_schemas(schemas: Mapping[int, pa.Schema]) -> pa.Schema:
+    """Return a schema that holds any value of `schemas`, which are by patch. Raises `ValueError`."""
+    fields: dict[str, tuple[int, pa.Field]] = {}
+    for patch, schema in schemas.items():
+        for field in schema:
+            other_patch, other = fields.setdefault(field.name, (patch, field))
+            if _can_widen(field, other):
+                continue
+            if not _can_widen(other, field):
+                raise ValueError(
+                    f"patch {other_patch} has column {format_column(other)}, "
+                    f"but patch {patch} has {format_column(field)}"
+                )
+            fields[field.name] = patch, field
+    return pa.schema(field for _, field in fields.values())
+
+
+def widen_table(table: pa.Table, schema: pa.Schema) -> pa.Table:
+    """Convert a leaf's rows to the result of `unify_schemas`. A column that the leaf lacks is null."""
+    columns = {field.name: pa.nulls(table.num_rows) for field in schema}
+    for field, column in zip(table.schema, table.columns, strict=True):
+        if field.name not in columns or not _is_subtype(field.type, schema.field(field.name).type):
+            raise ValueError(f"column {format_column(field)} does not fit the table's schema")
+        columns[field.name] = column
+    return pa.table(columns).cast(schema)
+
+
+def _can_widen(source: pa.Field, target: pa.Field) -> bool:
+    unit, target_unit = (get_column_metadata(field).get("unit") for field in (source, target))
+    has_values = not pa.types.is_null(getattr(source.type, "value_type", source.type))
+    return _is_subtype(source.type, target.type) and (unit == target_unit or not has_values)
+
+
+def _is_subtype(source: pa.DataType, target: pa.DataType) -> bool:
+    """Return whether `target` has every value of `source`."""
+    types = pa.types
+    if source == target or types.is_null(source):
+        return True
+    if types.is_list(source) and types.is_list(target):
+        return _is_subtype(source.value_type, target.value_type)
+    kinds = (types.is_unsigned_integer, types.is_signed_integer, types.is_floating)
+    ranks = [rank for item in (source, target) for rank, is_kind in enumerate(kinds) if is_kind(item)]
+    return len(ranks) == 2 and ranks[0] <= ranks[1] and source.bit_width < target.bit_width
 
 
 def _convert_column(column: pa.ChunkedArray, actual: pa.Field, expected: pa.Field) -> pa.ChunkedArray:

@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from skyledger.formats.catalog import (
     ADDED_COLUMNS,
+    CATALOG_OUTPUT,
     INDEX_COLUMN,
     Leaf,
     build_leaf,
@@ -44,7 +45,9 @@ def encode_table_leaf(table: pa.Table, catalog: pa.Table, patch: int, order: int
     table = convert_durations(table.drop_columns(REFERENCE_COLUMN))
     position_names = OBJECT_POSITION_COLUMNS if {"ra", "dec"} & set(names) else ("ra", "dec")
     for index, column in enumerate(positions.take(convert_to_arrow(references)).columns):
-        table = table.add_column(index, position_names[index], column)
+        table = table.add_column(
+            index, pa.field(position_names[index], column.type, metadata={"unit": "deg"}), column
+        )
     leaf_indexes = np.full(catalog.num_rows, -1)
     leaf_indexes[object_rows] = np.arange(len(object_rows))
     leaf_indexes = leaf_indexes[references]
@@ -54,9 +57,14 @@ def encode_table_leaf(table: pa.Table, catalog: pa.Table, patch: int, order: int
     return build_leaf(table, rows, patch, {INDEX_COLUMN: cells[references[rows]], "object_id": object_ids})
 
 
-def get_position_columns(schema: pa.Schema) -> tuple[str, str]:
+def get_position_columns(table: str, schema: pa.Schema) -> tuple[str, str]:
     """Return the names of the columns from which a leaf's `_healpix_29` derives."""
-    return OBJECT_POSITION_COLUMNS if schema.get_field_index("object_ra") >= 0 else ("ra", "dec")
+    has_object_positions = table != CATALOG_OUTPUT and schema.get_field_index("object_ra") >= 0
+    return OBJECT_POSITION_COLUMNS if has_object_positions else ("ra", "dec")
+
+
+def is_dependent_table(table: str, schema: pa.Schema) -> bool:
+    return bool(table != CATALOG_OUTPUT and schema.get_field_index("object_id") >= 0)
 
 
 def _read_references(column: pa.ChunkedArray, catalog_row_count: int) -> IntArray:

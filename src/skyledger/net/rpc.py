@@ -70,6 +70,9 @@ class RpcError(SkyledgerError):
         self.code = code
         self.leader = leader
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return RpcError, (self.code, str(self)), vars(self)
+
 
 class Network(Protocol):
     """One process's access to the cluster. Targets are node names from the cluster file.

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from skyledger.plan.arrays import FloatArray, IntArray
 
 FACE_COUNT = 12
+NO_CELL = -1
 MAX_CELL_RADIUS = 1.05  # From a cell's centre to its farthest corner, in cell sides.
 POLAR_CAP_Z = 2 / 3  # The sine of the latitude at which the polar caps begin.
 
@@ -34,6 +35,30 @@ def compute_cell_side(order: int) -> float:
 def encode_cells(face: ArrayLike, x: ArrayLike, y: ArrayLike, order: int) -> NDArray[np.int64]:
     cells = _spread_bits(x, order) | (_spread_bits(y, order) << 1)
     return cells | (np.asarray(face, np.int64) << (2 * order))
+
+
+def encode_adjacent_cells(face: IntArray, x: IntArray, y: IntArray, order: int) -> NDArray[np.int64]:
+    """Like `encode_cells`, but `x` and `y` may lie one cell outside the face.
+
+    The result is `NO_CELL` beyond a vertex at which only three faces meet.
+    """
+    last = (1 << order) - 1
+    dx, dy, ring = x >> order, y >> order, face >> 2  # Ring 0 has the northern faces, and 2 the southern.
+    x, y = x & last, y & last
+    poleward = 1 - ring
+    crosses_x, crosses_y = (dx == poleward) & (ring != 1), (dy == poleward) & (ring != 1)
+    # Away from the poles, the faces form a lattice. Equatorial faces lie half a quadrant to the west.
+    new_ring = ring - dx - dy
+    quadrant = (face & 3) + ((ring != 1) + dx - dy >> 1)
+    exists = (new_ring >= 0) & (new_ring <= 2)
+    # The faces around a pole are rotated against each other.
+    is_rotated, edge = crosses_x | crosses_y, np.where(ring == 0, last, 0)
+    quadrant = np.where(is_rotated, face + np.where(crosses_x & crosses_y, 2, dx - dy), quadrant)
+    exists = np.where(is_rotated, dx + dy != 0, exists)
+    new_x = np.where(crosses_y, edge, np.where(crosses_x, y, x))
+    new_y = np.where(crosses_x, edge, np.where(crosses_y, x, y))
+    new_face = 4 * np.where(is_rotated, ring, new_ring) + (quadrant & 3)
+    return np.where(exists, encode_cells(new_face, new_x, new_y, order), NO_CELL)
 
 
 def decode_cells(cells: ArrayLike, order: int) -> tuple[IntArray, IntArray, IntArray]:

@@ -30,7 +30,9 @@ class SchemaSample(Message, frozen=True):
 
 
 class LeafIndex(Message, frozen=True):
-    patches: list[int]  # Those with a catalog leaf.
+    """Some leaves of one table."""
+
+    leaves: bytes  # Records of `release.collection.model.LEAF_DTYPE`.
     schemas: list[SchemaSample]
 
 
@@ -48,7 +50,8 @@ class ShardAudit(Message, frozen=True):
     shard: int
     blocks: dict[int, ExpectedBlock]  # The shard's patch block and its inputs.
     pipeline_versions: list[str]
-    catalog_schema: bytes | None  # The contents of _common_metadata, if a catalog is published.
+    collection_settings: bytes  # `CollectionSettings`, as JSON.
+    schemas: dict[str, bytes]  # The contents of each table's _common_metadata.
 
 
 class AuditRequest(Message, frozen=True):
@@ -61,7 +64,7 @@ class AuditResult(msgspec.Struct, array_like=True):
     """What was read back. Each field of a release's result is the sum of those of its shards."""
 
     problems: list[str] = []
-    leaf_patches: list[int] = []
+    leaves: list[tuple[str, bytes]] = []  # A table, and records like those of `LeafIndex`.
     blocks_with_exclusions: list[int] = []
     image_job_count: int = 0
     image_key_residue: int = 0  # See `release.audit.manifests.compute_key_residue`.
@@ -77,5 +80,7 @@ class AuditResult(msgspec.Struct, array_like=True):
 
 _OPERATOR = (Role.OPERATOR,)
 BUILD_RELEASE = Method("release.build", BuildRequest, PublishReply, (Role.REGISTRY,))
-INDEX_LEAVES = Method("release.index_leaves", list[AcceptedBlock], LeafIndex, (Role.STORE,), (Role.STORE,))
+INDEX_LEAVES = Method(
+    "release.index_leaves", list[AcceptedBlock], dict[str, LeafIndex], (Role.STORE,), (Role.STORE,)
+)
 VERIFY_SHARD = Method("release.verify_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR)

@@ -2,16 +2,23 @@
 
 import asyncio
 
-from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.net.rpc import RpcError
-from skyledger.plan.plan import decode_plan
+from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import FileRef, describe_document
 from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.records import Release
 from skyledger.protocol.release import BuildRequest
 from skyledger.release import hats, layout
 from skyledger.release.accepted import hash_release, list_accepted_blocks
-from skyledger.release.leaf_index import index_catalog
+from skyledger.release.collection.model import (
+    SETTINGS_PATH,
+    CollectionSettings,
+    encode_leaf_index,
+    format_index_paths,
+    list_table_names,
+)
+from skyledger.release.collection.schemas import choose_schema
+from skyledger.release.leaf_index import index_tables, merge_leaf_records
 from skyledger.release.operations import build_operations
 from skyledger.release.ownership import build_ownership
 from skyledger.store.client import StoreClient
@@ -50,24 +57,42 @@ def _encode_history_documents(records: CampaignRecords) -> dict[str, bytes]:
 
 
 async def _build_catalog_documents(stores: StoreClient, request: BuildRequest) -> dict[str, bytes]:
-    spec, blocks = request.records.spec, list_accepted_blocks(request.records)
-    if CATALOG_OUTPUT not in spec.pipeline.patch.publish:
-        return {}
+    """Return the documents under index/. Everything that needs the rows derives from them later."""
+    spec, stage = request.records.spec, request.records.spec.pipeline.patch
+    tables = list_table_names(stage)
+    blocks = list_accepted_blocks(request.records) if tables else []
     sites = sorted(stores.cluster.sites, key=request.stale_sites.__contains__)
-    patch_order, (patches, schemas) = await gather_pair(
-        _read_patch_order(stores, spec.plan, sites), index_catalog(stores, blocks, request.stale_sites)
+    plan, indexes = await gather_pair(
+        _read_plan(stores, spec.plan, sites), index_tables(stores, blocks, request.stale_sites)
     )
-    if len(schemas) > 1:
-        reasons = [
-            f"catalog schemas differ: patch {patch} has columns {columns}"
-            for columns, (patch, _) in schemas.items()
-        ]
-        raise ReleaseRefusedError(reasons, is_permanent=True)
-    schema = next((schema for _, schema in schemas.values()), hats.EMPTY_CATALOG_SCHEMA)
-    row_count = sum(accepted.seal.catalog_row_count for accepted in blocks)
-    index_files = await asyncio.to_thread(hats.encode_index_files, spec.name, patch_order, patches, row_count)
-    return {hats.SCHEMA_PATH: hats.encode_schema(schema), **index_files}
+
+    def encode_documents() -> dict[str, bytes]:
+        documents, converted_tables = {}, []
+        for name in tables:
+            parts = [index[name] for index in indexes]
+            schema, is_converted = choose_schema(name, [sample for part in parts for sample in part.schemas])
+            if is_converted:
+                converted_tables.append(name)
+            schema_path, leaves_path = format_index_paths(name)
+            documents[schema_path] = hats.encode_schema(schema)
+            documents[leaves_path] = encode_leaf_index(merge_leaf_records(part.leaves for part in parts))
+        settings = CollectionSettings(
+            name=spec.name,
+            patch_order=plan.patch_order,
+            margin_arcsec=plan.catalog_margin_arcsec,
+            max_partition_bytes=int(plan.catalog_partition_mib * 2**20),
+            tables=tables,
+            converted_tables=tuple(converted_tables),
+            output_suffixes={
+                name: "." + (stage.get_file_name(name).partition(".")[2] or "bin")
+                for name in stage.publish
+                if name not in tables
+            },
+        )
+        return documents | {SETTINGS_PATH: layout.encode_json(settings)}
+
+    return await asyncio.to_thread(encode_documents)
 
 
-async def _read_patch_order(stores: StoreClient, plan: FileRef, sites: list[str]) -> int:
-    return (await asyncio.to_thread(decode_plan, await stores.read_file(plan, sites))).patch_order
+async def _read_plan(stores: StoreClient, plan: FileRef, sites: list[str]) -> Plan:
+    return await asyncio.to_thread(decode_plan, await stores.read_file(plan, sites))

@@ -3,88 +3,75 @@
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
-from dataclasses import dataclass
+from itertools import accumulate, chain
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 
 from skyledger.client.operator import OperatorClient
-from skyledger.formats.manifest import Manifest
-from skyledger.plan.plan import Plan, decode_plan
+from skyledger.plan.plan import decode_plan
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
 from skyledger.release.accepted import (
-    BATCH_BYTES,
     build_summary,
     get_release,
     hash_release,
     list_accepted_blocks,
-    read_manifests,
 )
+from skyledger.release.collection.directory import DerivationResult, finish_derivation, list_derivation_tasks
+from skyledger.release.collection.model import load_collection
+from skyledger.release.copying import BatchLines, ClientOpener, Exporter, get_block_bytes
 from skyledger.release.exclusions import ExclusionEncoder
-from skyledger.release.layout import PublishedOutput, ReleaseSummary
+from skyledger.release.layout import ReleaseSummary
 from skyledger.release.operations import Operations
-from skyledger.release.sources import read_outputs
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import split_batches
-from skyledger.system.concurrency import run_pipelined
-from skyledger.system.disk import Buffer
+from skyledger.system.concurrency import gather_pair, gather_results, run_pipelined
 from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.system.process import count_cores
+from skyledger.system.process_pool import ProcessPool
 
-_WRITER_THREAD_COUNT = 2
-
-
-class _File(NamedTuple):
-    path: str
-    digest: bytes
-    contents: Buffer
-
-
-class _BatchLines(NamedTuple):
-    checksums: bytes
-    exclusions: bytes
+MAX_PROCESS_COUNT = 8
+MAX_COPYING_PROCESSES = 4  # Each copies about 200 MB/s, and holds up to 200 MB.
+MIN_COST_PER_PROCESS = 64 << 20  # In bytes. Less takes less time than starting a process.
 
 
 async def export_release(
-    client: OperatorClient, output_directory: Path, campaign: str | None = None
+    client: OperatorClient,
+    output_directory: Path,
+    campaign: str | None = None,
+    *,
+    open_client: ClientOpener | None = None,
 ) -> ReleaseSummary:
-    """Create `output_directory`, which must be absent, empty or an intact export of the same release."""
+    """Create `output_directory`, which must be absent, empty or an intact export of the same release.
+
+    With `open_client`, several processes read from the stores.
+    """
     records = await client.get_records(campaign)
     spec, release = records.spec, get_release(records)
     if hash_release(records, release.documents, release.version) != release.root_digest:
         raise SkyledgerError(f"the accepted manifests do not have root digest {release.root_digest.hex()}")
 
-    await client.avoid_stale_peers()
+    stale_sites = await client.avoid_stale_peers()
     references = {layout.PLAN_PATH: spec.plan, **dict(sorted(release.documents.items()))}
     contents = await client.stores.read_files(list(references.values()), list(client.cluster.sites))
     plan = await asyncio.to_thread(decode_plan, contents[0])
     summary = build_summary(records, plan)
-    encoded_summary = layout.encode_json(summary)
-    files = [
-        _File(path, file.digest, data)
-        for (path, file), data in zip(references.items(), contents, strict=True)
-    ]
-    files.append(_File(layout.SUMMARY_PATH, hashlib.sha256(encoded_summary).digest(), encoded_summary))
-    (operations,) = (file.contents for file in files if file.path == layout.OPERATIONS_PATH)
-    encoder = ExclusionEncoder(msgspec.json.decode(operations, type=Operations))
+    documents = dict(zip(references, contents, strict=True))
+    documents[layout.SUMMARY_PATH] = layout.encode_json(summary)
+    encoder = ExclusionEncoder(msgspec.json.decode(documents[layout.OPERATIONS_PATH], type=Operations))
+    collection = await asyncio.to_thread(load_collection, documents, plan.patch_order)
 
     try:
         if await asyncio.to_thread(_is_exported, output_directory, summary.root_digest):
             return summary
-        # The executor exits first, so no thread writes after the staging directory is removed.
-        with (
-            contextlib.closing(StagingDirectory(output_directory.resolve())) as staging,
-            ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor,
-        ):
-            await _Exporter(client.stores, plan, encoder, staging, executor).export_files(
-                files, list_accepted_blocks(records)
+        with contextlib.closing(StagingDirectory(output_directory.resolve())) as staging:
+            exporter = Exporter(
+                collection, plan.graph.shard_count, encoder, staging, open_client, stale_sites
             )
-            await asyncio.get_running_loop().run_in_executor(executor, staging.commit)
+            await _write_files(exporter, client.stores, documents, list_accepted_blocks(records))
+            await asyncio.to_thread(staging.commit)
     except OSError as error:
         raise SkyledgerError(f"cannot export to {output_directory}: {error}") from error
     return summary
@@ -105,67 +92,62 @@ def _is_exported(output_directory: Path, root_digest: str) -> bool:
     return True
 
 
-@dataclass(frozen=True)
-class _Exporter:
-    stores: StoreClient
-    plan: Plan
-    exclusion_encoder: ExclusionEncoder
-    staging: StagingDirectory
-    executor: Executor
+async def _write_files(
+    exporter: Exporter, stores: StoreClient, documents: dict[str, bytes], blocks: list[AcceptedBlock]
+) -> None:
+    collection, total_bytes = exporter.collection, sum(map(get_block_bytes, blocks))
+    cost = total_bytes + sum(table.scan_cost for table in collection.tables.values())
+    process_count = min(count_cores(), MAX_PROCESS_COUNT, cost // MIN_COST_PER_PROCESS)
+    share_count = min(process_count, MAX_COPYING_PROCESSES, total_bytes // MIN_COST_PER_PROCESS)
+    shares = _divide_blocks(blocks, share_count if share_count and exporter.open_client else 1)
 
-    async def export_files(self, documents: list[_File], blocks: list[AcceptedBlock]) -> None:
-        exclusions_hash = hashlib.sha256()
-        with (
-            open(self.staging.path / layout.CHECKSUMS_PATH, "xb") as checksums,
-            open(self.staging.path / layout.EXCLUSIONS_PATH, "xb") as exclusions,
-        ):
+    async def copy_share(share: list[AcceptedBlock]) -> list[BatchLines]:
+        if share is shares[0]:  # This process is already connected.
+            return await exporter.copy_blocks(stores, share)
+        return await pool.run_task(Exporter.connect_and_copy, share)
 
-            def append_lines(lines: _BatchLines) -> None:
-                checksums.write(lines.checksums)
-                exclusions.write(lines.exclusions)
-                exclusions_hash.update(lines.exclusions)
-
-            await self._write_files(documents)
-            checksums.write(layout.encode_checksums((file.path, file.digest) for file in documents))
-            batches = split_batches(
-                blocks,
-                BATCH_BYTES,
-                lambda accepted: accepted.seal.manifest.size + accepted.seal.published_bytes,
-            )
-            await run_pipelined(map(self._export_blocks, batches), append_lines)
-            checksums.write(layout.encode_checksums([(layout.EXCLUSIONS_PATH, exclusions_hash.digest())]))
-
-    async def _export_blocks(self, blocks: list[AcceptedBlock]) -> _BatchLines:
-        files, checksums, exclusions = [], [], []
-        outputs_by_holders: dict[tuple[str, ...], list[PublishedOutput]] = {}
-        for (block, seal, holders), contents in zip(
-            blocks, await read_manifests(self.stores, blocks), strict=True
-        ):
-            is_patch_block = self.plan.graph.is_patch_block(block)
-            path = layout.format_manifest_path(block, is_patch_block)
-            files.append(_File(path, seal.manifest.digest, contents))
-            checksums.append((path, seal.manifest.digest))
-            if seal.excluded_job_count:
-                exclusions.append(self.exclusion_encoder.encode_lines(Manifest(contents), is_patch_block))
-            if is_patch_block:
-                outputs = layout.list_published_outputs(Manifest(contents), self.plan.patch_order)
-                outputs_by_holders.setdefault(holders, []).extend(outputs)
-                checksums += [(output.path, output.digest) for output in outputs]
-        await self._write_files(files)
-        for holders, outputs in outputs_by_holders.items():
-            for batch in split_batches(outputs, BATCH_BYTES, lambda output: output.size):
-                await self._export_outputs(batch, holders)
-        return _BatchLines(layout.encode_checksums(checksums), b"".join(exclusions))
-
-    async def _export_outputs(self, outputs: list[PublishedOutput], holders: Sequence[str]) -> None:
-        values = await read_outputs(self.stores, outputs, holders)
-        await self._write_files(
-            [_File(output.path, output.digest, value) for output, value in zip(outputs, values, strict=True)]
+    async def write_collection() -> tuple[list[list[BatchLines]], dict[str, bytes]]:
+        lines = await gather_results(map(copy_share, shares[:patch_share_count]))
+        tasks = await asyncio.to_thread(list_derivation_tasks, collection, process_count or 1)
+        results: list[DerivationResult] = []
+        await run_pipelined((pool.run_task(Exporter.derive_files, task) for task in tasks), results.append)
+        return lines, await asyncio.to_thread(
+            finish_derivation, collection, exporter.write_derived_file, results
         )
 
-    async def _write_files(self, files: list[_File]) -> None:
-        def write_batch() -> None:
-            for file in files:
-                self.staging.write_file(file.path, file.contents)
+    # Patch blocks come first, so the collection is derived while the image manifests arrive.
+    patch_share_count = sum(share[0].block < exporter.shard_count for share in shares)
+    with contextlib.closing(ProcessPool(exporter, process_count)) as pool:
+        (patch_lines, checksums), image_lines = await gather_pair(
+            write_collection(), gather_results(map(copy_share, shares[patch_share_count:]))
+        )
+    batches = list(chain(*patch_lines, *image_lines))
+    await asyncio.to_thread(_write_documents, exporter.staging, documents, batches, checksums)
 
-        await asyncio.get_running_loop().run_in_executor(self.executor, write_batch)
+
+def _divide_blocks(blocks: list[AcceptedBlock], share_count: int) -> list[list[AcceptedBlock]]:
+    """Return up to `share_count` runs of blocks, of similar size."""
+    shares: dict[int, list[AcceptedBlock]] = {}
+    offsets = [0, *accumulate(map(get_block_bytes, blocks))]
+    for accepted, offset in zip(blocks, offsets, strict=False):
+        shares.setdefault(offset * share_count // offsets[-1], []).append(accepted)
+    return list(shares.values())
+
+
+def _write_documents(
+    staging: StagingDirectory,
+    documents: dict[str, bytes],
+    batches: list[BatchLines],
+    derived_checksums: dict[str, bytes],
+) -> None:
+    def write_document(path: str, contents: bytes) -> bytes:
+        staging.write_file(path, contents)
+        return layout.encode_checksums([(path, hashlib.sha256(contents).digest())])
+
+    lines = [
+        *(write_document(path, contents) for path, contents in documents.items()),
+        *(batch.checksums for batch in batches),
+        layout.encode_checksums(sorted(derived_checksums.items())),
+        write_document(layout.EXCLUSIONS_PATH, b"".join(batch.exclusions for batch in batches)),
+    ]
+    staging.write_file(layout.CHECKSUMS_PATH, b"".join(lines))

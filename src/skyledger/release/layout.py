@@ -1,4 +1,4 @@
-"""The files of an exported release, and the root digest that determines every byte of them."""
+"""The files of an exported release, and the root digest that determines their contents."""
 
 import hashlib
 from collections.abc import Iterable, Mapping
@@ -7,11 +7,11 @@ from typing import NamedTuple, Self
 import msgspec
 import numpy as np
 
-from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.manifest import Manifest
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.release import hats
+from skyledger.release.collection.model import INDEX_PREFIX, CollectionSettings
 
 VERSION = 2
 FORMATS = {version: f"skyledger.release.v{version}" for version in (1, VERSION)}
@@ -22,7 +22,6 @@ OWNERSHIP_PATH = "ownership.json"
 OPERATIONS_PATH = "operations.json"
 EXCLUSIONS_PATH = "exclusions.jsonl"
 REQUIRED_PATHS = (PLAN_PATH, OWNERSHIP_PATH, OPERATIONS_PATH)
-DOCUMENT_PATHS = (*REQUIRED_PATHS, *hats.METADATA_PATHS)
 
 
 class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -63,13 +62,20 @@ def encode_checksums(checksums: Iterable[tuple[str, bytes]]) -> bytes:
     return "".join(f"{digest.hex()}  {path}\n" for path, digest in checksums).encode(errors="replace")
 
 
-def is_root_path(path: str) -> bool:
-    return path.startswith("provenance/") or path in DOCUMENT_PATHS
+def is_document_path(path: str, release_format: str) -> bool:
+    describes_catalog = (
+        path in hats.METADATA_PATHS if release_format == FORMATS[1] else path.startswith(INDEX_PREFIX)
+    )
+    return describes_catalog or path in REQUIRED_PATHS
+
+
+def is_root_path(path: str, release_format: str) -> bool:
+    return path.startswith("provenance/") or is_document_path(path, release_format)
 
 
 def compute_root_digest(checksums: Mapping[str, bytes], release_format: str) -> bytes:
     """Hash the digests of the plan, manifests and documents. Every other file derives from these."""
-    paths = sorted(filter(is_root_path, checksums))
+    paths = sorted(path for path in checksums if is_root_path(path, release_format))
     lines = encode_checksums((path, checksums[path]) for path in paths)
     return hashlib.sha256(f"{release_format}\n".encode() + lines).digest()
 
@@ -82,8 +88,8 @@ def list_manifest_paths(graph: BlockGraph) -> list[str]:
     return [format_manifest_path(block, graph.is_patch_block(block)) for block in range(graph.block_count)]
 
 
-def list_published_outputs(manifest: Manifest, patch_order: int) -> list[PublishedOutput]:
-    """Return the files that a patch block contributes. Excluded jobs and empty catalogs have none."""
+def list_published_outputs(manifest: Manifest, settings: CollectionSettings) -> list[PublishedOutput]:
+    """Return the files that a patch block contributes. Excluded jobs and empty tables have none."""
     names = [name for name, kind in manifest.header.outputs.items() if kind == FileKind.PUBLISHED]
     if not names:
         return []
@@ -91,10 +97,10 @@ def list_published_outputs(manifest: Manifest, patch_order: int) -> list[Publish
     locations = manifest.read_locations(names)
     outputs = []
     for name, columns in locations.outputs.items():
-        is_catalog = name == CATALOG_OUTPUT
-        for job in np.flatnonzero(columns.size if is_catalog else ~locations.is_excluded).tolist():
-            partition = hats.format_partition(patches[job], patch_order)
-            path = hats.format_leaf_path(partition) if is_catalog else f"outputs/{name}/{partition}.bin"
+        for job in np.flatnonzero(
+            columns.size if name in settings.tables else ~locations.is_excluded
+        ).tolist():
+            path = settings.format_output_path(name, patches[job])
             size = int(columns.size[job])
             pack_range = locations.get_range(name, job) if size else None
             outputs.append(

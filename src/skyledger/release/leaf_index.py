@@ -1,80 +1,116 @@
-"""Lists the patches that have a catalog leaf, and the leaves' schemas. Stores read the manifests."""
+"""Lists the leaves of each table, and their schemas. Stores read the manifests, and no rows."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
-from skyledger.formats.catalog import CATALOG_OUTPUT, format_schema, read_leaf_schema
+from skyledger.formats.catalog import format_column, read_leaf_schema
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest
-from skyledger.protocol.files import FileRef
+from skyledger.formats.rows_header import Records
+from skyledger.plan.arrays import IntArray
+from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.release import INDEX_LEAVES, AcceptedBlock, LeafIndex, SchemaSample
 from skyledger.release.accepted import BATCH_BYTES, group_by_holders, read_manifests
+from skyledger.release.collection.model import LEAF_DTYPE
 from skyledger.release.fanout import StoreTask, run_store_tasks
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
 
 INDEX_TIMEOUT_S = 120.0
 MAX_TASK_BLOCKS = 48  # Balances the connections that the operator opens against those that each store opens.
-MAX_TASK_SCHEMAS = 64
-
-_INDEX_COLUMNS = ("patch", "catalog_row_count", "catalog_schema_id")
 
 
-async def index_catalog(
+class _SampleLeaf(NamedTuple):
+    patch: int
+    pack_range: tuple[FileRef, int, int]
+    holders: tuple[str, ...]
+
+
+async def index_tables(
     stores: StoreClient, blocks: Sequence[AcceptedBlock], stale_sites: list[str]
-) -> tuple[list[int], dict[str, tuple[int, pa.Schema]]]:
-    """Return the patches with a leaf, and the first patch and schema for each list of columns and units."""
+) -> list[dict[str, LeafIndex]]:
+    """Return the parts of each table's index, in any order."""
     # Manifests with adjacent homes are on the same few stores.
     blocks = sorted(blocks, key=lambda accepted: accepted.seal.manifest.home or 0)
     tasks = [
         StoreTask(batch, batch[len(batch) // 2], len(batch))
-        for group in group_by_holders(accepted for accepted in blocks if accepted.seal.catalog_row_count)
+        for group in group_by_holders(accepted for accepted in blocks if accepted.seal.published_bytes)
         for batch in split_batches(group, BATCH_BYTES, _get_block_weight)
     ]
-    patches: list[int] = []
-    samples: list[SchemaSample] = []
-
-    def add_index(_store: str, index: LeafIndex) -> None:
-        patches.extend(index.patches)
-        samples.extend(index.schemas)
-
+    indexes: list[dict[str, LeafIndex]] = []
     await run_store_tasks(
-        stores, INDEX_LEAVES, tasks, add_index, stale_sites=stale_sites, timeout_s=INDEX_TIMEOUT_S
+        stores,
+        INDEX_LEAVES,
+        tasks,
+        lambda _, index: indexes.append(index),
+        stale_sites=stale_sites,
+        timeout_s=INDEX_TIMEOUT_S,
     )
-    schemas: dict[str, tuple[int, pa.Schema]] = {}
-    for sample in sorted(samples, key=lambda sample: sample.patch):
-        schema = pa.ipc.read_schema(pa.py_buffer(sample.schema))
-        schemas.setdefault(format_schema(schema), (sample.patch, schema))
-    return patches, schemas
+    return indexes
 
 
-async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> LeafIndex:
-    """A store's part of `index_catalog`. It reads one leaf for each `catalog_schema_id`."""
-    patches: list[int] = []
-    leaves: dict[int, tuple[int, tuple[FileRef, int, int]]] = {}  # A patch and its range, by schema id.
+async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> dict[str, LeafIndex]:
+    """A store's part of `index_tables`. It reads one leaf for each schema id."""
+    records: dict[str, list[bytes]] = {}
+    samples: dict[str, dict[int, _SampleLeaf]] = {}  # By table and schema id.
 
     def add_manifests(manifests: list[bytes]) -> None:
-        for manifest in map(Manifest, manifests):
-            table = manifest.read_columns(_INDEX_COLUMNS)
-            patch, row_count, schema_id = (convert_to_numpy(table[name], np.int64) for name in _INDEX_COLUMNS)
-            jobs = np.flatnonzero(row_count)
-            patches.extend(patch[jobs].tolist())
-            for job in jobs[np.unique(schema_id[jobs], return_index=True)[1]]:
-                if schema_id[job] not in leaves:
-                    locations = manifest.read_locations([CATALOG_OUTPUT])
-                    leaves[schema_id[job]] = (int(patch[job]), locations.get_range(CATALOG_OUTPUT, job))
+        for accepted, contents in sorted(zip(blocks, manifests, strict=True)):
+            manifest = Manifest(contents)
+            for table in _list_tables(manifest):
+                leaves, jobs = list_leaves(manifest, table)
+                records.setdefault(table, []).append(leaves.tobytes())
+                schema_ids = convert_to_numpy(manifest.read_columns([f"{table}_schema_id"])[0], np.int64)
+                known = samples.setdefault(table, {})
+                for schema_id, leaf in zip(*np.unique(schema_ids[jobs], return_index=True), strict=True):
+                    if schema_id not in known:
+                        pack_range = manifest.read_locations([table]).get_range(table, jobs[leaf])
+                        known[schema_id] = _SampleLeaf(
+                            int(leaves["patch"][leaf]), pack_range, accepted.holders
+                        )
 
     await asyncio.to_thread(add_manifests, await read_manifests(stores, blocks))
-    holders = {accepted.block: accepted.holders for accepted in blocks}
-    schemas: dict[bytes, int] = {}  # Distinct ids may share a Parquet schema.
-    for patch, leaf_range in sorted(leaves.values()):
-        if len(schemas) < MAX_TASK_SCHEMAS:
-            (leaf,) = await stores.read_ranges([leaf_range], holders[leaf_range[0].block])
-            schemas.setdefault(read_leaf_schema(leaf).serialize().to_pybytes(), patch)
-    return LeafIndex(patches, [SchemaSample(*sample) for sample in schemas.items()])
+    return {
+        table: LeafIndex(b"".join(records[table]), await _read_schemas(stores, samples[table].values()))
+        for table in records
+    }
+
+
+def list_leaves(manifest: Manifest, table: str) -> tuple[Records, IntArray]:
+    """Return the records of a patch block's leaves, and their jobs."""
+    columns = manifest.read_columns(["patch", f"{table}_row_count", f"{table}_size"]).columns
+    records = np.empty(manifest.job_count, LEAF_DTYPE)
+    records["block"] = manifest.header.block
+    for name, column in zip(("patch", "row_count", "size"), columns, strict=True):
+        records[name] = convert_to_numpy(column, np.int64)
+    jobs = np.flatnonzero(records["size"] | records["row_count"])
+    return records[jobs], jobs
+
+
+def merge_leaf_records(parts: Iterable[bytes]) -> Records:
+    records = np.frombuffer(b"".join(parts), LEAF_DTYPE)
+    return records.take(records["patch"].argsort(kind="stable"))
+
+
+def _list_tables(manifest: Manifest) -> list[str]:
+    published = (name for name, kind in manifest.header.outputs.items() if kind == FileKind.PUBLISHED)
+    return [name for name in published if f"{name}_schema_id" in manifest.file.schema.names]
+
+
+async def _read_schemas(stores: StoreClient, leaves: Iterable[_SampleLeaf]) -> list[SchemaSample]:
+    """Return the first two distinct schemas, and each later one that has a new column or type."""
+    samples: dict[tuple[str, ...], SchemaSample] = {}  # Distinct ids may share a Parquet schema.
+    known_columns: set[str] = set()
+    for patch, pack_range, holders in sorted(leaves):
+        schema = read_leaf_schema((await stores.read_ranges([pack_range], holders))[0])
+        columns = tuple(map(format_column, schema))
+        if len(samples) < 2 or not known_columns.issuperset(columns):
+            samples.setdefault(columns, SchemaSample(schema.serialize().to_pybytes(), patch))
+            known_columns.update(columns)
+    return list(samples.values())
 
 
 def _get_block_weight(accepted: AcceptedBlock) -> int:

@@ -53,7 +53,7 @@ class ReleaseService:
         async with self._build_lock:
             return await build_release(self._stores, request)
 
-    async def _index_leaves(self, _caller: Identity, blocks: list[AcceptedBlock]) -> LeafIndex:
+    async def _index_leaves(self, _caller: Identity, blocks: list[AcceptedBlock]) -> dict[str, LeafIndex]:
         async with self._task_slots:
             return await index_leaves(self._stores, blocks)
 

@@ -9,6 +9,8 @@ from typing import Protocol
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
+from skyledger.release.collection.directory import read_file_ranges
+from skyledger.release.collection.model import Collection
 from skyledger.release.layout import PublishedOutput
 from skyledger.store.client import StoreClient
 from skyledger.system.disk import Buffer
@@ -37,20 +39,27 @@ class StoreSource:
 
 
 class DirectorySource:
-    """Checks no digest. It collects those that the manifests give, for a caller that hashes every file."""
+    """Checks only the digests of archived leaves. It collects the others, for a caller that hashes files."""
 
-    def __init__(self, directory: Path, graph: BlockGraph) -> None:
+    def __init__(self, directory: Path, graph: BlockGraph, collection: Collection) -> None:
         self.expected_checksums: dict[str, bytes] = {}
         self._directory = directory
         self._graph = graph
+        self._collection = collection
 
     async def read_manifest(self, block: int) -> Buffer:
         path = layout.format_manifest_path(block, self._graph.is_patch_block(block))
         return (self._directory / path).read_bytes()
 
     async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]:
-        self.expected_checksums.update((output.path, output.digest) for output in outputs)
-        return [(self._directory / output.path).read_bytes() for output in outputs]
+        ranges = [(*self._collection.locate_output(item.name, item.patch), item.size) for item in outputs]
+        values = read_file_ranges(self._directory, ranges)
+        for output, (path, offset, _), value in zip(outputs, ranges, values, strict=True):
+            if offset is None:
+                self.expected_checksums[path] = output.digest
+            else:
+                _check_digests([output._replace(path=f"the leaf of patch {output.patch} in {path}")], [value])
+        return values
 
 
 async def read_outputs(

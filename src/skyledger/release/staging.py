@@ -32,14 +32,13 @@ class StagingDirectory:
             os.close(self._descriptor)
             raise SkyledgerError(f"another export to {target} is running") from None
         for directory in list(filter(Path.is_dir, self._parent.iterdir())):
-            # After the rename, its owner cannot commit a partly deleted directory.
-            shutil.rmtree(directory.rename(self._parent / uuid.uuid4().hex), ignore_errors=True)
+            self._remove_directory(directory)
         self.path = self._parent / uuid.uuid4().hex
         self.path.mkdir()
 
-    def write_file(self, relative_path: str, contents: Buffer) -> None:
+    def write_file(self, relative_path: str, contents: Buffer, *, append: bool = False) -> None:
         self._create_directory(os.path.dirname(relative_path))
-        with open(f"{self.path}/{relative_path}", "xb") as file:
+        with open(f"{self.path}/{relative_path}", "ab" if append else "xb") as file:
             file.write(contents)
 
     def commit(self) -> None:
@@ -49,11 +48,16 @@ class StagingDirectory:
 
     def close(self) -> None:
         """Remove whatever is not committed, and release the lock."""
-        shutil.rmtree(self.path, ignore_errors=True)
+        with contextlib.suppress(FileNotFoundError):
+            self._remove_directory(self.path)
         self._lock_path.unlink(missing_ok=True)
         os.close(self._descriptor)
         with contextlib.suppress(OSError):  # Another export may have started.
             self._parent.rmdir()
+
+    def _remove_directory(self, directory: Path) -> None:
+        """After the rename, its owner can neither add a file nor commit a partly deleted directory."""
+        shutil.rmtree(directory.rename(self._parent / uuid.uuid4().hex), ignore_errors=True)
 
     def _create_directory(self, relative_path: str) -> None:
         """Unlike `os.makedirs`, fail if `self.path` was removed with the files written so far."""

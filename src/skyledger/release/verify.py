@@ -1,7 +1,8 @@
 """Offline verification of an exported release.
 
 Each step trusts only what the previous ones established: the files match SHA256SUMS; the plan, manifests
-and documents match the root digest; the manifests match the plan; every other file matches the manifests.
+and documents match the root digest; the manifests match the plan; the outputs match the manifests;
+every other file derives from those.
 """
 
 import asyncio
@@ -17,7 +18,7 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.release import AuditResult, ShardAudit
 from skyledger.release import layout
-from skyledger.release.audit.comparison import PARSE_ERRORS, VerificationError, raise_problems
+from skyledger.release.audit.comparison import PARSE_ERRORS, VerificationError, check_value, raise_problems
 from skyledger.release.audit.release import (
     ReleaseAuditor,
     VerificationReport,
@@ -27,6 +28,15 @@ from skyledger.release.audit.release import (
 )
 from skyledger.release.audit.shard import verify_shard
 from skyledger.release.checksums import compare_checksums, hash_files, list_files, read_checksums
+from skyledger.release.collection.directory import (
+    DerivationResult,
+    DerivationTask,
+    finish_derivation,
+    list_derivation_tasks,
+    run_derivation_task,
+)
+from skyledger.release.collection.model import Collection
+from skyledger.release.collection.parquet import is_other_encoding
 from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.sources import DirectorySource
@@ -54,7 +64,7 @@ def verify_release(
             checksums = hash_files(directory, sizes, executor)
             raise_problems(compare_checksums(checksums, read_checksums(directory), layout.CHECKSUMS_PATH))
             check_root_digest(checksums, summary, root_digest)
-            _audit_files(directory, summary, checksums, executor, process_count * _AUDIT_TASKS_PER_PROCESS)
+            _audit_files(directory, summary, checksums, executor, process_count)
     except VerificationError as error:
         return VerificationReport(list(error.args), None)
     except PARSE_ERRORS as error:
@@ -80,30 +90,63 @@ def _read_summary(directory: Path) -> ReleaseSummary:
 
 
 def _audit_files(
-    directory: Path, summary: ReleaseSummary, checksums: dict[str, bytes], executor: Executor, task_count: int
+    directory: Path,
+    summary: ReleaseSummary,
+    checksums: dict[str, bytes],
+    executor: Executor,
+    process_count: int,
 ) -> None:
     """Audit the manifests, and compare the files with those that an export of them would contain."""
-    documents = {path: (directory / path).read_bytes() for path in layout.DOCUMENT_PATHS if path in checksums}
+    documents = {
+        path: (directory / path).read_bytes()
+        for path in checksums
+        if layout.is_document_path(path, summary.format)
+    }
     plan = decode_plan(documents[layout.PLAN_PATH])
     auditor, graph = ReleaseAuditor(summary, plan, checksums, documents), plan.graph
-    expected = {path: digest for path, digest in checksums.items() if layout.is_root_path(path)}
+    expected = {
+        path: digest for path, digest in checksums.items() if layout.is_root_path(path, summary.format)
+    }
     audits = [auditor.describe_shard(shard) for shard in range(graph.shard_count)]
     costs = [sum(graph.job_counts[block] for block in audit.blocks) for audit in audits]
+    collection, task_count = auditor.collection, process_count * _AUDIT_TASKS_PER_PROCESS
     batches = split_batches(audits, sum(costs) // task_count, lambda audit: costs[audit.shard])
-    for results, output_checksums in executor.map(functools.partial(_verify_shards, directory), batches):
+    for results, output_checksums in executor.map(
+        functools.partial(_verify_shards, directory, collection), batches
+    ):
         expected |= output_checksums
         for result in results:
             auditor.add_result(result)
     auditor.check_totals()
+    for table in collection.tables.values():
+        for path, size in table.list_archive_sizes().items():  # The audit has hashed each leaf in it.
+            check_value(f"the size of {path}", (directory / path).stat().st_size, size)
+            expected[path] = checksums[path]
+    tasks = list_derivation_tasks(collection, process_count)
+    derivations = executor.map(functools.partial(_derive_files, directory, collection), tasks)
+    expected |= finish_derivation(collection, functools.partial(_select_encoding, directory), derivations)
     expected[layout.SUMMARY_PATH] = hashlib.sha256(layout.encode_json(summary)).digest()
     expected[layout.EXCLUSIONS_PATH] = _hash_exclusions(directory, graph, auditor)
     raise_problems(compare_checksums(checksums, expected, "the provenance"))
 
 
-def _verify_shards(directory: Path, audits: list[ShardAudit]) -> tuple[list[AuditResult], dict[str, bytes]]:
+def _derive_files(directory: Path, collection: Collection, task: DerivationTask) -> DerivationResult:
+    select_encoding = functools.partial(_select_encoding, directory)
+    return asyncio.run(run_derivation_task(directory, collection, select_encoding, task))
+
+
+def _select_encoding(directory: Path, path: str, expected: bytes) -> bytes:
+    """Return the export's file if it differs from `expected` only by the build of pyarrow that wrote it."""
+    actual = (directory / path).read_bytes()
+    return actual if actual != expected and is_other_encoding(actual, expected) else expected
+
+
+def _verify_shards(
+    directory: Path, collection: Collection, audits: list[ShardAudit]
+) -> tuple[list[AuditResult], dict[str, bytes]]:
     """Return the results, and the digests that the manifests give for the published outputs."""
     expander = PlanExpander(decode_plan((directory / layout.PLAN_PATH).read_bytes()))
-    source = DirectorySource(directory, expander.plan.graph)
+    source = DirectorySource(directory, expander.plan.graph, collection)
     with asyncio.Runner() as runner:
         return [
             runner.run(verify_shard(source, expander, audit)) for audit in audits

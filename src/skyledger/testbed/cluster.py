@@ -132,13 +132,20 @@ async def open_testbed(
             for index in range(scenario.testbed.count_processes(site, role)):
                 testbed.nodes.append(_start_node(testbed, group, options, Identity(site, role), index, cores))
         for site in scenario.sites:
-            network: Network = await stack.enter_async_context(
-                open_network(cluster, paths.cluster, Identity(site, Role.OPERATOR), f"{site}-operator")
-            )
-            if options.wrap_network:
-                network = options.wrap_network(network)
-            testbed.operators[site] = OperatorClient(network, cluster)
+            operator = open_site_operator(cluster, paths.cluster, site, options.wrap_network)
+            testbed.operators[site] = await stack.enter_async_context(operator)
         yield testbed
+
+
+@contextlib.asynccontextmanager
+async def open_site_operator(
+    cluster: ClusterConfig,
+    directory: Path,
+    site: str,
+    wrap_network: Callable[[Network], Network] | None = None,
+) -> AsyncIterator[OperatorClient]:
+    async with open_network(cluster, directory, Identity(site, Role.OPERATOR), f"{site}-operator") as network:
+        yield OperatorClient(wrap_network(network) if wrap_network else network, cluster)
 
 
 def _form_cluster(cluster: ClusterConfig, paths: OutputPaths) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from functools import partial
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.records import Release
@@ -9,7 +10,7 @@ from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
 from skyledger.release.waiting import FINAL_STATES, RetryPolicy
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
-from skyledger.testbed.cluster import Testbed
+from skyledger.testbed.cluster import Testbed, open_site_operator
 from skyledger.testbed.monitor import StatusMonitor
 
 logger = logging.getLogger(__name__)
@@ -43,7 +44,15 @@ class Publisher:
             site = await self._monitor.wait_until(self._select_export_site)
             try:
                 await export_release(
-                    self._testbed.operators[site], self._testbed.paths.new_release, self._campaign
+                    self._testbed.operators[site],
+                    self._testbed.paths.new_release,
+                    self._campaign,
+                    open_client=partial(
+                        open_site_operator,
+                        self._testbed.operators[site].cluster,
+                        self._testbed.paths.cluster,
+                        site,
+                    ),
                 )
                 self._testbed.paths.install_new_release()
                 return

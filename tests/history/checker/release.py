@@ -1,12 +1,14 @@
 """Reads an exported release, as docs/releases.md and docs/formats.md describe it."""
 
 import base64
+import contextlib
 import hashlib
 import json
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 from pyroaring import BitMap
 
@@ -67,21 +69,20 @@ def load_release(directory: Path) -> Release:
     root_files = {
         path: digest
         for path, digest in digests.items()
-        if path.startswith(("plan.bin", "ownership.json", "operations.json", "provenance/", "catalog/"))
-        and "Npix=" not in path
+        if path.startswith(("plan.bin", "ownership.json", "operations.json", "provenance/", "index/"))
     }
     if (root_digest := _hash_listing("skyledger.release.v2\n", root_files)) != release.root_digest:
         release.file_errors.append(f"the files have root digest {root_digest}, not {release.root_digest}")
-    leaves = {int(path.stem.removeprefix("Npix=")): path for path in directory.glob("catalog/**/Npix=*")}
+    leaves, patch_rows = _read_leaves(directory), _read_catalog(directory)
     for path in sorted(directory.glob("provenance/*/*.parquet")):
         for row in _load_manifest(release, path):
             if "patch" in row:
-                _load_leaf(release, row, leaves.pop(row["patch"], None))
+                _load_leaf(release, row, leaves.pop(row["patch"], None), patch_rows.pop(row["patch"], []))
             elif (key := (str(row["exposure_id"]), row["detector"])) in release.images:
                 release.file_errors.append(f"exposure and detector {key} have two rows")
             else:
                 release.images[key] = row.get("image_sha256")
-    release.file_errors += [f"no manifest names {path}" for path in leaves.values()]
+    release.file_errors += [f"no manifest names patch {patch}" for patch in (*leaves, *patch_rows)]
     return release
 
 
@@ -110,12 +111,37 @@ def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
     return rows
 
 
-def _load_leaf(release: Release, row: dict[str, Any], path: Path | None) -> None:
+def _read_catalog(directory: Path) -> dict[int, list[dict[str, Any]]]:
+    """Return the rows that readers get, by patch. An unreadable partition gives none."""
+    patch_rows: dict[int, list[dict[str, Any]]] = {}
+    for path in directory.glob("catalog/**/Npix=*"):
+        with contextlib.suppress(OSError, pa.ArrowException):
+            for row in pq.ParquetFile(path).read().to_pylist():
+                patch_rows.setdefault(row["patch"], []).append(row)
+    return patch_rows
+
+
+def _read_leaves(directory: Path) -> dict[int, bytes]:
+    """A leaf is a partition of the patches' order, or else the next bytes of its block's archive."""
+    order = json.loads((directory / "index/collection.json").read_text())["patch_order"]
+    paths = directory.glob(f"catalog/dataset/Norder={order}/*/Npix=*")
+    leaves = {int(path.stem.removeprefix("Npix=")): path.read_bytes() for path in paths}
+    for path in directory.glob("leaves/catalog/*"):
+        with path.open("rb") as archive:
+            for row in pq.read_table(directory / f"provenance/patches/{path.stem}.parquet").to_pylist():
+                if row["catalog_size"] and row["patch"] not in leaves:
+                    leaves[row["patch"]] = archive.read(row["catalog_size"])
+    return leaves
+
+
+def _load_leaf(release: Release, row: dict[str, Any], leaf: bytes | None, rows: list[dict[str, Any]]) -> None:
     expected_digest = row["catalog_sha256"].hex() if row["catalog_size"] else None
-    if (digest := path and _hash_file(path)) != expected_digest:
+    if (digest := leaf and hashlib.sha256(leaf).hexdigest()) != expected_digest:
         release.file_errors.append(f"patch {row['patch']} has leaf {digest}; expected {expected_digest}")
-    elif path and INPUT_COLUMNS[0] in (file := pq.ParquetFile(path)).schema_arrow.names:
-        inputs = zip(*file.read(INPUT_COLUMNS).to_pydict().values(), strict=True)
+    elif rows != (pq.read_table(pa.BufferReader(leaf)).to_pylist() if leaf else []):
+        release.file_errors.append(f"the catalog's rows of patch {row['patch']} are not those of its leaf")
+    elif rows and INPUT_COLUMNS[0] in rows[0]:
+        inputs = ([item[name] for name in INPUT_COLUMNS] for item in rows)
         release.consumed_images[row["patch"]] = [
             ((exposure_id, detector), image_digest) for exposure_id, detector, image_digest in inputs
         ]

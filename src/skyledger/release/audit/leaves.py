@@ -2,32 +2,43 @@
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER, read_degrees
+from skyledger.formats.catalog_schema import widen_table
 from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.table_leaves import get_position_columns, is_dependent_table
 from skyledger.plan.healpix import compute_cell_side, compute_cells, compute_centers
 from skyledger.plan.sphere import compute_lengths, compute_unit_vectors, quantize_angles
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.release.audit.comparison import check_column, check_value
+from skyledger.release.collection.model import CollectionSettings
+from skyledger.release.collection.parquet import decode_table
 from skyledger.system.disk import Buffer
 
 # Another machine's libm may assign a position to an adjacent cell.
 _MAX_CELL_DISTANCE = 4 * compute_cell_side(INDEX_ORDER)
 
 
-def check_leaf(contents: Buffer, patch: int, patch_order: int, schema: pa.Schema) -> int:
-    """Return the number of rows read. Raises `ValueError` for the first discrepancy."""
-    table = pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False).read(use_threads=False)
+def check_leaf(
+    contents: Buffer, patch: int, name: str, schema: pa.Schema, settings: CollectionSettings
+) -> int:
+    """Return the row count of a leaf of the table `name`. Raises `ValueError` for the first discrepancy."""
+    table, patch_order = decode_table(contents), settings.patch_order
+    if name in settings.converted_tables:
+        table = widen_table(table, schema)
     check_value("schema", table.schema, schema)
-    cells, object_ids, patches = (convert_to_numpy(table[name], np.int64) for name in ADDED_COLUMNS)
+    cells, ids, patches = (convert_to_numpy(table[index], np.int64) for index in range(len(ADDED_COLUMNS)))
     check_column("patch", patches, patch)
-    check_column("object_id", object_ids, np.arange(len(cells)) + patch * OBJECTS_PER_PATCH)
+    if is_dependent_table(name, schema):
+        check_column("the patch of object_id", ids // OBJECTS_PER_PATCH, patch)
+    else:
+        check_column(schema[1].name, ids, np.arange(len(cells)) + patch * OBJECTS_PER_PATCH)
     check_column(f"the patch that contains {INDEX_COLUMN}", cells >> 2 * (INDEX_ORDER - patch_order), patch)
     if (cells[1:] < cells[:-1]).any():
         raise ValueError(f"column {INDEX_COLUMN} is not ascending")
-    _check_positions(read_degrees(table, "ra"), read_degrees(table, "dec"), cells)
+    ra, dec = (read_degrees(table, column) for column in get_position_columns(name, schema))
+    _check_positions(ra, dec, cells)
     return len(cells)
 
 

@@ -3,6 +3,7 @@
 import hashlib
 import re
 from collections.abc import Mapping
+from itertools import chain
 from typing import TypeVar
 
 import msgspec
@@ -14,7 +15,14 @@ from skyledger.release import hats, layout
 from skyledger.release.audit.comparison import VerificationError, raise_problems
 from skyledger.release.audit.manifests import RESIDUE_MODULUS
 from skyledger.release.checksums import compare_checksums
+from skyledger.release.collection.model import (
+    SETTINGS_PATH,
+    format_index_paths,
+    list_table_names,
+    load_collection,
+)
 from skyledger.release.layout import ReleaseSummary
+from skyledger.release.leaf_index import merge_leaf_records
 from skyledger.release.operations import Operations, check_operations
 from skyledger.release.ownership import Ownership, check_history
 from skyledger.system.errors import InputError
@@ -39,13 +47,12 @@ class ReleaseAuditor:
     ) -> None:
         """`checksums` have passed `check_root_digest`. Both mappings are by path in an export."""
         self.total = AuditResult()
-        self._has_catalog = CATALOG_OUTPUT in plan.pipeline.patch.publish
         self._summary = summary
         self._plan = plan
         self._checksums = checksums
-        self._schema = documents.get(hats.SCHEMA_PATH)
         self._manifest_paths = layout.list_manifest_paths(plan.graph)
         self._check_root_paths()
+        self.collection = load_collection(documents, plan.patch_order)
         self.operations = decode_document(
             layout.OPERATIONS_PATH, documents[layout.OPERATIONS_PATH], Operations
         )
@@ -63,7 +70,9 @@ class ReleaseAuditor:
             blocks[block] = ExpectedBlock(accepted.owner, accepted.epoch, digest)
         versions = [pipeline.version for pipeline in self.operations.pipelines]
         plan_digest = self._checksums[layout.PLAN_PATH]
-        return ShardAudit(self._summary.campaign, plan_digest, shard, blocks, versions, self._schema)
+        settings = msgspec.json.encode(self.collection.settings)
+        schemas = {name: table.schema_file for name, table in self.collection.tables.items()}
+        return ShardAudit(self._summary.campaign, plan_digest, shard, blocks, versions, settings, schemas)
 
     def add_result(self, result: AuditResult) -> None:
         for name, value in msgspec.structs.asdict(result).items():
@@ -97,19 +106,32 @@ class ReleaseAuditor:
         raise_problems(compare_summaries(self._summary, expected_summary) + self._compare_index_files())
 
     def _check_root_paths(self) -> None:
-        paths = [*layout.REQUIRED_PATHS, *self._manifest_paths, *(hats.METADATA_PATHS * self._has_catalog)]
-        actual = dict.fromkeys(filter(layout.is_root_path, self._checksums), b"")
+        stage, release_format = self._plan.pipeline.patch, self._summary.format
+        paths = [*layout.REQUIRED_PATHS, *self._manifest_paths]
+        if release_format == layout.FORMATS[1]:
+            paths += hats.METADATA_PATHS * (CATALOG_OUTPUT in stage.publish)
+        else:
+            paths += [SETTINGS_PATH, *chain.from_iterable(map(format_index_paths, list_table_names(stage)))]
+        actual = {path: b"" for path in self._checksums if layout.is_root_path(path, release_format)}
         raise_problems(compare_checksums(actual, dict.fromkeys(paths, b""), "the plan"))
 
     def _compare_index_files(self) -> list[str]:
-        if not self._has_catalog:
-            return []
-        files = hats.encode_index_files(
-            self._summary.campaign,
-            self._plan.patch_order,
-            self.total.leaf_patches,
-            self.total.catalog_row_count,
-        )
+        problems = []
+        for name, table in self.collection.tables.items():
+            leaves = merge_leaf_records(records for owner, records in self.total.leaves if owner == name)
+            if not self.collection.is_indexed:
+                problems += self._compare_version_1_files(leaves["patch"].tolist())
+            elif leaves.tobytes() != table.leaves.tobytes():
+                problems.append(f"{format_index_paths(name)[1]}: its leaves are not those of the provenance")
+        return problems
+
+    def _compare_version_1_files(self, patches: list[int]) -> list[str]:
+        order = self._plan.patch_order
+        properties = hats.describe_catalog(self._summary.campaign, order, self.total.catalog_row_count)
+        files = {
+            hats.PROPERTIES_PATH: hats.encode_properties(properties),
+            hats.PARTITIONS_PATH: hats.encode_partition_list((order, patch) for patch in patches),
+        }
         expected = {path: hashlib.sha256(contents).digest() for path, contents in files.items()}
         return compare_checksums({path: self._checksums[path] for path in files}, expected, "the provenance")
 

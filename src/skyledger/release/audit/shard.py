@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterator
 
+import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import RpcError
@@ -18,7 +20,9 @@ from skyledger.release.accepted import BATCH_BYTES
 from skyledger.release.audit.comparison import PARSE_ERRORS, check_value
 from skyledger.release.audit.leaves import check_leaf
 from skyledger.release.audit.manifests import ManifestAuditor
+from skyledger.release.collection.model import CollectionSettings
 from skyledger.release.layout import PublishedOutput
+from skyledger.release.leaf_index import list_leaves
 from skyledger.release.sources import ReleaseSource
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import process_items
@@ -38,11 +42,12 @@ class _ShardAuditor:
         self._source = source
         self._expander = expander
         self._shard = audit.shard
-        self._schema = audit.catalog_schema and pq.read_schema(pa.BufferReader(audit.catalog_schema))
+        self._settings = msgspec.json.decode(audit.collection_settings, type=CollectionSettings)
+        self._schemas = {name: pq.read_schema(pa.BufferReader(file)) for name, file in audit.schemas.items()}
         self._result = AuditResult()
         self._result_lock = asyncio.Lock()
         self._manifests = ManifestAuditor(expander, audit, self._result)
-        self._unread_row_counts: dict[int, int] = {}  # By patch, as the manifest records them.
+        self._unread_row_counts: dict[tuple[str, int], int] = {}  # The manifest's, by table and patch.
 
     async def check_files(self) -> AuditResult:
         shard, result = self._shard, self._result
@@ -82,12 +87,14 @@ class _ShardAuditor:
             await self._run_check(self._manifests.check_input_block, block, await self._read_manifest(block))
 
     async def _check_outputs(self, manifest: Manifest) -> None:
-        patches, row_counts = manifest.read_columns(["patch", "catalog_row_count"]).to_pydict().values()
-        if self._schema is None:  # The catalog is not published, so it has no leaves to count rows in.
-            self._result.catalog_row_count = sum(row_counts)
-        else:
-            self._unread_row_counts = dict(zip(patches, row_counts, strict=True))
-        outputs = layout.list_published_outputs(manifest, self._expander.plan.patch_order)
+        row_counts = manifest.read_columns(["catalog_row_count"])[0]
+        self._result.catalog_row_count = int(convert_to_numpy(row_counts, np.int64).sum())
+        for name in self._schemas:
+            leaves, _ = list_leaves(manifest, name)
+            self._result.leaves.append((name, leaves.tobytes()))
+            for patch, row_count in leaves[["patch", "row_count"]].tolist():
+                self._unread_row_counts[name, patch] = row_count
+        outputs = layout.list_published_outputs(manifest, self._settings)
         batches = split_batches(outputs, BATCH_BYTES, lambda output: output.size)
 
         async def check_batch(batch: list[PublishedOutput]) -> None:
@@ -95,17 +102,15 @@ class _ShardAuditor:
             await self._run_check(self._check_values, batch, values)
 
         await process_items(check_batch, batches, MAX_CONCURRENT_READS)
-        for patch, row_count in self._unread_row_counts.items():
-            check_value(f"catalog_row_count of patch {patch}, which has no leaf,", row_count, 0)
+        for (name, patch), row_count in self._unread_row_counts.items():
+            check_value(f"{name}_row_count of patch {patch}, which has no leaf,", row_count, 0)
 
     def _check_values(self, outputs: list[PublishedOutput], values: list[Buffer]) -> None:
         for output, contents in zip(outputs, values, strict=True):
             self._result.read_bytes += len(contents)
-            if output.name == CATALOG_OUTPUT:
-                expected_row_count = self._unread_row_counts.pop(output.patch)
+            name, patch = output.name, output.patch
+            if name in self._schemas:
+                expected_row_count = self._unread_row_counts.pop((name, patch))
                 with self._record_problem(output.path):
-                    order = self._expander.plan.patch_order
-                    row_count = check_leaf(contents, output.patch, order, self._schema)
+                    row_count = check_leaf(contents, patch, name, self._schemas[name], self._settings)
                     check_value("row count", row_count, expected_row_count)
-                    self._result.leaf_patches.append(output.patch)
-                    self._result.catalog_row_count += row_count

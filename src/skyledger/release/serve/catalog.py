@@ -1,56 +1,74 @@
-"""A published catalog, independent of where its files are."""
+"""A published release, independent of where its files are."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Callable, Coroutine
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
+from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.release import hats
+from skyledger.release.collection.model import Collection
+from skyledger.release.layout import ReleaseSummary
 from skyledger.system.disk import Buffer
 
 
 class CatalogFile(NamedTuple):
     size: int
-    read_range: Callable[[int, int], Awaitable[Buffer]]  # Takes offset and size. Raises `SkyledgerError`.
+    # Takes an offset and a size. Raises `SkyledgerError`.
+    read_range: Callable[[int, int], Coroutine[Any, Any, Buffer]]
+    digest: bytes = b""  # SHA-256.
 
-    async def read_contents(self) -> Buffer:
-        return await self.read_range(0, self.size)
+    async def read_contents(self) -> bytes:
+        return bytes(await self.read_range(0, self.size)) if self.size else b""
+
+    def select_range(self, start: int, size: int, digest: bytes = b"") -> "CatalogFile":
+        return CatalogFile(size, lambda offset, count: self.read_range(start + offset, count), digest)
 
 
 class ReleaseFiles(Protocol):
-    """One release that has a catalog."""
+    """One release that has a catalog. None means that it has no such file; an unreadable one is an error."""
 
     campaign: str
     root_digest: str
 
+    async def load_collection(self) -> Collection: ...
+
+    async def read_summary(self) -> ReleaseSummary: ...
+
+    def iterate_exclusions(self) -> AsyncGenerator[bytes, None]:
+        """Yield exclusions.jsonl in chunks."""
+
     async def open_document(self, path: str) -> CatalogFile:
-        """`path` is one of `hats.METADATA_PATHS`."""
+        """Open the plan or another document that the root digest covers."""
 
-    async def open_leaf(self, patch: int, order: int) -> CatalogFile | None:
-        """Return None only if the release has no rows in `patch`. An unreadable leaf is an error."""
+    async def open_manifest(self, block: int, is_patch_block: bool) -> CatalogFile: ...
+
+    async def open_leaf(self, collection: Collection, patch: int) -> CatalogFile | None: ...
+
+    async def open_public_file(self, collection: Collection, path: str) -> CatalogFile | None:
+        """Open the file that an export has at `path`, if it is part of the collection or an output."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Catalog:
     files: ReleaseFiles
-    order: int
-    row_count: int
-    schema: pa.Schema
+    collection: Collection
 
-    async def open_file(self, path: str) -> CatalogFile | None:
-        """Return the file that an export has at `path`, if it belongs to the catalog."""
-        if path in hats.METADATA_PATHS:
-            return await self.files.open_document(path)
-        patch = hats.parse_leaf_path(path, self.order)
-        return None if patch is None else await self.files.open_leaf(patch, self.order)
+    @property
+    def order(self) -> int:
+        return self.collection.settings.patch_order
+
+    @property
+    def schema(self) -> pa.Schema:
+        return self.collection.tables[CATALOG_OUTPUT].schema
+
+    async def count_rows(self) -> int:
+        if self.collection.is_indexed:
+            return self.collection.tables[CATALOG_OUTPUT].row_count
+        properties = await self.files.open_document(hats.PROPERTIES_PATH)
+        return int(hats.parse_properties(await properties.read_contents())["hats_nrows"])
 
 
 async def load_catalog(files: ReleaseFiles) -> Catalog:
-    async def read_document(path: str) -> bytes:
-        return bytes(await (await files.open_document(path)).read_contents())
-
-    properties = hats.parse_properties(await read_document(hats.PROPERTIES_PATH))
-    schema = pq.read_schema(pa.BufferReader(await read_document(hats.SCHEMA_PATH)))
-    return Catalog(files, int(properties["hats_order"]), int(properties["hats_nrows"]), schema)
+    return Catalog(files, await files.load_collection())

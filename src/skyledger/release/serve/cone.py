@@ -1,21 +1,26 @@
 """Queries of IVOA Simple Cone Search 1.03."""
 
 import asyncio
+import contextlib
+import functools
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from skyledger.formats.catalog import INDEX_COLUMN
-from skyledger.formats.columns import convert_to_arrow
-from skyledger.plan.arrays import IntArray, sort_unique
+from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.healpix import compute_cell_side
 from skyledger.plan.search import compute_separations, find_cone_cells
-from skyledger.release.serve.catalog import Catalog
-from skyledger.release.serve.leaves import LeafReader, RowGroup
-from skyledger.release.serve.votable import REQUIRED_FIELDS, encode_table
+from skyledger.protocol.release import OBJECTS_PER_PATCH
+from skyledger.release.serve.blocks import ColumnBlock
+from skyledger.release.serve.catalog import Catalog, CatalogFile
+from skyledger.release.serve.leaves import ColumnWindow, LeafReader
+from skyledger.release.serve.votable import REQUIRED_FIELDS, encode_header
+from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import run_pipelined
 from skyledger.system.errors import InputError
 
@@ -23,7 +28,9 @@ MAX_RADIUS_PATCH_SIDES = 16  # Such a cone reads about 900 leaves.
 MAX_RESULT_VALUES = 800_000  # Rows times columns: about 20 MB of XML.
 MAX_SMALL_CONE_LEAVES = 4
 MAX_CONCURRENT_LARGE_CONES = 8
-MAX_INLINE_VALUES = 2000  # A larger result is encoded in a thread, so that it does not delay small ones.
+MAX_NARROW_COLUMNS = 16  # Up to this many are read with the positions, which saves a round trip.
+MAX_WINDOW_COLUMNS = 256
+MAX_CACHED_PROJECTIONS = 32
 REFINEMENT_ORDERS = 3  # Cells this much finer than a patch select the row groups of a small cone.
 
 
@@ -31,7 +38,32 @@ class ConeQuery(NamedTuple):
     ra: float
     dec: float
     radius: float
-    verbosity: int
+    verbosity: int = 2
+    columns: tuple[str, ...] = ()  # If not empty, they replace those of `verbosity`.
+
+
+class ConeResult(NamedTuple):
+    fields: list[pa.Field]
+    header: bytes  # The VOTable up to its first row.
+    batches: list[list[ColumnBlock]]  # In `object_id` order. Each has at least one row, and every field.
+
+
+class TooManyRowsError(InputError):
+    pass
+
+
+class _Projection(NamedTuple):
+    fields: list[pa.Field]
+    header: bytes
+    windows: list[ColumnWindow]  # The first has the positions.
+
+
+class _Match(NamedTuple):
+    patch: int
+    file: CatalogFile
+    group: int
+    rows: IntArray
+    blocks: list[ColumnBlock]  # Those rows of the first window.
 
 
 class _Cover(NamedTuple):
@@ -55,25 +87,36 @@ def parse_query(parameters: Iterable[tuple[str, str]], max_radius: float) -> Con
         values.setdefault(name.upper(), []).append(value)
     values.setdefault("VERB", ["2"])
 
-    def parse_number(name: str, minimum: float, maximum: float, number_type: type[float] = float) -> float:
-        texts = values.get(name, [])
-        if len(texts) != 1:
-            raise InputError(f"{name}: expected one value, got {len(texts)}")
-        try:
-            number = number_type(texts[0])
-        except ValueError:
-            number = math.nan
-        if not minimum <= number <= maximum:
-            kind = "decimal degrees" if number_type is float else "an integer"
-            raise InputError(f"{name}: expected {kind} from {minimum:g} to {maximum:g}, got {texts[0]!r}")
-        return number
-
     return ConeQuery(
-        ra=parse_number("RA", 0, 360),
-        dec=parse_number("DEC", -90, 90),
-        radius=parse_number("SR", 0, max_radius),
-        verbosity=int(parse_number("VERB", 1, 3, int)),
+        ra=parse_number("RA", values.get("RA", []), 0, 360),
+        dec=parse_number("DEC", values.get("DEC", []), -90, 90),
+        radius=parse_number("SR", values.get("SR", []), 0, max_radius),
+        verbosity=int(parse_number("VERB", values["VERB"], 1, 3, "an integer", int)),
+        columns=tuple(name.strip() for text in values.get("COLUMNS", ()) for name in text.split(",") if name),
     )
+
+
+def parse_number(
+    name: str,
+    texts: Sequence[str],
+    minimum: float,
+    maximum: float,
+    kind: str = "decimal degrees",
+    number_type: type[float] = float,
+) -> float:
+    if len(texts) != 1:
+        raise InputError(f"{name}: expected one value, got {len(texts)}")
+    try:
+        number = number_type(texts[0])
+    except ValueError:
+        number = math.nan
+    if not minimum <= number <= maximum:
+        raise InputError(f"{name}: expected {kind} from {minimum:g} to {maximum:g}, got {texts[0]!r}")
+    return number
+
+
+def list_default_columns(schema: pa.Schema) -> list[str]:
+    return [name for name in schema.names if name not in (INDEX_COLUMN, "patch")]
 
 
 class ConeSearcher:
@@ -82,38 +125,79 @@ class ConeSearcher:
     def __init__(self, tasks: asyncio.TaskGroup, cache_bytes: int) -> None:
         self._leaves = LeafReader(tasks, cache_bytes)
         self._large_cones = asyncio.Semaphore(MAX_CONCURRENT_LARGE_CONES)
-        # Encoding holds the interpreter lock, so a second thread gains nothing.
-        self._encoding = asyncio.Lock()
+        self._select_columns = functools.lru_cache(MAX_CACHED_PROJECTIONS)(_select_columns)
 
-    async def search_cone(self, catalog: Catalog, query: ConeQuery) -> bytes:
-        """Return a VOTable in `object_id` order. A radius of 0 requests only the columns' metadata."""
-        cover = _cover_cone(query, catalog.order)
-        if len(cover.patches) <= MAX_SMALL_CONE_LEAVES:
-            return await self._search_patches(catalog, query, cover)
-        async with self._large_cones:
-            return await self._search_patches(catalog, query, cover)
+    async def search_cone(self, catalog: Catalog, query: ConeQuery, max_row_count: int = 0) -> ConeResult:
+        """A radius of 0 requests only the columns' metadata."""
+        projection = self._select_columns(catalog, query.verbosity, query.columns)
+        is_subset = query.columns or query.verbosity == 1
+        max_row_count = max_row_count or MAX_RESULT_VALUES // len(
+            projection.fields if is_subset else catalog.schema
+        )
+        cover, result = (
+            _cover_cone(query, catalog.order),
+            ConeResult(projection.fields, projection.header, []),
+        )
+        async with (
+            self._large_cones if len(cover.patches) > MAX_SMALL_CONE_LEAVES else contextlib.nullcontext()
+        ):
+            matches = await self._find_rows(catalog, query, cover, projection.windows[0], max_row_count)
+            reads = (self._read_rows(catalog, match, projection.windows[1:]) for match in matches)
+            await run_pipelined(reads, result.batches.append)
+        return result
 
-    async def _search_patches(self, catalog: Catalog, query: ConeQuery, cover: _Cover) -> bytes:
-        tables: list[pa.Table] = []
-        row_count, max_row_count = 0, compute_max_row_count(catalog)
+    async def read_object(self, catalog: Catalog, object_id: int) -> ConeResult:
+        """Return the row of an object that the catalog has."""
+        (patch, row), projection = divmod(object_id, OBJECTS_PER_PATCH), self._select_columns(catalog, 2, ())
+        file, group = await catalog.files.open_leaf(catalog.collection, patch), 0
+        assert file is not None
+        async with self._leaves.open_leaf(catalog, patch, file) as leaf:
+            while row >= (row_count := leaf.footer.metadata.row_group(group).num_rows):
+                row, group = row - row_count, group + 1
+        blocks = await self._read_rows(
+            catalog, _Match(patch, file, group, np.array([row]), []), projection.windows
+        )
+        return ConeResult(projection.fields, projection.header, [blocks])
 
-        async def search_leaf(patch: int) -> list[pa.Table]:
+    async def _find_rows(
+        self, catalog: Catalog, query: ConeQuery, cover: _Cover, window: ColumnWindow, max_row_count: int
+    ) -> list[_Match]:
+        row_count = 0
+
+        async def search_leaf(patch: int) -> list[_Match]:
             nonlocal row_count
-            if (file := await catalog.files.open_leaf(patch, catalog.order)) is None:
+            if (file := await catalog.files.open_leaf(catalog.collection, patch)) is None:
                 return []
-            key, selections = (catalog.files.campaign, patch), []
-            async for group in self._leaves.iterate_row_groups(key, file, cover.cells, cover.cell_order):
-                selections.append(_select_rows(group, query))
-                if (row_count := row_count + selections[-1].num_rows) > max_row_count:
-                    raise InputError(f"SR: the cone has over {max_row_count} rows; reduce SR or use HATS")
-            return selections
+            matches = []
+            async with self._leaves.open_leaf(catalog, patch, file) as leaf:
+                for group in leaf.footer.find_row_groups(cover.cells, cover.cell_order):
+                    blocks, (ra, dec) = await self._leaves.read_window(leaf, group, window)
+                    rows = _select_rows(ra, dec, query)
+                    if (row_count := row_count + len(rows)) > max_row_count:
+                        raise TooManyRowsError(
+                            f"SR: the cone has over {max_row_count} rows; reduce SR or use HATS"
+                        )
+                    if len(rows):
+                        matches.append(
+                            _Match(patch, file, group, rows, [item.take_rows(rows) for item in blocks])
+                        )
+            return matches
 
-        await run_pipelined(map(search_leaf, cover.patches), tables.extend)
-        fields = _select_fields(catalog.schema, query.verbosity)
-        if row_count * len(fields) <= MAX_INLINE_VALUES:
-            return encode_table(catalog.files.campaign, fields, tables)
-        async with self._encoding:
-            return await asyncio.to_thread(encode_table, catalog.files.campaign, fields, tables)
+        all_matches: list[_Match] = []
+        await run_pipelined(map(search_leaf, cover.patches), all_matches.extend)
+        return all_matches
+
+    async def _read_rows(
+        self, catalog: Catalog, match: _Match, windows: list[ColumnWindow]
+    ) -> list[ColumnBlock]:
+        async def read_window(window: ColumnWindow) -> list[ColumnBlock]:
+            blocks, _ = await self._leaves.read_window(leaf, match.group, window)
+            return [block.take_rows(match.rows) for block in blocks]
+
+        if windows:
+            async with self._leaves.open_leaf(catalog, match.patch, match.file) as leaf:
+                await run_pipelined(map(read_window, windows), match.blocks.extend)
+        return match.blocks
 
 
 def _cover_cone(query: ConeQuery, patch_order: int) -> _Cover:
@@ -123,13 +207,36 @@ def _cover_cone(query: ConeQuery, patch_order: int) -> _Cover:
     return _Cover(patches, cells, patch_order + refinement)
 
 
-def _select_rows(group: RowGroup, query: ConeQuery) -> pa.Table:
-    rows = np.flatnonzero(np.abs(group.dec - query.dec) <= query.radius)
-    separations = compute_separations(group.ra[rows], group.dec[rows], query.ra, query.dec)
-    return group.table.take(convert_to_arrow(rows[separations <= query.radius]))
+def _select_rows(ra: FloatArray, dec: FloatArray, query: ConeQuery) -> IntArray:
+    rows = np.flatnonzero(np.abs(dec - query.dec) <= query.radius)
+    return rows[compute_separations(ra[rows], dec[rows], query.ra, query.dec) <= query.radius]
 
 
-def _select_fields(schema: pa.Schema, verbosity: int) -> list[pa.Field]:
-    if verbosity == 1:
-        return [field for field in schema if field.name in REQUIRED_FIELDS]
-    return [field for field in schema if verbosity == 3 or field.name not in (INDEX_COLUMN, "patch")]
+def _select_columns(catalog: Catalog, verbosity: int, columns: tuple[str, ...]) -> _Projection:
+    schema = catalog.schema
+    if unknown := set(columns) - set(schema.names):
+        raise InputError(f"COLUMNS: the catalog has no column {min(unknown)!r}")
+    names = {
+        *REQUIRED_FIELDS,
+        *(columns or {1: (), 2: list_default_columns(schema), 3: schema.names}[verbosity]),
+    }
+    indexes = [index for index, name in enumerate(schema.names) if name in names]
+    fields = [schema.field(index) for index in indexes]
+    offsets = [0, *accumulate(map(_count_chunks, schema.types))]
+
+    def build_window(window: list[int]) -> ColumnWindow:
+        chunks = [
+            chunk for column in window for chunk in range(*offsets[indexes[column] : indexes[column] + 2])
+        ]
+        return ColumnWindow(np.array(chunks).tobytes(), window, chunks, has_positions=window is first)
+
+    is_narrow = len(fields) <= MAX_NARROW_COLUMNS
+    first = [column for column, field in enumerate(fields) if is_narrow or field.name in REQUIRED_FIELDS]
+    others = split_batches(sorted(set(range(len(fields))) - set(first)), MAX_WINDOW_COLUMNS)
+    header = encode_header(catalog.files.campaign, fields)
+    return _Projection(fields, header, list(map(build_window, [first, *others])))
+
+
+def _count_chunks(column_type: pa.DataType) -> int:
+    """Return the number of Parquet columns of a field."""
+    return sum(_count_chunks(column_type.field(index).type) for index in range(column_type.num_fields)) or 1

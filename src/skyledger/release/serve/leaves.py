@@ -1,8 +1,10 @@
-"""Reads only the row groups of a leaf that a cone overlaps, because whole leaves saturate a link."""
+"""Reads only the row groups and columns of a leaf that a cone needs: whole leaves saturate a link."""
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Hashable, Iterator
+import mmap
+from collections.abc import AsyncIterator, Hashable, Iterator, Sequence
+from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
@@ -13,87 +15,138 @@ import pyarrow.parquet as pq
 from skyledger.formats.catalog import INDEX_ORDER, read_degrees
 from skyledger.formats.row_groups import get_footer_size
 from skyledger.plan.arrays import FloatArray, IntArray
+from skyledger.release.serve.blocks import ColumnBlock, build_blocks
 from skyledger.release.serve.cache import ByteSemaphore, LoadingCache
-from skyledger.release.serve.catalog import CatalogFile
+from skyledger.release.serve.catalog import Catalog, CatalogFile
+from skyledger.system.concurrency import gather_results
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import SkyledgerError
 
 TAIL_BYTES = 8 << 10  # Contains most footers, and the whole of a small leaf.
-MAX_LOADING_BYTES = 64 << 20
+MIN_LOADING_BYTES = 8 << 20
 MAX_INLINE_BYTES = 1 << 20  # For less, passing the interpreter lock costs as much as a thread gains.
-_COLUMN_OVERHEAD_BYTES = 1024  # An estimate for the C++ objects of one column chunk or array.
+MAX_GAP_BYTES = 32 << 10  # Reading this much between two columns is cheaper than another request.
+
+_CHUNK_METADATA_BYTES = 700  # The parsed footer of one column chunk.
+_TYPICAL_GROUP_COUNT = 4
 
 
-class RowGroup(NamedTuple):
-    table: pa.Table
-    ra: FloatArray
-    dec: FloatArray
+@dataclass(frozen=True, eq=False)
+class ColumnWindow:
+    """Columns that are read and cached together."""
+
+    key: Hashable  # Equal for equal columns.
+    columns: list[int]  # Indexes into the result's fields.
+    chunks: list[int]  # Ascending Parquet columns. A nested field has several.
+    has_positions: bool
+
+
+class WindowRows(NamedTuple):
+    blocks: list[ColumnBlock]
+    positions: Sequence[FloatArray]  # ra and dec, if the window has them.
 
     def estimate_size(self) -> int:
-        return int(self.table.get_total_buffer_size() + _COLUMN_OVERHEAD_BYTES * self.table.num_columns)
+        block_bytes = sum(1024 + block.values.get_total_buffer_size() for block in self.blocks)
+        return int(block_bytes + sum(values.nbytes for values in self.positions))
 
 
-class _Footer(NamedTuple):
+class Footer(NamedTuple):
     metadata: pq.FileMetaData
-    tail: bytes
-    offsets: list[int]  # Of each row group, and then of the footer.
+    contents: bytes | None  # The whole leaf, if it is small.
     cell_ranges: IntArray  # Each row group's first and last `_healpix_29`.
 
     def estimate_size(self) -> int:
-        return int(len(self.tail) + _COLUMN_OVERHEAD_BYTES * self.metadata.num_columns * len(self.offsets))
+        chunk_count = self.metadata.num_columns * (len(self.cell_ranges) + 1)
+        return int(len(self.contents or b"") + _CHUNK_METADATA_BYTES * chunk_count)
+
+    def find_row_groups(self, cells: IntArray, order: int) -> list[int]:
+        """Return the row groups that may have rows in the ascending `cells`."""
+        first_cells, last_cells = self.cell_ranges.T >> 2 * (INDEX_ORDER - order)
+        overlaps = cells.searchsorted(first_cells) < cells.searchsorted(last_cells, "right")
+        return list(map(int, np.flatnonzero(overlaps)))
+
+
+class OpenLeaf(NamedTuple):
+    key: Hashable
+    file: CatalogFile
+    footer: Footer
 
 
 class LeafReader:
-    def __init__(self, tasks: asyncio.TaskGroup, cache_bytes: int) -> None:
-        self._footers = LoadingCache(tasks, cache_bytes // 4, _Footer.estimate_size)
-        self._groups = LoadingCache(tasks, cache_bytes * 3 // 4, RowGroup.estimate_size)
-        self._loading = ByteSemaphore(MAX_LOADING_BYTES)
+    """Divides `memory_bytes` between its caches and the reads in progress."""
 
-    async def iterate_row_groups(
-        self, key: Hashable, file: CatalogFile, cells: IntArray, order: int
-    ) -> AsyncIterator[RowGroup]:
-        """Yield the row groups that may have rows in the ascending `cells`. `key` identifies `file`."""
-        footer = await self._footers.get_value(key, partial(_read_footer, file))
-        first_cells, last_cells = footer.cell_ranges.T >> 2 * (INDEX_ORDER - order)
-        overlaps = cells.searchsorted(first_cells) < cells.searchsorted(last_cells, "right")
-        for index in np.flatnonzero(overlaps).tolist():
-            yield await self._groups.get_value((key, index), partial(self._read_group, file, footer, index))
+    def __init__(self, tasks: asyncio.TaskGroup, memory_bytes: int) -> None:
+        self._footers = LoadingCache(tasks, memory_bytes // 4, Footer.estimate_size)
+        self._windows = LoadingCache(tasks, memory_bytes * 3 // 8, WindowRows.estimate_size)
+        self._open_footers = ByteSemaphore(max(MIN_LOADING_BYTES, memory_bytes // 8))
+        # A read has up to four copies of its bytes.
+        self._loading = ByteSemaphore(max(MIN_LOADING_BYTES, memory_bytes // 16))
 
-    async def _read_group(self, file: CatalogFile, footer: _Footer, index: int) -> RowGroup:
-        start, stop = footer.offsets[index : index + 2]
-        if len(footer.tail) == file.size:
-            return _decode_group(footer, index, footer.tail[start:stop])
-        async with self._loading.reserve_bytes(stop - start):
-            contents = await file.read_range(start, stop - start)
-            if len(contents) <= MAX_INLINE_BYTES:
-                return _decode_group(footer, index, contents)
-            return await asyncio.to_thread(_decode_group, footer, index, contents)
+    @contextlib.asynccontextmanager
+    async def open_leaf(self, catalog: Catalog, patch: int, file: CatalogFile) -> AsyncIterator[OpenLeaf]:
+        """A wide leaf's footer takes megabytes, even after the cache has evicted it."""
+        key = catalog.files.campaign, patch
+        async with self._open_footers.reserve_bytes(
+            _TYPICAL_GROUP_COUNT * _CHUNK_METADATA_BYTES * len(catalog.schema)
+        ):
+            yield OpenLeaf(key, file, await self._footers.get_value(key, partial(_read_footer, file)))
+
+    async def read_window(self, leaf: OpenLeaf, group: int, window: ColumnWindow) -> WindowRows:
+        load_window = partial(self._load_window, leaf.file, leaf.footer, group, window)
+        return await self._windows.get_value((leaf.key, group, window.key), load_window)
+
+    async def _load_window(
+        self, file: CatalogFile, footer: Footer, group: int, window: ColumnWindow
+    ) -> WindowRows:
+        if footer.contents:
+            return _decode_window(footer, group, window, {0: footer.contents})
+        ranges, decoded_bytes = _locate_chunks(footer.metadata.row_group(group), window.chunks)
+        async with self._loading.reserve_bytes(decoded_bytes):
+            values = await gather_results(
+                file.read_range(start, stop - start) for start, stop in ranges.items()
+            )
+            decode = partial(_decode_window, footer, group, window, dict(zip(ranges, values, strict=True)))
+            return decode() if decoded_bytes <= MAX_INLINE_BYTES else await asyncio.to_thread(decode)
 
 
-async def _read_footer(file: CatalogFile) -> _Footer:
+async def _read_footer(file: CatalogFile) -> Footer:
     async def read_tail(size: int) -> bytes:
         return bytes(await file.read_range(max(0, file.size - size), min(size, file.size)))
 
     tail = await read_tail(TAIL_BYTES)
-    footer_size = get_footer_size(tail)
-    if footer_size > len(tail):
+    if (footer_size := get_footer_size(tail)) > len(tail):
         tail = await read_tail(footer_size)
     with _report_corruption():
         metadata = pq.read_metadata(pa.BufferReader(tail))
-    chunks = [metadata.row_group(index).column(0) for index in range(metadata.num_row_groups)]
-    offsets = [*(chunk.data_page_offset for chunk in chunks), file.size - footer_size]
-    cell_ranges = np.array([(chunk.statistics.min_raw, chunk.statistics.max_raw) for chunk in chunks])
-    return _Footer(metadata, tail, offsets, cell_ranges)
+    bounds = [metadata.row_group(index).column(0).statistics for index in range(metadata.num_row_groups)]
+    cell_ranges = np.array([(statistics.min_raw, statistics.max_raw) for statistics in bounds])
+    return Footer(metadata, tail if len(tail) == file.size else None, cell_ranges)
 
 
-def _decode_group(footer: _Footer, index: int, contents: Buffer) -> RowGroup:
-    start, stop = footer.offsets[index : index + 2]
+def _locate_chunks(group: pq.RowGroupMetaData, chunks: list[int]) -> tuple[dict[int, int], int]:
+    """Return the end of each byte range by its start, and the uncompressed size."""
+    ranges: dict[int, int] = {}
+    start = decoded_bytes = 0
+    for chunk in map(group.column, chunks):
+        offset = chunk.data_page_offset  # Leaves have no dictionary pages.
+        if not ranges or offset - ranges[start] > MAX_GAP_BYTES:
+            start = offset
+        ranges[start] = offset + chunk.total_compressed_size
+        decoded_bytes += chunk.total_uncompressed_size
+    return ranges, decoded_bytes
+
+
+def _decode_window(footer: Footer, group: int, window: ColumnWindow, parts: dict[int, Buffer]) -> WindowRows:
+    # Only the pages that are written take memory, and the reader touches no others.
+    sparse_file = mmap.mmap(-1, max(parts) + len(parts[max(parts)]), mmap.MAP_PRIVATE)
+    for start, contents in parts.items():
+        sparse_file[start : start + len(contents)] = contents
     with _report_corruption():
-        sparse_file = np.empty(stop, np.uint8)  # The reader touches only the row group's own bytes.
-        sparse_file[start:] = np.frombuffer(contents, np.uint8)
-        reader = pq.ParquetFile(pa.BufferReader(sparse_file), metadata=footer.metadata, pre_buffer=False)
-        table = reader.read_row_group(index, use_threads=False)
-        return RowGroup(table, read_degrees(table, "ra"), read_degrees(table, "dec"))
+        reader = pq.ParquetReader()  # `ParquetFile` would index the names of all columns.
+        reader.open(pa.BufferReader(sparse_file), metadata=footer.metadata)
+        table = reader.read_row_group(group, window.chunks, use_threads=False)
+        positions = [read_degrees(table, name) for name in ("ra", "dec") if window.has_positions]
+        return WindowRows(build_blocks(table, window.columns), positions)
 
 
 @contextlib.contextmanager

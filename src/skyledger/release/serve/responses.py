@@ -1,15 +1,24 @@
 """HTTP responses for immutable files: validators and byte ranges (RFC 9110)."""
 
+import asyncio
+import contextlib
 import logging
+from collections.abc import AsyncGenerator, Iterable
 
 from aiohttp import hdrs, web
 
 from skyledger.release.serve.catalog import CatalogFile
+from skyledger.system.disk import Buffer
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
 CHUNK_BYTES = 1 << 20
+MIN_CHUNK_BYTES = 1 << 15
+MAX_BUFFERED_BYTES = 16 << 20  # Shared by all downloads, so their chunks shrink as their number grows.
+STALL_TIMEOUT_S = 30.0  # For a client to read `MIN_CHUNK_BYTES`.
+
+_active_downloads: set[int] = set()
 
 
 def build_cache_headers(etag: str) -> dict[str, str]:
@@ -37,21 +46,58 @@ async def stream_file(
         response.set_status(web.HTTPPartialContent.status_code)
         response.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{file.size}"
     response.content_length = stop - start
+
+    async def read_chunks(offset: int) -> AsyncGenerator[Buffer, None]:
+        while offset < stop:
+            share = max(MIN_CHUNK_BYTES, MAX_BUFFERED_BYTES // len(_active_downloads))
+            size = min(CHUNK_BYTES, share, stop - offset)
+            yield await file.read_range(offset, size)
+            offset += size
+
+    _active_downloads.add(id(request))
+    try:
+        return await send_chunks(request, response, read_chunks(start))
+    finally:
+        _active_downloads.remove(id(request))
+
+
+async def iterate_chunks(parts: Iterable[bytes]) -> AsyncGenerator[bytes, None]:
+    """Join small parts, and let other requests run between large ones."""
+    pending = b""
+    for part in parts:
+        if len(pending := pending + part) >= MIN_CHUNK_BYTES:
+            yield pending
+            pending = b""
+            await asyncio.sleep(0)
+    yield pending
+
+
+async def send_chunks(
+    request: web.Request, response: web.StreamResponse, chunks: AsyncGenerator[Buffer, None]
+) -> web.StreamResponse:
+    """Send the body, and drop a client that stops reading: it would keep its request slot forever."""
     if request.method == hdrs.METH_HEAD:
         return response
     try:
-        for offset in range(start, stop, CHUNK_BYTES):
-            chunk = await file.read_range(offset, min(CHUNK_BYTES, stop - offset))
-            await response.prepare(request)  # After the first read, so that its failure gets an error status.
-            await response.write(chunk)
-    except ConnectionError:
-        response.force_close()
+        async with contextlib.aclosing(chunks):
+            async for chunk in chunks:
+                await response.prepare(request)  # After the first read, whose failure gets an error status.
+                for offset in range(0, len(chunk), MIN_CHUNK_BYTES):
+                    async with asyncio.timeout(STALL_TIMEOUT_S):
+                        await response.write(memoryview(chunk)[offset : offset + MIN_CHUNK_BYTES])
+    except (ConnectionError, TimeoutError):
+        _abort_connection(request)
     except SkyledgerError as error:
         if not response.prepared:
             raise
         logger.warning("aborting the response to %s: %s", request.path, error, extra={"path": request.path})
-        response.force_close()  # The client sees fewer bytes than Content-Length.
+        _abort_connection(request)  # The client sees an incomplete body.
     return response
+
+
+def _abort_connection(request: web.Request) -> None:
+    if request.transport is not None:
+        request.transport.abort()
 
 
 def _select_range(request: web.Request, size: int, etag: str) -> tuple[int, int] | None:

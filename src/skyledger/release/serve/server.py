@@ -2,16 +2,22 @@
 
 import asyncio
 import logging
+import re
 from collections.abc import Mapping, Sequence
 from functools import partial
+from pathlib import PurePosixPath
 
+import pyarrow as pa
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from skyledger.release import hats
+from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.release import hats, layout
 from skyledger.release.serve import cone, responses, votable
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import Catalog, ReleaseFiles, load_catalog
+from skyledger.release.serve.pages.handlers import PageHandlers, accepts_html, send_page
+from skyledger.release.serve.pages.release import render_index
 from skyledger.system.errors import InputError, SkyledgerError
 from skyledger.tables.arrow import get_column_metadata
 
@@ -20,8 +26,15 @@ logger = logging.getLogger(__name__)
 MAX_CONCURRENT_REQUESTS = 500
 MAX_CACHED_CATALOGS = 100
 
-_CONTENT_TYPES = {hats.PROPERTIES_PATH: "text/plain; charset=utf-8", hats.PARTITIONS_PATH: "text/csv"}
 _PARQUET_CONTENT_TYPE = "application/vnd.apache.parquet"
+_CONTENT_TYPES = {  # No type that a browser would run, because a pipeline chooses its outputs' suffixes.
+    ".properties": "text/plain; charset=utf-8",
+    ".csv": "text/csv",
+    ".fits": "application/fits",
+    ".parquet": _PARQUET_CONTENT_TYPE,
+    "": _PARQUET_CONTENT_TYPE,
+}
+_BASE_URL = re.compile(r"https?://[\w.:\[\]-]+(/[\w.~%-]+)*/", re.ASCII)
 _RETRY_HEADERS = {hdrs.RETRY_AFTER: "2"}
 _DEFAULT_HEADERS = {
     hdrs.ACCESS_CONTROL_EXPOSE_HEADERS: "Accept-Ranges, Content-Range, ETag",
@@ -35,9 +48,10 @@ def build_application(
     tasks: asyncio.TaskGroup,
     cache_bytes: int,
     allowed_origins: Sequence[str] = (),
+    public_url: str | None = None,
 ) -> web.Application:
     """`releases` is by campaign name, and may grow. Web pages of `allowed_origins` may read the responses."""
-    handlers = _Handlers(releases, tasks, cache_bytes)
+    handlers = _Handlers(releases, tasks, cache_bytes, public_url)
     application = web.Application(middlewares=[handlers.guard_request])
     application.on_response_prepare.append(partial(_add_default_headers, allowed_origins))
     application.on_startup.append(handlers.load_catalogs)
@@ -45,7 +59,11 @@ def build_application(
         "/": handlers.list_releases,
         "/{campaign}": handlers.describe_release,
         "/{campaign}/cone": handlers.search_cone,
-        "/{campaign}/{path:catalog/.+}": handlers.get_file,
+        "/{campaign}/search": handlers.show_search,
+        "/{campaign}/object": handlers.show_object,
+        f"/{{campaign}}/{layout.SUMMARY_PATH}": handlers.get_summary,
+        f"/{{campaign}}/{layout.EXCLUSIONS_PATH}": handlers.get_exclusions,
+        "/{campaign}/{path:.*}": handlers.get_file,
     }
     for path, handler in routes.items():
         application.add_routes([web.get(path, handler), web.options(path, _answer_preflight)])
@@ -65,11 +83,17 @@ def describe_urls(base_url: str, release: ReleaseFiles) -> dict[str, str]:
 
 class _Handlers:
     def __init__(
-        self, releases: Mapping[str, ReleaseFiles], tasks: asyncio.TaskGroup, cache_bytes: int
+        self,
+        releases: Mapping[str, ReleaseFiles],
+        tasks: asyncio.TaskGroup,
+        cache_bytes: int,
+        public_url: str | None,
     ) -> None:
+        self._public_url = public_url
         self._releases = releases
         self._catalogs = LoadingCache[Catalog](tasks, MAX_CACHED_CATALOGS, lambda _: 1)
         self._searcher = cone.ConeSearcher(tasks, cache_bytes)
+        self._pages = PageHandlers(self._searcher)
         self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
     async def load_catalogs(self, _application: web.Application) -> None:
@@ -91,55 +115,105 @@ class _Handlers:
                 return web.Response(status=503, body=body, content_type="text/xml", headers=_RETRY_HEADERS)
             return web.Response(status=503, text=str(error), headers=_RETRY_HEADERS)
 
-    async def list_releases(self, request: web.Request) -> web.Response:
-        base_url = _get_base_url(request)
+    async def list_releases(self, request: web.Request) -> web.StreamResponse:
+        if accepts_html(request):
+            return await send_page(request, render_index(self._releases.values()))
+        base_url = self._get_base_url(request)
         return web.json_response(
             {"releases": [describe_urls(base_url, item) for item in self._releases.values()]}
         )
 
-    async def describe_release(self, request: web.Request) -> web.Response:
+    async def describe_release(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])
-        columns = [
-            {"name": field.name, "type": str(field.type), **get_column_metadata(field)}
-            for field in catalog.schema
-        ]
+        urls = describe_urls(self._get_base_url(request), catalog.files)
+        if accepts_html(request):
+            return await self._pages.show_release(request, catalog, urls["url"])
+        tables = {
+            name: {
+                "hats_url": f"{urls['url']}/{hats.format_table_directory(name)}",
+                "row_count": table.row_count,
+                "columns": _describe_columns(table.schema),
+            }
+            for name, table in catalog.collection.tables.items()
+            if name != CATALOG_OUTPUT
+        }
         return web.json_response(
             {
-                **describe_urls(_get_base_url(request), catalog.files),
-                "row_count": catalog.row_count,
+                **urls,
+                "row_count": await catalog.count_rows(),
                 "max_cone_radius": cone.compute_max_radius(catalog),
                 "max_cone_row_count": cone.compute_max_row_count(catalog),
-                "columns": columns,
+                "columns": _describe_columns(catalog.schema),
+                "collection_url": urls["url"] if catalog.collection.is_indexed else None,
+                "tables": tables,
             }
         )
 
     async def get_file(self, request: web.Request) -> web.StreamResponse:
         catalog, path = await self._get_catalog(request.match_info["campaign"]), request.match_info["path"]
-        if (file := await catalog.open_file(path)) is None:
+        if path.removesuffix("/") in ("", *map(hats.format_table_directory, catalog.collection.tables)):
+            raise web.HTTPFound("../" * (path.count("/") + 1) + catalog.files.campaign)
+        if (file := await catalog.files.open_public_file(catalog.collection, path)) is None:
             raise web.HTTPNotFound(text=f"the release has no file {path!r}")
-        content_type = _CONTENT_TYPES.get(path, _PARQUET_CONTENT_TYPE)
-        # The root digest determines every byte, so all servers of a release have the same entity tags.
-        return await responses.stream_file(request, file, catalog.files.root_digest, content_type)
+        etag = catalog.files.root_digest
+        if catalog.collection.is_indexed and (
+            path.endswith((".parquet", "/_metadata")) or "margins/" in path
+        ):
+            etag += f"-{file.digest.hex()[:16]}"  # Another server may derive other bytes.
+        content_type = _CONTENT_TYPES.get(PurePosixPath(path).suffix, "application/octet-stream")
+        return await responses.stream_file(request, file, etag, content_type)
 
-    async def search_cone(self, request: web.Request) -> web.Response:
+    async def get_summary(self, request: web.Request) -> web.StreamResponse:
+        catalog = await self._get_catalog(request.match_info["campaign"])
+        return web.json_response(body=layout.encode_json(await catalog.files.read_summary()))
+
+    async def get_exclusions(self, request: web.Request) -> web.StreamResponse:
+        catalog = await self._get_catalog(request.match_info["campaign"])
+        response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: "application/jsonl"})
+        return await responses.send_chunks(request, response, catalog.files.iterate_exclusions())
+
+    async def search_cone(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])
         etag = catalog.files.root_digest
         try:
             query = cone.parse_query(request.query.items(), cone.compute_max_radius(catalog))
             responses.check_preconditions(request, etag)
-            body = await self._searcher.search_cone(catalog, query)
+            result = await self._searcher.search_cone(catalog, query)
         except InputError as error:  # The standard reports a bad query in the document, not in the status.
             return web.Response(body=votable.encode_error(str(error)), content_type="text/xml")
-        return web.Response(body=body, content_type="text/xml", headers=responses.build_cache_headers(etag))
+        response = web.StreamResponse(
+            headers={hdrs.CONTENT_TYPE: "text/xml", **responses.build_cache_headers(etag)}
+        )
+        chunks = responses.iterate_chunks(votable.encode_table(result.header, result.batches))
+        return await responses.send_chunks(request, response, chunks)
+
+    async def show_search(self, request: web.Request) -> web.StreamResponse:
+        return await self._pages.show_search(request, await self._get_catalog(request.match_info["campaign"]))
+
+    async def show_object(self, request: web.Request) -> web.StreamResponse:
+        return await self._pages.show_object(request, await self._get_catalog(request.match_info["campaign"]))
 
     async def _get_catalog(self, name: str) -> Catalog:
         if name not in self._releases:
             raise web.HTTPNotFound(text=f"campaign {name!r} has no published catalog")
         return await self._catalogs.get_value(name, partial(load_catalog, self._releases[name]))
 
+    def _get_base_url(self, request: web.Request) -> str:
+        """A forged header misleads only its sender, because no reply that has a URL may be cached."""
+        if self._public_url:
+            return self._public_url
+        forwarded = request.forwarded[0] if request.forwarded else {}
+        scheme, host, prefix = (
+            forwarded.get(name) or request.headers.get(f"X-Forwarded-{name}", default).split(",")[0].strip()
+            for name, default in (("proto", request.scheme), ("host", request.host), ("prefix", ""))
+        )
+        if not _BASE_URL.fullmatch(url := f"{scheme}://{host}{prefix.rstrip('/')}/"):
+            raise web.HTTPBadRequest(text=f"the Host and forwarding headers give the invalid URL {url!r}")
+        return url
 
-def _get_base_url(request: web.Request) -> str:
-    return f"{request.scheme}://{request.host}/"
+
+def _describe_columns(schema: pa.Schema) -> list[dict[str, str]]:
+    return [{"name": field.name, "type": str(field.type), **get_column_metadata(field)} for field in schema]
 
 
 async def _answer_preflight(_request: web.Request) -> web.Response:

@@ -2,12 +2,16 @@
 
 import asyncio
 import logging
+from collections.abc import AsyncGenerator, Sequence
 from functools import partial
+from itertools import groupby
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from skyledger.client.operator import OperatorClient
+from skyledger.client.plans import read_plan
 from skyledger.client.polling import update_ledger
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.formats.columns import convert_to_numpy
@@ -17,17 +21,26 @@ from skyledger.net.rpc import RpcError
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.search import find_shard_cells
 from skyledger.protocol.files import FileRef
+from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import BlockRecord, Release
 from skyledger.release import hats
+from skyledger.release.accepted import build_summary
+from skyledger.release.collection.model import Collection, Table, is_collection_document, load_collection
+from skyledger.release.exclusions import ExclusionEncoder
+from skyledger.release.layout import OPERATIONS_PATH, PLAN_PATH, ReleaseSummary
+from skyledger.release.operations import Operations
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import CatalogFile
+from skyledger.release.serve.derived import DerivedFiles
+from skyledger.system.concurrency import gather_results, run_pipelined
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 1.0
-MAX_INDEXED_PATCHES = 1 << 21  # Each takes 60 bytes.
+MAX_INDEXED_OUTPUTS = 1 << 21  # Each takes 60 bytes.
+MAX_CACHED_SUMMARIES = 100
 
 
 class _ShardIndex(NamedTuple):
@@ -35,11 +48,22 @@ class _ShardIndex(NamedTuple):
     locations: OutputLocations
 
 
+class StoreCaches:
+    """What the releases of one server share."""
+
+    def __init__(self, tasks: asyncio.TaskGroup) -> None:
+        self.indexes = LoadingCache[_ShardIndex](
+            tasks, MAX_INDEXED_OUTPUTS, lambda index: len(index.patches) * len(index.locations.outputs)
+        )
+        self.summaries = LoadingCache[ReleaseSummary](tasks, MAX_CACHED_SUMMARIES, lambda _: 1)
+        self.derived_files = DerivedFiles(tasks)
+
+
 class StoredRelease:
     """Reads a shard's manifest when one of its leaves is first requested, so opening it reads nothing."""
 
     def __init__(
-        self, client: OperatorClient, campaign: Campaign, release: Release, indexes: LoadingCache[_ShardIndex]
+        self, client: OperatorClient, campaign: Campaign, release: Release, caches: StoreCaches
     ) -> None:
         self.campaign = campaign.name
         self.root_digest = release.root_digest.hex()
@@ -47,38 +71,108 @@ class StoredRelease:
         self._run_read = client.stores.run_hedged_read
         self._records = campaign.records
         self._documents = release.documents
-        self._indexes = indexes
+        self._caches = caches
+        self._spec = campaign.spec
+        self._release = release
         self._shard_starts, _ = find_shard_cells(campaign.graph).compute_cell_ranges(INDEX_ORDER)
 
+    async def load_collection(self) -> Collection:
+        paths = list(filter(is_collection_document, self._documents))
+        contents = await gather_results(map(self._read_document, paths))
+        return await asyncio.to_thread(load_collection, dict(zip(paths, contents, strict=True)))
+
+    async def read_summary(self) -> ReleaseSummary:
+        async def load_summary() -> ReleaseSummary:
+            records = CampaignRecords(self._spec, list(self._records.values()), [], self._release, None)
+            return await asyncio.to_thread(build_summary, records, await read_plan(self._client, self._spec))
+
+        return await self._caches.summaries.get_value(self.root_digest, load_summary)
+
+    async def iterate_exclusions(self) -> AsyncGenerator[bytes, None]:
+        operations = msgspec.json.decode(await self._read_document(OPERATIONS_PATH), type=Operations)
+        encoder = ExclusionEncoder(operations)
+        for block, record in sorted(self._records.items()):
+            if record.seal and record.seal.excluded_job_count:
+                manifest = await self._read_manifest(record)
+                is_patch_block = self._spec.graph.is_patch_block(block)
+                yield await asyncio.to_thread(encoder.encode_lines, manifest, is_patch_block)
+
     async def open_document(self, path: str) -> CatalogFile:
-        file = self._documents[path]
-        return self._open_range(file, 0, file.size, tuple(self._client.cluster.sites))
+        file = self._spec.plan if path == PLAN_PATH else self._documents[path]
+        return self._open_file(file, tuple(self._client.cluster.sites))
 
-    async def open_leaf(self, patch: int, order: int) -> CatalogFile | None:
+    async def open_manifest(self, block: int, is_patch_block: bool) -> CatalogFile:
+        record = self._records[block]
+        assert record.seal is not None
+        return self._open_file(record.seal.manifest, record.holders)
+
+    async def open_leaf(self, collection: Collection, patch: int) -> CatalogFile | None:
+        if collection.tables[CATALOG_OUTPUT].find_leaf(patch) is None:
+            return None
+        return await self._open_output(CATALOG_OUTPUT, patch, collection.settings.patch_order)
+
+    async def open_public_file(self, collection: Collection, path: str) -> CatalogFile | None:
+        order, parts = collection.settings.patch_order, hats.parse_partition_path(path)
+        if parts and parts[1].order == order:
+            for name in self._spec.pipeline.patch.publish:
+                if collection.is_output_file(name, parts[1].pixel, path):
+                    return await self._open_output(name, parts[1].pixel, order)
+        if not collection.is_indexed:
+            return await self.open_document(path) if path in hats.METADATA_PATHS else None
+        return await self._caches.derived_files.open_file(
+            self.root_digest, collection, path, self._read_leaves
+        )
+
+    async def _read_document(self, path: str) -> bytes:
+        return await (await self.open_document(path)).read_contents()
+
+    async def _open_output(self, name: str, patch: int, order: int) -> CatalogFile | None:
         shard = int(self._shard_starts.searchsorted(patch << 2 * (INDEX_ORDER - order), "right")) - 1
-        if shard < 0:
+        if shard < 0 or (record := self._records[shard]).seal is None:
             return None
-        record = self._records[shard]
-        index = await self._indexes.get_value((self.campaign, shard), partial(self._read_index, record))
-        job, stop = index.patches.searchsorted([patch, patch + 1])
-        if job == stop or not index.locations.outputs[CATALOG_OUTPUT].size[job]:
+        patches, locations = await self._get_index(shard)
+        job, stop = patches.searchsorted([patch, patch + 1])
+        if job == stop or locations.is_excluded[job]:
             return None
+        digest = locations.outputs[name].sha256[job].tobytes()
+        if not locations.outputs[name].size[job]:  # An empty output is in no pack.
+            return CatalogFile(0, lambda _offset, _size: asyncio.sleep(0, b""), digest)
+        pack, offset, size = locations.get_range(name, job)
         holders = record.holders[::-1] if patch % 2 else record.holders  # Remote reads use both links.
-        return self._open_range(*index.locations.get_range(CATALOG_OUTPUT, job), holders)
+        return self._open_file(pack, holders).select_range(offset, size, digest)
 
-    async def _read_index(self, record: BlockRecord) -> _ShardIndex:
+    async def _read_leaves(self, table: Table, leaves: Sequence[int]) -> list[Buffer]:
+        async def read_shard(shard: int, shard_leaves: list[int]) -> Sequence[Buffer]:
+            (patches, locations), holders = await self._get_index(shard), self._records[shard].holders
+            jobs = patches.searchsorted(table.patches[shard_leaves]).tolist()
+            ranges = [locations.get_range(table.name, job) for job in jobs]
+            return await self._run_read(partial(self._client.stores.read_ranges, ranges, holders), holders)
+
+        contents: list[Buffer] = []
+        groups = groupby(leaves, table.leaves["block"].item)
+        await run_pipelined((read_shard(shard, list(group)) for shard, group in groups), contents.extend)
+        return contents
+
+    async def _get_index(self, shard: int) -> _ShardIndex:
+        read_index = partial(self._read_index, self._records[shard])
+        return await self._caches.indexes.get_value((self.campaign, shard), read_index)
+
+    async def _read_manifest(self, record: BlockRecord) -> Manifest:
         assert record.seal is not None
         read = partial(self._client.stores.read_files, [record.seal.manifest], record.holders)
-        manifest = Manifest((await self._run_read(read, record.holders))[0])
-        patches = convert_to_numpy(manifest.read_columns(["patch"])["patch"], np.int64)
-        return _ShardIndex(patches, manifest.read_locations([CATALOG_OUTPUT]))
+        return Manifest((await self._run_read(read, record.holders))[0])
 
-    def _open_range(self, file: FileRef, start: int, total_size: int, sites: tuple[str, ...]) -> CatalogFile:
+    async def _read_index(self, record: BlockRecord) -> _ShardIndex:
+        manifest = await self._read_manifest(record)
+        patches = convert_to_numpy(manifest.read_columns(["patch"])["patch"], np.int64)
+        return _ShardIndex(patches, manifest.read_locations(self._spec.pipeline.patch.publish))
+
+    def _open_file(self, file: FileRef, sites: tuple[str, ...]) -> CatalogFile:
         async def read_range(offset: int, size: int) -> Buffer:
-            read = partial(self._client.stores.read_ranges, [(file, start + offset, size)], sites)
+            read = partial(self._client.stores.read_ranges, [(file, offset, size)], sites)
             return (await self._run_read(read, sites))[0]
 
-        return CatalogFile(total_size, read_range)
+        return CatalogFile(file.size, read_range, file.digest)
 
 
 class ReleaseWatcher:
@@ -88,9 +182,7 @@ class ReleaseWatcher:
         self.releases: dict[str, StoredRelease] = {}
         self._client = client
         self._ledger = Ledger()
-        self._indexes = LoadingCache[_ShardIndex](
-            tasks, MAX_INDEXED_PATCHES, lambda index: len(index.patches)
-        )
+        self._caches = StoreCaches(tasks)
 
     async def run(self) -> None:
         """A release is immutable, so the known ones stay served while no registry answers."""
@@ -105,8 +197,12 @@ class ReleaseWatcher:
         await self._update_ledger()
         for name, campaign in self._ledger.campaigns.items():
             release = campaign.header.release
-            if release and hats.PROPERTIES_PATH in release.documents and name not in self.releases:
-                self.releases[name] = StoredRelease(self._client, campaign, release, self._indexes)
+            if (
+                release
+                and CATALOG_OUTPUT in campaign.spec.pipeline.patch.publish
+                and name not in self.releases
+            ):
+                self.releases[name] = StoredRelease(self._client, campaign, release, self._caches)
 
     async def _update_ledger(self) -> None:
         sites = list(dict.fromkeys([self._client.site, *self._client.cluster.sites]))

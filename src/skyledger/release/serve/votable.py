@@ -5,12 +5,14 @@ The standard names VOTable 1.1, but 1.3 is needed for nulls: in 1.1, astropy rea
 
 import html
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
-from typing import Any, NamedTuple
+from collections.abc import Iterable, Iterator, Sequence
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
+from skyledger.formats.columns import build_binary_array, convert_to_arrow
+from skyledger.release.serve.blocks import ColumnBlock
 from skyledger.tables.arrow import get_column_metadata
 
 # The standard requires exactly one field with each of these UCD1 words, and fixes their types.
@@ -37,14 +39,23 @@ _DATATYPES = {
     pa.float32(): "float",
     pa.float64(): "double",
 }
-_SPECIAL_VALUES = {"nan": "NaN", "inf": "+Inf", "-inf": "-Inf", "True": "T", "False": "F", "None": ""}
+_SPECIAL_VALUES = {"nan": "NaN", "inf": "+Inf", "-inf": "-Inf", "true": "T", "false": "F"}
 _NON_XML_CHARACTERS = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ud800-\udfff\ufffe\uffff]")
-_BATCH_ROWS = 1024
+_CHUNK_VALUES = 1 << 13  # Encoding this many blocks the event loop for a few milliseconds.
+_EPILOGUE = b"</TABLEDATA></DATA>\n</TABLE>\n</RESOURCE>\n</VOTABLE>\n"
 
 
-class _Encoding(NamedTuple):
-    attributes: dict[str, str]
-    format_values: Callable[[list[Any]], Iterable[str]]  # A null becomes an empty cell.
+def _build_strings(texts: Iterable[str]) -> pa.StringArray:
+    """`pyarrow.array` would import pandas, which takes 50 MB in each server process."""
+    values = [text.encode() for text in texts]
+    return build_binary_array(b"".join(values), np.cumsum([0, *map(len, values)])).cast(pa.string())
+
+
+_ARROW_SPELLINGS, _VOTABLE_SPELLINGS = (
+    _build_strings(_SPECIAL_VALUES),
+    _build_strings(_SPECIAL_VALUES.values()),
+)
+_EMPTY_TEXT, _CELL_SEPARATOR = _build_strings(["", "</TD><TD>"])
 
 
 def encode_error(message: str) -> bytes:
@@ -52,18 +63,36 @@ def encode_error(message: str) -> bytes:
     return f"{_PROLOGUE}{info}\n<RESOURCE/>\n</VOTABLE>\n".encode()
 
 
-def encode_table(name: str, fields: Sequence[pa.Field], tables: Sequence[pa.Table]) -> bytes:
-    """Return one VOTable with the columns `fields` of all `tables`."""
-    parts = [f'{_PROLOGUE}<RESOURCE type="results">\n<TABLE name="{_format_text(name)}">\n']
-    parts += map(_format_field, fields)
-    parts.append("<DATA><TABLEDATA>\n")
-    parts += _format_batches(fields, tables)
-    parts.append("</TABLEDATA></DATA>\n</TABLE>\n</RESOURCE>\n</VOTABLE>\n")
-    return "".join(parts).encode()
+def encode_header(name: str, fields: Sequence[pa.Field]) -> bytes:
+    start = f'{_PROLOGUE}<RESOURCE type="results">\n<TABLE name="{_format_text(name)}">\n'
+    return "".join([start, *map(_format_field, fields), "<DATA><TABLEDATA>\n"]).encode()
+
+
+def encode_table(header: bytes, batches: Iterable[list[ColumnBlock]]) -> Iterator[bytes]:
+    """Yield a VOTable in chunks, so that a slow reader never holds all of its text."""
+    yield header
+    for blocks in batches:
+        column_count, row_count = sum(len(block.columns) for block in blocks), blocks[0].row_count
+        step = max(1, _CHUNK_VALUES // column_count)
+        for start in range(0, row_count, step):
+            rows = np.arange(start, min(start + step, row_count))
+            cells = format_cells([block.take_rows(rows) for block in blocks] if step < row_count else blocks)
+            offsets = convert_to_arrow(np.arange(0, len(cells) + 1, column_count, dtype=np.int32))
+            lines = pc.binary_join(pa.ListArray.from_arrays(offsets, cells), _CELL_SEPARATOR).to_pylist()
+            yield "".join(f"<TR><TD>{line}</TD></TR>\n" for line in lines).encode()
+    yield _EPILOGUE
+
+
+def format_cells(blocks: Sequence[ColumnBlock]) -> pa.StringArray:
+    """Return the escaped text of every value, row by row. A null becomes an empty cell."""
+    row_count, columns = blocks[0].row_count, np.concatenate([block.columns for block in blocks])
+    indexes = np.arange(row_count)[:, None] + columns.argsort() * row_count
+    texts = pa.concat_arrays([_format_values(block.values) for block in blocks])
+    return pc.coalesce(texts, _EMPTY_TEXT).take(convert_to_arrow(indexes.ravel()))
 
 
 def _format_field(field: pa.Field) -> str:
-    attributes = {"name": field.name, **_choose_encoding(field.type).attributes, **get_column_metadata(field)}
+    attributes = {"name": field.name, **_describe_type(field.type), **get_column_metadata(field)}
     attributes |= REQUIRED_FIELDS.get(field.name, {})
     description = attributes.pop("description", "")
     children = description and f"<DESCRIPTION>{_format_text(description)}</DESCRIPTION>"
@@ -71,34 +100,45 @@ def _format_field(field: pa.Field) -> str:
     return f"<FIELD {pairs}>{children}</FIELD>\n"
 
 
-def _format_batches(fields: Sequence[pa.Field], tables: Sequence[pa.Table]) -> Iterator[str]:
-    formatters = {field.name: _choose_encoding(field.type).format_values for field in fields}
-    for table in tables:
-        for batch in table.to_batches(_BATCH_ROWS):
-            columns = [
-                format_values(batch.column(name).to_pylist()) for name, format_values in formatters.items()
-            ]
-            rows = map("</TD><TD>".join, zip(*columns, strict=True))
-            yield "".join(f"<TR><TD>{row}</TD></TR>\n" for row in rows)
-
-
-def _choose_encoding(column_type: pa.DataType) -> _Encoding:
+def _describe_type(column_type: pa.DataType) -> dict[str, str]:
     """A type that VOTable lacks becomes text. So does a list of integers, whose nulls have no spelling."""
     if column_type in _DATATYPES:
-        return _Encoding({"datatype": _DATATYPES[column_type]}, _format_numbers)
-    if pa.types.is_list(column_type) and pa.types.is_floating(column_type.value_type):
-        attributes = {"datatype": _DATATYPES[column_type.value_type], "arraysize": "*"}
-        return _Encoding(attributes, partial(map, _format_array))
-    return _Encoding({"datatype": "unicodeChar", "arraysize": "*"}, partial(map, _format_text))
+        return {"datatype": _DATATYPES[column_type]}
+    if _is_float_list(column_type):
+        return {"datatype": _DATATYPES[column_type.value_type], "arraysize": "*"}
+    return {"datatype": "unicodeChar", "arraysize": "*"}
 
 
-def _format_numbers(values: list[float | None]) -> Iterable[str]:
-    texts = list(map(repr, values))
-    return map(_SPECIAL_VALUES.get, texts, texts)
+def _is_float_list(column_type: pa.DataType) -> bool:
+    return bool(pa.types.is_list(column_type) and pa.types.is_floating(column_type.value_type))
+
+
+def _format_values(values: pa.Array) -> pa.StringArray:
+    value_type = values.type
+    if pa.types.is_integer(value_type) or pa.types.is_temporal(value_type):
+        return values.cast(pa.string())
+    if pa.types.is_floating(value_type) or pa.types.is_boolean(value_type):
+        # The digits of a float64, because the standard declares `ra` and `dec` as that.
+        texts = (values if pa.types.is_boolean(value_type) else values.cast(pa.float64())).cast(pa.string())
+        return pc.coalesce(_VOTABLE_SPELLINGS.take(pc.index_in(texts, _ARROW_SPELLINGS)), texts)
+    format_value = _format_array if _is_float_list(value_type) else _format_text
+    return _build_strings(map(format_value, values.cast(_replace_temporal_types(value_type)).to_pylist()))
+
+
+def _replace_temporal_types(value_type: pa.DataType) -> pa.DataType:
+    """Python's datetime has neither nanoseconds nor years beyond 9999, so Arrow formats those values."""
+    fields = [value_type.field(index) for index in range(value_type.num_fields)]
+    fields = [field.with_type(_replace_temporal_types(field.type)) for field in fields]
+    if pa.types.is_map(value_type):
+        return pa.map_(*fields[0].type)
+    if fields:
+        return pa.struct(fields) if pa.types.is_struct(value_type) else pa.list_(fields[0])
+    return pa.string() if pa.types.is_temporal(value_type) else value_type
 
 
 def _format_array(values: list[float | None] | None) -> str:
-    return " ".join(text or "NaN" for text in _format_numbers(values or []))
+    texts = ("nan" if value is None else repr(value) for value in values or ())
+    return " ".join(_SPECIAL_VALUES.get(text, text) for text in texts)
 
 
 def _format_text(value: object) -> str:

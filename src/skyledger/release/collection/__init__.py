@@ -1,0 +1,1 @@
+"""The HATS collection of a release, which derives from its leaves and their index."""

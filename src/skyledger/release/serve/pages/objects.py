@@ -1,0 +1,123 @@
+"""The results of a search around a position, and one object with its exposures."""
+
+from collections.abc import Mapping, Sequence
+from urllib.parse import urlencode
+
+import pyarrow as pa
+
+from skyledger.plan.search import compute_separations
+from skyledger.release.collection.model import CollectionSettings
+from skyledger.release.serve.cone import ConeQuery
+from skyledger.release.serve.pages.markup import (
+    Markup,
+    build_definitions,
+    build_document,
+    build_element,
+    build_form,
+    build_link,
+    build_section,
+    build_table,
+)
+from skyledger.release.trace.model import Trace
+from skyledger.tables.arrow import get_column_metadata
+
+MAX_LISTED_OBJECTS = 200
+
+Row = Mapping[str, str]  # Text by column name.
+
+
+def build_search_form(action: str, ra: object, dec: object, radius_arcsec: object) -> Markup:
+    fields = [("RA (deg)", "ra", ra), ("Dec (deg)", "dec", dec), ("Radius (arcsec)", "radius", radius_arcsec)]
+    return build_form(action, "Search", fields)
+
+
+def render_search(campaign: str, parameters: Mapping[str, str], *contents: Markup) -> str:
+    form = build_search_form("search", *(parameters.get(name, "") for name in ("ra", "dec", "radius")))
+    return build_document("Search", _list_parents(campaign), form, *contents)
+
+
+def render_missing_object(campaign: str, message: str) -> str:
+    return build_document("Object not found", _list_parents(campaign), build_alert(message))
+
+
+def build_alert(message: str) -> Markup:
+    return build_element("p.alert", message, role="alert")
+
+
+def build_results(query: ConeQuery, fields: Sequence[pa.Field], rows: Sequence[Row]) -> list[Markup]:
+    if not rows:
+        return [build_element("p", "No object lies within this radius.")]
+    ra, dec = ([float(row[name]) for row in rows] for name in ("ra", "dec"))
+    separations = 3600 * compute_separations(ra, dec, query.ra, query.dec)
+    others = [field for field in fields if field.name != "object_id"]
+    cells = [
+        (
+            build_link(rows[index]["object_id"], f"object?id={rows[index]['object_id']}"),
+            f"{separations[index]:.2f}",
+            *(rows[index][field.name] for field in others),
+        )
+        for index in separations.argsort(kind="stable")[:MAX_LISTED_OBJECTS].tolist()
+    ]
+    url = "cone?" + urlencode({"RA": query.ra, "DEC": query.dec, "SR": query.radius})
+    text = f"Showing the nearest {len(cells):,} of {len(rows):,} objects. "
+    return [
+        build_element(
+            "p", text, build_element("a", "Download all columns as a VOTable", href=url, download="cone.xml")
+        ),
+        build_table(["object_id", "Distance (arcsec)", *map(_format_label, others)], cells),
+    ]
+
+
+def render_object(
+    trace: Trace, offset: int, settings: CollectionSettings, fields: Sequence[pa.Field], row: Row
+) -> str:
+    patch, result = trace.patches[0].patch, trace.patches[0].result or {}
+    facts: dict[str, object] = {
+        "Patch": patch,
+        "Site": result["site"],
+        "Pipeline version": result["pipeline_version"],
+        "Images used": f"{result['input_count']:,}",
+    }
+    for name in settings.output_suffixes:
+        label = f"Download, {result['outputs'][name]['size']:,} B"
+        facts[name] = build_link(label, settings.format_output_path(name, patch))
+    names = list(dict.fromkeys(name for image in trace.images for name in image.exposure))
+    images = [
+        (
+            image.exposure_id,
+            image.detector,
+            image.band,
+            *(
+                (image.result or {}).get(key, "")
+                for key in ("outcome", "exclusion_reason", "site", "pipeline_version")
+            ),
+            *(image.exposure.get(name, "") for name in names),
+        )
+        for image in trace.images
+    ]
+    headers = ["Exposure", "Detector", "Band", "Outcome", "Reason", "Site", "Pipeline version", *names]
+    links = [build_link("First images", f"object?id={trace.object_id}")] * bool(offset)
+    if trace.next_offset is not None:
+        links.append(build_link("Next images", f"object?id={trace.object_id}&offset={trace.next_offset}"))
+    caption = "The detector images that overlap the object's patch, with their rows of the exposure table."
+    return build_document(
+        f"Object {trace.object_id}",
+        _list_parents(trace.campaign),
+        build_table(["Column", "Value"], ((_format_label(field), row[field.name]) for field in fields)),
+        build_section("Patch job", build_definitions(facts.items())),
+        build_section(
+            "Exposures",
+            build_element("p.note", caption),
+            build_table(headers, images),
+            build_element("nav", *links),
+        ),
+    )
+
+
+def _list_parents(campaign: str) -> list[Markup]:
+    return [build_link("All releases", "../"), build_link(campaign, f"../{campaign}")]
+
+
+def _format_label(field: pa.Field) -> str:
+    unit = get_column_metadata(field).get("unit")
+    return f"{field.name} ({unit})" if unit else str(field.name)

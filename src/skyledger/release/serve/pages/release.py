@@ -1,0 +1,144 @@
+"""The list of releases, and the page that describes one."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.formats.table_leaves import is_dependent_table
+from skyledger.release import hats
+from skyledger.release.collection.model import Collection, Table
+from skyledger.release.layout import EXCLUSIONS_PATH, ReleaseSummary
+from skyledger.release.serve.catalog import ReleaseFiles
+from skyledger.release.serve.pages import coverage
+from skyledger.release.serve.pages.markup import (
+    Markup,
+    build_code,
+    build_definitions,
+    build_document,
+    build_element,
+    build_form,
+    build_link,
+    build_section,
+    build_table,
+)
+from skyledger.release.serve.pages.objects import build_search_form
+from skyledger.tables.arrow import get_column_metadata
+
+
+def render_index(releases: Iterable[ReleaseFiles]) -> str:
+    rows = [(build_link(item.campaign, f"./{item.campaign}"), item.root_digest[:16]) for item in releases]
+    listing = build_table(["Release", "Root digest"], rows) if rows else "No release is published yet."
+    return build_document("Sky survey releases", [], listing)
+
+
+def render_release(
+    summary: ReleaseSummary, collection: Collection, exclusions: Sequence[dict[str, Any]], url: str
+) -> str:
+    """Render the page at `url`. `exclusions` are the first lines of exclusions.jsonl."""
+    catalog, prefix = collection.tables[CATALOG_OUTPUT], f"./{summary.campaign}"
+    area = len(catalog.leaves) * coverage.compute_patch_area(catalog)
+    counts = {
+        "Objects": f"{summary.catalog_row_count:,}",
+        "Area with objects": f"{area:,.{2 if area < 100 else 0}f} deg²",
+        "Exposures": f"{summary.exposure_count:,}",
+        "Detector images": f"{summary.image_job_count:,}",
+        "Sky patches": f"{summary.patch_job_count:,}",
+        "Excluded jobs": f"{summary.excluded_job_count:,}",
+    }
+    cone, sky_map = coverage.Cone(0, 0, 60), [build_element("p", "The catalog has no rows.")]
+    if len(catalog.leaves):
+        (cone,) = coverage.choose_example_cones(catalog, [int(catalog.leaves["row_count"].argmax())])
+        caption = (
+            "ICRS, with east to the left. A stronger color means more objects. Select a cell to search there."
+        )
+        sky_map = [coverage.build_coverage_map(catalog, f"{prefix}/search"), build_element("p.note", caption)]
+    return build_document(
+        f"Release {summary.campaign}",
+        [build_link("All releases", "./")],
+        build_element("p", "A sky survey catalog, in which every object can be traced to its exposures."),
+        build_definitions(counts.items()),
+        build_element(
+            "p.note",
+            "Root digest, which identifies this version: ",
+            build_element("code", summary.root_digest),
+        ),
+        build_section("Sky coverage", *sky_map),
+        build_section(
+            "Search",
+            build_search_form(f"{prefix}/search", *cone),
+            build_form(f"{prefix}/object", "Show object", [("object_id", "id", "")]),
+        ),
+        build_section("Use it from Python", *_build_examples(collection, url, cone)),
+        build_section(
+            "Tables and columns", *(_describe_table(table, summary) for table in collection.tables.values())
+        ),
+        build_section("Exclusions", *_describe_exclusions(summary, exclusions, prefix)),
+    )
+
+
+def _build_examples(collection: Collection, url: str, cone: coverage.Cone) -> list[Markup]:
+    hats_url = url if collection.is_indexed else f"{url}/{CATALOG_OUTPUT}"
+    lines = [
+        "import lsdb\n",
+        f'catalog = lsdb.open_catalog("{hats_url}")',
+        f"cone = catalog.cone_search(ra={cone.ra}, dec={cone.dec}, radius_arcsec={cone.radius_arcsec})",
+        "print(cone.compute())",
+    ]
+    for name, table in collection.tables.items():
+        if name != CATALOG_OUTPUT and len(table.leaves):
+            margin = f', margin_cache="{url}/{hats.format_margin_directory(name)}"' * table.has_margin
+            lines.append(f'\ntable = lsdb.open_catalog("{url}/{hats.format_table_directory(name)}"{margin})')
+            if is_dependent_table(name, table.schema):
+                lines.append('print(cone.join(table, left_on="object_id", right_on="object_id").compute())')
+    pyvo_source = (
+        f'import pyvo\n\nservice = pyvo.dal.SCSService("{url}/cone?")\n'
+        f"print(service.search(({cone.ra}, {cone.dec}), radius={cone.radius_arcsec} / 3600).to_table())"
+    )
+    return [
+        build_element("p", "lsdb reads the HATS files, for crossmatches, joins and whole-catalog work:"),
+        build_code("\n".join(lines)),
+        build_element("p", "pyvo and other Virtual Observatory clients use the cone search:"),
+        build_code(pyvo_source),
+    ]
+
+
+def _describe_table(table: Table, summary: ReleaseSummary) -> Markup:
+    rows, row_count = [], summary.catalog_row_count if table.name == CATALOG_OUTPUT else table.row_count
+    for field in table.schema:
+        metadata = get_column_metadata(field)
+        description = build_element("span.prose", metadata.get("description", ""))
+        rows.append((field.name, description, metadata.get("unit", ""), field.type, metadata.get("ucd", "")))
+    return build_element(
+        "details",
+        build_element(
+            "summary", build_element("b", table.name), f": {row_count:,} rows, {len(rows):,} columns"
+        ),
+        build_element("input", type="search", placeholder="Filter columns", aria_label="Filter columns"),
+        build_table(["Column", "Description", "Unit", "Type", "UCD"], rows),
+        **({"open": ""} if table.name == CATALOG_OUTPUT else {}),
+    )
+
+
+def _describe_exclusions(
+    summary: ReleaseSummary, exclusions: Sequence[dict[str, Any]], prefix: str
+) -> list[Markup]:
+    if not exclusions:
+        return [build_element("p", "No image or patch was excluded.")]
+    rows = [
+        (
+            ("patch {patch}" if "patch" in item else "exposure {exposure_id}, detector {detector}").format(
+                **item
+            ),
+            build_element("span.prose", item["reason"]),
+            item["excluded_by"],
+        )
+        for item in exclusions
+    ]
+    text = (
+        "An excluded image contributes to no object, and an excluded patch has no objects. "
+        f"Showing {len(rows):,} of {summary.excluded_job_count:,}. "
+    )
+    return [
+        build_element("p", text, build_link("Download the list", f"{prefix}/{EXCLUSIONS_PATH}")),
+        build_table(["Job", "Reason", "Excluded by"], rows),
+    ]

@@ -1,0 +1,57 @@
+"""Follows an object of a served release to its patch job and exposures."""
+
+import asyncio
+from functools import partial
+
+import msgspec
+from cachetools import TTLCache
+
+from skyledger.formats.manifest import Manifest
+from skyledger.formats.records import find_jobs, select_rows
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.graph import BlockGraph
+from skyledger.plan.plan import decode_plan
+from skyledger.protocol.trace import RowSelection, SelectedRows
+from skyledger.release import layout
+from skyledger.release.operations import Operations
+from skyledger.release.serve.catalog import ReleaseFiles
+from skyledger.release.trace.model import Trace
+from skyledger.release.trace.tracer import Page, Tracer
+
+PAGE_IMAGE_COUNT = 100
+PLAN_LIFETIME_S = 600.0
+
+
+class ObjectTracer:
+    """Runs one trace at a time, and keeps one plan, because both plans and manifests are large."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._tracers: TTLCache[str, Tracer] = TTLCache(1, PLAN_LIFETIME_S)
+
+    async def trace_object(self, files: ReleaseFiles, object_id: int, offset: int) -> Trace:
+        async with self._lock:
+            tracer = self._tracers.get(files.root_digest) or await _open_tracer(files)
+            self._tracers[files.root_digest] = tracer
+            return await tracer.trace_object(object_id, Page(offset, PAGE_IMAGE_COUNT))
+
+
+async def _open_tracer(files: ReleaseFiles) -> Tracer:
+    plan_file = await files.open_document(layout.PLAN_PATH)
+    plan = await asyncio.to_thread(decode_plan, await plan_file.read_contents())
+    operations_file = await files.open_document(layout.OPERATIONS_PATH)
+    operations = msgspec.json.decode(await operations_file.read_contents(), type=Operations)
+    read_rows = partial(_read_rows, files, plan.graph)
+    return Tracer(files.campaign, files.root_digest, operations.pipelines, PlanExpander(plan), read_rows)
+
+
+async def _read_rows(
+    files: ReleaseFiles, graph: BlockGraph, selections: list[RowSelection]
+) -> list[SelectedRows]:
+    replies = []
+    for selection in selections:
+        file = await files.open_manifest(selection.block, graph.is_patch_block(selection.block))
+        manifest = Manifest(await file.read_contents())
+        jobs = await asyncio.to_thread(find_jobs, manifest, selection)
+        replies.append(await asyncio.to_thread(select_rows, manifest, selection, jobs, "accepted"))
+    return replies
