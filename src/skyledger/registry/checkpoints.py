@@ -126,8 +126,8 @@ class CheckpointPlanner:
         return find_frontier(campaign, self._target)
 
     def _detect_congestion(self, now: float) -> bool:
-        for offer, (handoff, *_) in self._handoffs.items():
-            if offer.with_inputs and not handoff.is_overdue and now - handoff.started_at > WINDOW_S:
+        for handoff, *_ in self._handoffs.values():
+            if not handoff.is_overdue and now - handoff.started_at > WINDOW_S:
                 self._congested_at = now
         return now - self._congested_at < CONGESTION_TIMEOUT_S
 
