@@ -117,7 +117,10 @@ def measure_shards(plan: Plan, sample_size: int) -> None:
     for shard in shards[:sample_size]:
         files = ShardFiles(builder, shard)
         expected = {
-            block: ExpectedBlock(SITE, 1, seal.manifest.digest) for block, seal, _ in files.blocks.values()
+            block: ExpectedBlock(
+                SITE, 1, seal.manifest.digest, min(plan.graph.readers[block], default=shard) == shard
+            )
+            for block, seal, _ in files.blocks.values()
         }
         settings = msgspec.json.encode(CollectionSettings(CAMPAIGN, plan.patch_order, tables=("catalog",)))
         audit = ShardAudit(

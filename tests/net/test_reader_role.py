@@ -14,6 +14,7 @@ from tests.net.harness import run_on_loop
 READER_METHODS = {
     *("campaign.status", "campaign.outline", "campaign.records", "monitor.ledger", "monitor.reports"),
     *("node.status", "describe_node", "get_formation_report", "store.read", "store.check", "link.reserve"),
+    "release.index_leaves",
 }
 MALFORMED_REQUEST = Raw(b"\xc1")
 

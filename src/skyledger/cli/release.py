@@ -8,6 +8,7 @@ import typer
 from msgspec.structs import asdict
 from rich.filesize import decimal as format_bytes
 
+from skyledger.cli.candidate import CandidateOption, ConeOption, parse_candidate
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     MAX_PROCESS_COUNT,
@@ -98,14 +99,21 @@ def run_export(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     campaign: CampaignOption = None,
+    is_candidate: CandidateOption = False,
+    cone: ConeOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Copy the published release from the stores into a directory."""
+    """Copy the published release, or a candidate, from the stores into a directory."""
+    candidate = parse_candidate(is_candidate, cone)
     summary = run_as_operator(
         cluster_path,
         site,
         lambda client: export_release(
-            client, output_directory, campaign, open_client=partial(open_operator, cluster_path, client.site)
+            client,
+            output_directory,
+            campaign,
+            candidate=candidate,
+            open_client=partial(open_operator, cluster_path, client.site),
         ),
     )
     if as_json:
@@ -119,9 +127,12 @@ def run_cluster_verify(
     site: SiteOption = None,
     campaign: CampaignOption = None,
     root_digest: RootDigestOption = None,
+    is_candidate: CandidateOption = False,
+    cone: ConeOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Make the stores read back and check every manifest and catalog row of the published release."""
+    candidate = parse_candidate(is_candidate, cone)
     printed_at_s = 0.0
 
     def print_progress(progress: Progress) -> None:
@@ -131,7 +142,11 @@ def run_cluster_verify(
             print_diagnostic(_format_progress(progress))
 
     verify_campaign = partial(
-        verify_stored_release, campaign=campaign, root_digest=root_digest, report_progress=print_progress
+        verify_stored_release,
+        campaign=campaign,
+        candidate=candidate,
+        root_digest=root_digest,
+        report_progress=print_progress,
     )
     report, progress = run_as_operator(cluster_path, site, verify_campaign)
     if as_json:
@@ -182,8 +197,9 @@ def _format_progress(progress: Progress) -> str:
 
 
 def _format_summary(summary: ReleaseSummary) -> str:
+    name = f"a CANDIDATE, not a release, of {summary.campaign}" if summary.is_candidate else summary.campaign
     return (
-        f"{summary.campaign}: {summary.image_job_count:,} image jobs, "
+        f"{name}: {summary.image_job_count:,} image jobs, "
         f"{summary.patch_job_count:,} patch jobs, {summary.excluded_job_count:,} excluded\n"
         f"Catalog of {format_catalog_rows(summary.catalog_row_count, summary.dropped_row_count)}\n"
         f"Root digest {summary.root_digest}"

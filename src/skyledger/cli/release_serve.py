@@ -11,11 +11,13 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from skyledger.cli.candidate import CandidateOption, ConeOption, parse_candidate
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     DEFAULT_HOST,
     MAX_PROCESS_COUNT,
     AllowedHostsOption,
+    CampaignOption,
     ClusterOption,
     HostOption,
     JsonOption,
@@ -27,6 +29,7 @@ from skyledger.cli.common import (
 )
 from skyledger.config.cluster import Role
 from skyledger.net.http import create_listeners, is_loopback, open_http_server
+from skyledger.protocol.release import CandidateSelection
 from skyledger.release.serve.processes import run_processes
 from skyledger.system.errors import InputError
 from skyledger.system.logs import configure_logging
@@ -77,9 +80,19 @@ def serve_releases(
     cache_mib: Annotated[
         int, typer.Option(min=0, max=1 << 24, help="Cone searches' cache, over all processes.")
     ] = 512,
+    campaign: CampaignOption = None,
+    is_candidate: CandidateOption = False,
+    cone: ConeOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Serve published catalogs over HTTP, as HATS files and through IVOA Simple Cone Search."""
+    candidate = parse_candidate(is_candidate, cone)
+    if (campaign or cone) and (release_directory or not candidate):
+        raise InputError("--campaign and --cone require --candidate, without a directory")
+    if candidate and not release_directory:  # Each process would select the shards at another time.
+        process_count = process_count or 1
+        if process_count > 1:
+            raise InputError("--candidate uses one process; for --processes, serve an export of it")
     origins = [_parse_origin(origin) for origin in allowed_origins or ()]
     public_url = public_url and _parse_public_url(public_url)
     default_count = min(MAX_DEFAULT_PROCESS_COUNT, count_cores(), cache_mib // MIN_CACHE_MIB_PER_PROCESS)
@@ -90,7 +103,9 @@ def serve_releases(
         # Deferred until after the fork, because pyarrow starts threads.
         from skyledger.release.serve.server import build_application, describe_urls
 
-        async with _open_releases(release_directory, cluster_path, site, tasks) as releases:
+        async with _open_releases(
+            release_directory, cluster_path, site, campaign, candidate, tasks
+        ) as releases:
             default_origins = [] if is_loopback(listener) else ["*"]
             cache_bytes = (cache_mib << 20) // server_count
             application = build_application(
@@ -110,19 +125,32 @@ def serve_releases(
 
 @contextlib.asynccontextmanager
 async def _open_releases(
-    release_directory: Path | None, cluster_path: Path, site: str | None, tasks: asyncio.TaskGroup
+    release_directory: Path | None,
+    cluster_path: Path,
+    site: str | None,
+    campaign: str | None,
+    candidate: CandidateSelection | None,
+    tasks: asyncio.TaskGroup,
 ) -> AsyncIterator[Mapping[str, "ReleaseFiles"]]:
+    from skyledger.release.candidate import load_release_root
+    from skyledger.release.serve.candidate import StoredCandidate
     from skyledger.release.serve.exported import ExportedRelease
     from skyledger.release.serve.stored import ReleaseWatcher
 
     if release_directory is not None:
         with contextlib.closing(ExportedRelease(release_directory)) as release:
+            if candidate and not (await release.read_summary()).is_candidate:
+                raise InputError(f"--candidate: {release_directory} is a release")
             configure_logging("catalog", None)
             yield {release.campaign: release}
         return
     async with open_operator(cluster_path, site, Role.READER) as client:
         configure_logging(f"{client.site}-catalog", client.site)
         tasks.create_task(client.stores.maintain_connections())
+        if candidate:
+            files = StoredCandidate(client, await load_release_root(client, campaign, candidate), tasks)
+            yield {files.campaign: files}
+            return
         watcher = ReleaseWatcher(client, tasks)
         await watcher.update_releases()
         tasks.create_task(watcher.run())
@@ -143,6 +171,6 @@ def _parse_public_url(text: str) -> str:
 
 
 def _print_urls(urls: ServerUrls) -> None:
-    print_text(f"Serving {len(urls.releases)} release(s) at {urls.url}")
+    print_text(f"Serving {len(urls.releases)} catalog(s) at {urls.url}")
     for release in urls.releases:
         print_text("{campaign}\n  page, lsdb:  {url}\n  cone search: {cone_search_url}".format(**release))

@@ -18,8 +18,20 @@ class AcceptedBlock(NamedTuple):
     holders: tuple[str, ...]
 
 
+class SkyCone(msgspec.Struct, frozen=True):
+    """In degrees."""
+
+    ra: float
+    dec: float
+    radius: float
+
+
+class CandidateSelection(msgspec.Struct, frozen=True):
+    cone: SkyCone | None = None  # None selects the whole sky.
+
+
 class BuildRequest(Message, frozen=True):
-    records: CampaignRecords  # Every block is accepted.
+    records: CampaignRecords
     stale_sites: list[str]
     is_check_only: bool
 
@@ -40,6 +52,7 @@ class ExpectedBlock(Message, frozen=True):
     owner: str
     epoch: int
     manifest_digest: bytes
+    is_counted: bool  # Of the audited shards that read an image block, only the first checks its jobs.
 
 
 class ShardAudit(Message, frozen=True):
@@ -79,8 +92,14 @@ class AuditResult(msgspec.Struct, array_like=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
+_BUILDERS = (Role.STORE, Role.OPERATOR)  # Of a release, and of a candidate.
 BUILD_RELEASE = Method("release.build", BuildRequest, PublishReply, (Role.REGISTRY,))
 INDEX_LEAVES = Method(
-    "release.index_leaves", list[AcceptedBlock], dict[str, LeafIndex], (Role.STORE,), (Role.STORE,)
+    "release.index_leaves",
+    list[AcceptedBlock],
+    dict[str, LeafIndex],
+    _BUILDERS,
+    _BUILDERS,
+    allows_readers=True,
 )
 VERIFY_SHARD = Method("release.verify_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR)

@@ -47,22 +47,26 @@ def list_root_checksums(records: CampaignRecords, documents: Mapping[str, FileRe
 
 
 def hash_release(records: CampaignRecords, documents: Mapping[str, FileRef], version: int) -> bytes:
-    return layout.compute_root_digest(list_root_checksums(records, documents), layout.FORMATS[version])
+    return layout.compute_root_digest(
+        list_root_checksums(records, documents), layout.choose_format(version, documents)
+    )
 
 
 def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary:
     """Return the release's counts as the plan and the ledger give them."""
     release, results = get_release(records), ResultTotals()
+    job_counts = [0, 0]  # By `is_patch_block`.
     for block, seal, _ in list_accepted_blocks(records):
+        job_counts[plan.graph.is_patch_block(block)] += plan.graph.job_counts[block]
         results.add_seal(seal, is_patch_block=plan.graph.is_patch_block(block))
     return layout.ReleaseSummary(
-        format=layout.FORMATS[release.version],
+        format=layout.choose_format(release.version, release.documents),
         campaign=records.spec.name,
         root_digest=release.root_digest.hex(),
         plan_digest=records.spec.plan.digest.hex(),
         exposure_count=plan.exposure_count,
-        image_job_count=plan.graph.image_job_count,
-        patch_job_count=plan.graph.patch_job_count,
+        image_job_count=job_counts[False],
+        patch_job_count=job_counts[True],
         excluded_job_count=results.excluded_job_count,
         output_row_count=results.output_row_count,
         catalog_row_count=results.catalog_row_count,

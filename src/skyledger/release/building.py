@@ -30,11 +30,8 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     """Return the release, with its documents stored at this site unless the request is only a check."""
     records = request.records
     try:
-        history_documents, catalog_documents = await gather_pair(
-            asyncio.to_thread(_encode_history_documents, records), _build_catalog_documents(stores, request)
-        )
-        contents = history_documents | catalog_documents
-        release = await asyncio.to_thread(_describe_release, records, contents)
+        contents = await build_documents(stores, request, records.spec.name)
+        release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
             await stores.put_files([(release.documents[path], data) for path, data in contents.items()])
     except ReleaseRefusedError as error:
@@ -44,7 +41,17 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     return PublishReply(release=release)
 
 
-def _describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Release:
+async def build_documents(
+    stores: StoreClient, request: BuildRequest, collection_name: str
+) -> dict[str, bytes]:
+    history_documents, catalog_documents = await gather_pair(
+        asyncio.to_thread(_encode_history_documents, request.records),
+        _build_catalog_documents(stores, request, collection_name),
+    )
+    return history_documents | catalog_documents
+
+
+def describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Release:
     documents = {path: describe_document(records.spec.name, data) for path, data in contents.items()}
     return Release(hash_release(records, documents, layout.VERSION), documents, layout.VERSION)
 
@@ -56,7 +63,9 @@ def _encode_history_documents(records: CampaignRecords) -> dict[str, bytes]:
     }
 
 
-async def _build_catalog_documents(stores: StoreClient, request: BuildRequest) -> dict[str, bytes]:
+async def _build_catalog_documents(
+    stores: StoreClient, request: BuildRequest, collection_name: str
+) -> dict[str, bytes]:
     """Return the documents under index/. Everything that needs the rows derives from them later."""
     spec, stage = request.records.spec, request.records.spec.pipeline.patch
     tables = list_table_names(stage)
@@ -77,7 +86,7 @@ async def _build_catalog_documents(stores: StoreClient, request: BuildRequest) -
             documents[schema_path] = hats.encode_schema(schema)
             documents[leaves_path] = encode_leaf_index(merge_leaf_records(part.leaves for part in parts))
         settings = CollectionSettings(
-            name=spec.name,
+            name=collection_name,
             patch_order=plan.patch_order,
             margin_arcsec=plan.catalog_margin_arcsec,
             max_partition_bytes=int(plan.catalog_partition_mib * 2**20),

@@ -1,4 +1,4 @@
-"""Copies a committed release from the stores into one directory."""
+"""Copies a committed release, or a candidate, from the stores into one directory."""
 
 import asyncio
 import contextlib
@@ -10,7 +10,7 @@ import msgspec
 
 from skyledger.client.operator import OperatorClient
 from skyledger.plan.plan import decode_plan
-from skyledger.protocol.release import AcceptedBlock
+from skyledger.protocol.release import AcceptedBlock, CandidateSelection
 from skyledger.release import layout
 from skyledger.release.accepted import (
     build_summary,
@@ -18,6 +18,7 @@ from skyledger.release.accepted import (
     hash_release,
     list_accepted_blocks,
 )
+from skyledger.release.candidate import load_release_root
 from skyledger.release.collection.directory import DerivationResult, finish_derivation, list_derivation_tasks
 from skyledger.release.collection.model import load_collection
 from skyledger.release.copying import BatchLines, ClientOpener, Exporter, get_block_bytes
@@ -42,24 +43,26 @@ async def export_release(
     output_directory: Path,
     campaign: str | None = None,
     *,
+    candidate: CandidateSelection | None = None,
     open_client: ClientOpener | None = None,
 ) -> ReleaseSummary:
     """Create `output_directory`, which must be absent, empty or an intact export of the same release.
 
     With `open_client`, several processes read from the stores.
     """
-    records = await client.get_records(campaign)
+    records, documents, stale_sites = await load_release_root(client, campaign, candidate)
     spec, release = records.spec, get_release(records)
     if hash_release(records, release.documents, release.version) != release.root_digest:
         raise SkyledgerError(f"the accepted manifests do not have root digest {release.root_digest.hex()}")
 
-    stale_sites = await client.avoid_stale_peers()
-    references = {layout.PLAN_PATH: spec.plan, **dict(sorted(release.documents.items()))}
-    contents = await client.stores.read_files(list(references.values()), list(client.cluster.sites))
-    plan = await asyncio.to_thread(decode_plan, contents[0])
+    encoded_plan = await client.stores.read_file(spec.plan, list(client.cluster.sites))
+    plan = await asyncio.to_thread(decode_plan, encoded_plan)
     summary = build_summary(records, plan)
-    documents = dict(zip(references, contents, strict=True))
-    documents[layout.SUMMARY_PATH] = layout.encode_json(summary)
+    documents = {
+        layout.PLAN_PATH: encoded_plan,
+        **documents,
+        layout.SUMMARY_PATH: layout.encode_json(summary),
+    }
     encoder = ExclusionEncoder(msgspec.json.decode(documents[layout.OPERATIONS_PATH], type=Operations))
     collection = await asyncio.to_thread(load_collection, documents, plan.patch_order)
 

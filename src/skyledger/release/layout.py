@@ -10,11 +10,14 @@ import numpy as np
 from skyledger.formats.manifest import Manifest
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.release import SkyCone
 from skyledger.release import hats
 from skyledger.release.collection.model import INDEX_PREFIX, CollectionSettings
 
 VERSION = 2
 FORMATS = {version: f"skyledger.release.v{version}" for version in (1, VERSION)}
+CANDIDATE_FORMAT = f"skyledger.candidate.v{VERSION}"
+CANDIDATE_PATH = "candidate.json"
 SUMMARY_PATH = "release.json"
 CHECKSUMS_PATH = "SHA256SUMS"
 PLAN_PATH = "plan.bin"
@@ -39,9 +42,32 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
     catalog_row_count: int
     dropped_row_count: int | msgspec.UnsetType | None = msgspec.UNSET  # None if unknown. Absent in version 1.
 
+    @property
+    def is_candidate(self) -> bool:
+        return self.format == CANDIDATE_FORMAT
+
+    @property
+    def public_name(self) -> str:
+        """The name in URLs and in the catalog's properties."""
+        return format_candidate_name(self.campaign) if self.is_candidate else self.campaign
+
     def with_dropped_row_count(self, row_count: int | None) -> Self:
         value = msgspec.UNSET if self.format == FORMATS[1] else row_count
         return msgspec.structs.replace(self, dropped_row_count=value)
+
+
+class CandidateExtent(msgspec.Struct, frozen=True):
+    """The contents of candidate.json."""
+
+    notice: str
+    cone: SkyCone | None
+    unaccepted_shard_count: int  # Of the cone, or else of the campaign. The candidate lacks them.
+    shards: list[int]
+
+    def list_blocks(self, graph: BlockGraph) -> list[int]:
+        """Return the shards and their inputs, which R5 accepts no later, in ascending order."""
+        shards = set(self.shards).intersection(range(graph.shard_count))
+        return sorted(shards.union(*(graph.inputs[shard] for shard in shards)))
 
 
 class PublishedOutput(NamedTuple):
@@ -51,6 +77,14 @@ class PublishedOutput(NamedTuple):
     digest: bytes
     size: int
     pack_range: tuple[FileRef, int, int] | None  # None if `size` is 0.
+
+
+def format_candidate_name(campaign: str) -> str:
+    return f"{campaign}~candidate"  # No campaign's name has a tilde.
+
+
+def choose_format(version: int, document_paths: Iterable[str]) -> str:
+    return CANDIDATE_FORMAT if CANDIDATE_PATH in document_paths else FORMATS[version]
 
 
 def encode_json(value: object) -> bytes:
@@ -66,7 +100,11 @@ def is_document_path(path: str, release_format: str) -> bool:
     describes_catalog = (
         path in hats.METADATA_PATHS if release_format == FORMATS[1] else path.startswith(INDEX_PREFIX)
     )
-    return describes_catalog or path in REQUIRED_PATHS
+    return (
+        describes_catalog
+        or path in REQUIRED_PATHS
+        or (path, release_format) == (CANDIDATE_PATH, CANDIDATE_FORMAT)
+    )
 
 
 def is_root_path(path: str, release_format: str) -> bool:
@@ -82,10 +120,6 @@ def compute_root_digest(checksums: Mapping[str, bytes], release_format: str) -> 
 
 def format_manifest_path(block: int, is_patch_block: bool) -> str:
     return f"provenance/{'patches' if is_patch_block else 'images'}/block-{block:07}.parquet"
-
-
-def list_manifest_paths(graph: BlockGraph) -> list[str]:
-    return [format_manifest_path(block, graph.is_patch_block(block)) for block in range(graph.block_count)]
 
 
 def list_published_outputs(manifest: Manifest, settings: CollectionSettings) -> list[PublishedOutput]:

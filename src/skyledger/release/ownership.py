@@ -1,5 +1,7 @@
 """ownership.json: which site's result was accepted for each block, and every reassignment."""
 
+from collections.abc import Sequence
+
 import msgspec
 
 from skyledger.protocol.operator import CampaignRecords
@@ -20,7 +22,7 @@ class Reassignment(msgspec.Struct, frozen=True):
 
 
 class Ownership(msgspec.Struct, frozen=True):
-    accepted: list[Assignment]  # Indexed by block.
+    accepted: list[Assignment]  # Ascending by block.
     history: list[Reassignment]
 
 
@@ -29,14 +31,14 @@ def build_ownership(records: CampaignRecords) -> Ownership:
         Reassignment(event.time, event.reason, event.previous_owner, _list_assignments(event.blocks))
         for event in records.history
     ]
-    return Ownership(_list_assignments(records.blocks), history)
+    return Ownership(_list_assignments([record for record in records.blocks if record.seal]), history)
 
 
-def check_history(ownership: Ownership, block_count: int) -> list[str]:
+def check_history(ownership: Ownership, blocks: Sequence[int]) -> list[str]:
     """Return the problems found by replaying the history: epochs rise, and the last one is accepted."""
     problems = []
-    if len(ownership.accepted) != block_count:
-        problems.append(f"{len(ownership.accepted)} blocks are accepted; the plan has {block_count}")
+    if len(ownership.accepted) != len(blocks):
+        problems.append(f"{len(ownership.accepted)} blocks are accepted; the plan has {len(blocks)}")
     latest: dict[int, Assignment] = {}
     for event in ownership.history:
         for assignment in event.blocks:
@@ -46,7 +48,7 @@ def check_history(ownership: Ownership, block_count: int) -> list[str]:
                     f"block {assignment.block} moves from epoch {previous_epoch} to {assignment.epoch}"
                 )
             latest[assignment.block] = assignment
-    for block, accepted in enumerate(ownership.accepted):
+    for block, accepted in zip(blocks, ownership.accepted, strict=False):
         expected = latest.get(block, Assignment(block, accepted.owner, 1))
         if accepted != expected:
             problems.append(f"{accepted} is accepted, but the history ends with {expected}")

@@ -82,7 +82,7 @@ def _create_executor(process_count: int) -> Executor:
 def _read_summary(directory: Path) -> ReleaseSummary:
     contents = (directory / layout.SUMMARY_PATH).read_bytes()
     summary = decode_document(layout.SUMMARY_PATH, contents, ReleaseSummary)
-    if summary.format not in (formats := list(layout.FORMATS.values())):
+    if summary.format not in (formats := [*layout.FORMATS.values(), layout.CANDIDATE_FORMAT]):
         raise VerificationError(
             f"{layout.SUMMARY_PATH}: format is {summary.format!r}; expected one of {formats}"
         )
@@ -107,10 +107,10 @@ def _audit_files(
     expected = {
         path: digest for path, digest in checksums.items() if layout.is_root_path(path, summary.format)
     }
-    audits = [auditor.describe_shard(shard) for shard in range(graph.shard_count)]
-    costs = [sum(graph.job_counts[block] for block in audit.blocks) for audit in audits]
+    audits = [auditor.describe_shard(shard) for shard in auditor.shards]
+    costs = {audit.shard: sum(graph.job_counts[block] for block in audit.blocks) for audit in audits}
     collection, task_count = auditor.collection, process_count * _AUDIT_TASKS_PER_PROCESS
-    batches = split_batches(audits, sum(costs) // task_count, lambda audit: costs[audit.shard])
+    batches = split_batches(audits, sum(costs.values()) // task_count, lambda audit: costs[audit.shard])
     for results, output_checksums in executor.map(
         functools.partial(_verify_shards, directory, collection), batches
     ):

@@ -6,7 +6,13 @@ import msgspec
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
-from skyledger.protocol.release import VERIFY_SHARD, AcceptedBlock, AuditRequest, AuditResult
+from skyledger.protocol.release import (
+    VERIFY_SHARD,
+    AcceptedBlock,
+    AuditRequest,
+    AuditResult,
+    CandidateSelection,
+)
 from skyledger.release.accepted import (
     build_summary,
     get_release,
@@ -20,10 +26,10 @@ from skyledger.release.audit.release import (
     check_root_digest,
     parse_root_digest,
 )
+from skyledger.release.candidate import load_release_root
 from skyledger.release.fanout import StoreTask, run_store_tasks
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
-from skyledger.system.concurrency import gather_pair
 
 # Keepalives detect a dead store, and a slow one gets a speculative copy, so this is only a bound.
 AUDIT_TIMEOUT_S = 6 * 3600.0
@@ -46,18 +52,15 @@ async def verify_stored_release(
     client: OperatorClient,
     campaign: str | None = None,
     *,
+    candidate: CandidateSelection | None = None,
     root_digest: str | None = None,
     report_progress: Callable[[Progress], object] = lambda _: None,
 ) -> tuple[VerificationReport, Progress]:
     """Raises `RpcError` if a file stays unreachable, since the release is then neither intact nor damaged."""
     started_at, root_digest, progress = get_time(), parse_root_digest(root_digest), Progress()
-    records = await client.get_records(campaign)
-    spec, release, blocks = records.spec, get_release(records), list_accepted_blocks(records)
-    stale_sites = await client.avoid_stale_peers()
-    plan, contents = await gather_pair(
-        read_plan(client, spec),
-        client.stores.read_files(list(release.documents.values()), list(client.cluster.sites)),
-    )
+    records, documents, stale_sites = await load_release_root(client, campaign, candidate)
+    spec, release, plan = records.spec, get_release(records), await read_plan(client, records.spec)
+    blocks = {accepted.block: accepted for accepted in list_accepted_blocks(records)}
     summary, checksums = build_summary(records, plan), list_root_checksums(records, release.documents)
     stores: set[str] = set()
 
@@ -77,13 +80,11 @@ async def verify_stored_release(
         request = AuditRequest(audit, spec.plan, [blocks[block] for block in audit.blocks])
         return StoreTask(request, blocks[shard], _estimate_cost(request.blocks))
 
-    progress.shard_count = plan.graph.shard_count
+    progress.shard_count = sum(map(plan.graph.is_patch_block, blocks))
     try:
         check_root_digest(checksums, summary, root_digest)
-        auditor = ReleaseAuditor(
-            summary, plan, checksums, dict(zip(release.documents, contents, strict=True))
-        )
-        tasks = map(build_task, range(progress.shard_count))
+        auditor = ReleaseAuditor(summary, plan, checksums, documents)
+        tasks = map(build_task, auditor.shards)
         await run_store_tasks(
             client.stores,
             VERIFY_SHARD,

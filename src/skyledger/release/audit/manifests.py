@@ -28,7 +28,7 @@ class ManifestAuditor:
 
     def check_input_block(self, block: int, manifest: Manifest) -> None:
         """Keep the digests that patch jobs read. Only the block's first reader checks and counts its jobs."""
-        if self._plan.graph.readers[block][0] == self._audit.shard:
+        if self._audit.blocks[block].is_counted:
             self._check_header(block, manifest)
             self._check_outcomes(block, manifest)
             self._check_image_jobs(block, manifest)

@@ -50,15 +50,25 @@ class ReleaseAuditor:
         self._summary = summary
         self._plan = plan
         self._checksums = checksums
-        self._manifest_paths = layout.list_manifest_paths(plan.graph)
+        graph, blocks = plan.graph, list(range(plan.graph.block_count))
+        if summary.is_candidate:
+            contents = documents.get(layout.CANDIDATE_PATH, b"")
+            blocks = decode_document(layout.CANDIDATE_PATH, contents, layout.CandidateExtent).list_blocks(
+                graph
+            )
+        self.shards = list(filter(graph.is_patch_block, blocks))
+        self._manifest_paths = {
+            block: layout.format_manifest_path(block, graph.is_patch_block(block)) for block in blocks
+        }
         self._check_root_paths()
         self.collection = load_collection(documents, plan.patch_order)
         self.operations = decode_document(
             layout.OPERATIONS_PATH, documents[layout.OPERATIONS_PATH], Operations
         )
-        self._ownership = decode_document(layout.OWNERSHIP_PATH, documents[layout.OWNERSHIP_PATH], Ownership)
+        ownership = decode_document(layout.OWNERSHIP_PATH, documents[layout.OWNERSHIP_PATH], Ownership)
+        self._assignments = {item.block: item for item in ownership.accepted}
         problems = {
-            layout.OWNERSHIP_PATH: check_history(self._ownership, plan.graph.block_count),
+            layout.OWNERSHIP_PATH: check_history(ownership, blocks),
             layout.OPERATIONS_PATH: check_operations(self.operations, plan),
         }
         raise_problems([f"{path}: {problem}" for path in problems for problem in problems[path]])
@@ -66,8 +76,11 @@ class ReleaseAuditor:
     def describe_shard(self, shard: int) -> ShardAudit:
         blocks = {}
         for block in (shard, *self._plan.graph.inputs[shard]):
-            accepted, digest = self._ownership.accepted[block], self._checksums[self._manifest_paths[block]]
-            blocks[block] = ExpectedBlock(accepted.owner, accepted.epoch, digest)
+            accepted, digest = self._assignments[block], self._checksums[self._manifest_paths[block]]
+            readers = filter(self._manifest_paths.__contains__, self._plan.graph.readers[block])
+            blocks[block] = ExpectedBlock(
+                accepted.owner, accepted.epoch, digest, next(readers, shard) == shard
+            )
         versions = [pipeline.version for pipeline in self.operations.pipelines]
         plan_digest = self._checksums[layout.PLAN_PATH]
         settings = msgspec.json.encode(self.collection.settings)
@@ -85,7 +98,7 @@ class ReleaseAuditor:
         plan, total = self._plan, self.total
         raise_problems(sorted(set(total.problems)))  # Each reader reports an unreadable input manifest.
         exposure_count, detector_count = plan.exposure_count, plan.camera.detector_count
-        if (
+        if len(self.shards) == plan.graph.shard_count and (
             total.image_job_count != exposure_count * detector_count
             or total.image_key_residue % RESIDUE_MODULUS
         ):
@@ -107,7 +120,8 @@ class ReleaseAuditor:
 
     def _check_root_paths(self) -> None:
         stage, release_format = self._plan.pipeline.patch, self._summary.format
-        paths = [*layout.REQUIRED_PATHS, *self._manifest_paths]
+        paths = [*layout.REQUIRED_PATHS, *self._manifest_paths.values()]
+        paths += [layout.CANDIDATE_PATH] * self._summary.is_candidate
         if release_format == layout.FORMATS[1]:
             paths += hats.METADATA_PATHS * (CATALOG_OUTPUT in stage.publish)
         else:

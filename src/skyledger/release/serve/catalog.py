@@ -29,7 +29,7 @@ class CatalogFile(NamedTuple):
 class ReleaseFiles(Protocol):
     """One release that has a catalog. None means that it has no such file; an unreadable one is an error."""
 
-    campaign: str
+    campaign: str  # As in `ReleaseSummary.public_name`.
     root_digest: str
 
     async def load_collection(self) -> Collection: ...

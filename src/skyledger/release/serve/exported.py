@@ -42,7 +42,7 @@ class ExportedRelease:
                 )
             except (OSError, SkyledgerError, msgspec.DecodeError) as error:
                 raise InputError(f"{directory} is not an exported release: {error}") from error
-            self._summary, self.campaign, self.root_digest = summary, summary.campaign, summary.root_digest
+            self._summary, self.campaign, self.root_digest = summary, summary.public_name, summary.root_digest
             try:
                 self._checksums = read_checksums(directory)
                 self._check_files()

@@ -30,6 +30,8 @@ def open_tracer(directory: Path) -> Tracer:
         path = directory / layout.format_manifest_path(
             selection.block, plan.graph.is_patch_block(selection.block)
         )
+        if summary.is_candidate and not path.exists():
+            return SelectedRows("unaccepted")
         try:
             with pa.memory_map(str(path)) as file:
                 manifest = Manifest(file.read_buffer())
@@ -40,4 +42,5 @@ def open_tracer(directory: Path) -> Tracer:
     async def read_rows(selections: list[RowSelection]) -> list[SelectedRows]:
         return list(map(read_selection, selections))
 
-    return Tracer(summary.campaign, summary.root_digest, operations.pipelines, PlanExpander(plan), read_rows)
+    root_digest = None if summary.is_candidate else summary.root_digest
+    return Tracer(summary.campaign, root_digest, operations.pipelines, PlanExpander(plan), read_rows)

@@ -6,6 +6,7 @@ from typing import Any
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.table_leaves import is_dependent_table
 from skyledger.release import hats
+from skyledger.release.candidate import NOTICE
 from skyledger.release.collection.model import Collection, Table
 from skyledger.release.layout import EXCLUSIONS_PATH, ReleaseSummary
 from skyledger.release.serve.catalog import ReleaseFiles
@@ -35,7 +36,7 @@ def render_release(
     summary: ReleaseSummary, collection: Collection, exclusions: Sequence[dict[str, Any]], url: str
 ) -> str:
     """Render the page at `url`. `exclusions` are the first lines of exclusions.jsonl."""
-    catalog, prefix = collection.tables[CATALOG_OUTPUT], f"./{summary.campaign}"
+    catalog, prefix = collection.tables[CATALOG_OUTPUT], f"./{summary.public_name}"
     area = len(catalog.leaves) * coverage.compute_patch_area(catalog)
     counts = {
         "Objects": f"{summary.catalog_row_count:,}",
@@ -53,8 +54,9 @@ def render_release(
         )
         sky_map = [coverage.build_coverage_map(catalog, f"{prefix}/search"), build_element("p.note", caption)]
     return build_document(
-        f"Release {summary.campaign}",
+        f"{'Candidate' if summary.is_candidate else 'Release'} {summary.campaign}",
         [build_link("All releases", "./")],
+        *([build_element("p", build_element("strong", NOTICE))] if summary.is_candidate else []),
         build_element("p", "A sky survey catalog, in which every object can be traced to its exposures."),
         build_definitions(counts.items()),
         build_element(

@@ -1,0 +1,73 @@
+"""A candidate: some accepted shards of a campaign, in the layout of a release but under another format.
+
+The caller's process derives it from the ledger's records. Nothing of it is stored or committed (P4).
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from skyledger.client.operator import OperatorClient
+from skyledger.plan.graph import BlockGraph
+from skyledger.plan.healpix import MAX_CELL_RADIUS, compute_cell_side
+from skyledger.plan.images import convert_to_ra_dec
+from skyledger.plan.search import compute_separations, find_shard_cells
+from skyledger.protocol.operator import CampaignRecords
+from skyledger.protocol.release import BuildRequest, CandidateSelection, SkyCone
+from skyledger.release import layout
+from skyledger.release.accepted import get_release
+from skyledger.release.building import build_documents, describe_release
+from skyledger.system.errors import SkyledgerError
+
+NOTICE = "This is a candidate, not a release. It may be incomplete, and its results may be withdrawn."
+
+
+class ReleaseRoot(NamedTuple):
+    """What determines a release or a candidate, apart from the plan."""
+
+    records: CampaignRecords  # With `release` set, and a seal for only its own blocks.
+    documents: dict[str, bytes]  # By path in an export.
+    stale_sites: list[str]
+
+
+async def load_release_root(
+    client: OperatorClient, campaign: str | None, candidate: CandidateSelection | None
+) -> ReleaseRoot:
+    """Build `candidate`, or without one, read the published release."""
+    records = await client.get_records(campaign)
+    stale_sites = await client.avoid_stale_peers()
+    if candidate is None:
+        files = dict(sorted(get_release(records).documents.items()))
+        contents = await client.stores.read_files(list(files.values()), list(client.cluster.sites))
+        return ReleaseRoot(records, dict(zip(files, contents, strict=True)), stale_sites)
+    extent = _select_shards(records, candidate.cone)
+    blocks = set(extent.list_blocks(records.spec.graph))
+    records = replace(
+        records,
+        blocks=[item if item.block in blocks else replace(item, seal=None) for item in records.blocks],
+    )
+    request = BuildRequest(records, stale_sites, is_check_only=True)
+    documents = await build_documents(client.stores, request, layout.format_candidate_name(records.spec.name))
+    documents[layout.CANDIDATE_PATH] = layout.encode_json(extent)
+    return ReleaseRoot(replace(records, release=describe_release(records, documents)), documents, stale_sites)
+
+
+def _select_shards(records: CampaignRecords, cone: SkyCone | None) -> layout.CandidateExtent:
+    graph = records.spec.graph
+    selected = _find_cone_shards(graph, cone) if cone else range(graph.shard_count)
+    shards = [shard for shard in selected if records.blocks[shard].seal]
+    if not shards:
+        raise SkyledgerError(
+            f"campaign {records.spec.name} has {len(selected):,} shards{' in the cone' if cone else ''}, "
+            "and none is accepted"
+        )
+    return layout.CandidateExtent(NOTICE, cone, len(selected) - len(shards), shards)
+
+
+def _find_cone_shards(graph: BlockGraph, cone: SkyCone) -> list[int]:
+    """Return the shards whose bounding circle overlaps `cone`."""
+    separations = compute_separations(*convert_to_ra_dec(np.array(graph.shard_centers).T), cone.ra, cone.dec)
+    radii = math.degrees(MAX_CELL_RADIUS * compute_cell_side(0)) / 2.0 ** find_shard_cells(graph).orders
+    return list(np.flatnonzero(separations <= cone.radius + radii).tolist())
