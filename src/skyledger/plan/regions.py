@@ -11,12 +11,18 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import spread_directions
 
 CUT_COUNT = 16
+MAX_REGION_SAMPLES = 256
 DEEP_FIELD_FACTOR = 3.0
 
 
 def compute_depth(graph: BlockGraph, shard: int) -> float:
     """Return the shard's input images per patch job, to which a patch job's work is proportional."""
     return sum(graph.job_counts[block] for block in graph.inputs[shard]) / graph.job_counts[shard]
+
+
+def sample_region(shards: Sequence[int]) -> Sequence[int]:
+    """Return enough of `shards` to measure distances to their region, without a quadratic cost."""
+    return shards[:: 1 + len(shards) // MAX_REGION_SAMPLES]
 
 
 def order_for_sweep(

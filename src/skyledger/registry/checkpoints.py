@@ -15,7 +15,7 @@ from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import CheckpointBlock, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.frontier import find_frontier, select_target
+from skyledger.registry.frontier import TakeoverPredictor, find_frontier, select_target
 from skyledger.registry.outbound import WINDOW_S, Handoff, OutboundLink
 
 FAILURE_BACKOFF_S = 1.0
@@ -37,6 +37,8 @@ class CheckpointPlanner:
         self._receipts: dict[Seal, Receipt] = {}
         self._failures: dict[Seal, _HandoffFailure] = {}
         self._target: dict[int, Seal | None] = {}
+        self._takeover = TakeoverPredictor(campaign, sorted(store_counts.keys() - {campaign.site}))
+        self._takeover_sites: dict[int, str] = {}  # By block of the target's frontier.
         self._selected_at = self._congested_at = float("-inf")
 
     def start_handoffs(
@@ -56,7 +58,8 @@ class CheckpointPlanner:
             ):
                 started += self._start_handoff(Offer(seal, False), sites, now)
             if block in frontier:
-                started += self._start_handoff(Offer(seal, True), sites, now, is_windowed=True)
+                preferred = [site for site in sites if site == self._takeover_sites.get(block)]
+                started += self._start_handoff(Offer(seal, True), sites, now, preferred, is_windowed=True)
         for handoff in itertools.chain.from_iterable(self._handoffs.values()):
             self._links[handoff.site].mark_if_overdue(handoff, now)
         return started
@@ -123,6 +126,7 @@ class CheckpointPlanner:
             self._target = {block: seals.get(block) for block in shards}
             if shards:
                 self._selected_at = now
+                self._takeover_sites = self._takeover.predict_sites(self._target)
         return find_frontier(campaign, self._target)
 
     def _detect_congestion(self, now: float) -> bool:
@@ -144,7 +148,7 @@ class CheckpointPlanner:
         offer: Offer,
         sites: Sequence[str],
         now: float,
-        reader_sites: Sequence[str] = (),
+        preferred_sites: Sequence[str] = (),
         *,
         is_windowed: bool = False,
     ) -> list[Handoff]:
@@ -157,7 +161,7 @@ class CheckpointPlanner:
                 return []
             site, is_windowed = _find_other_site(sites, handoffs[0].site), True
         else:
-            site = self._choose_first_site(offer, reader_sites or sites)
+            site = self._choose_first_site(offer, preferred_sites or sites)
             link = self._links[site]
             if link.overdue_bytes and not link.has_capacity(now, is_windowed=is_windowed):
                 # Overdue handoffs may never release their capacity.

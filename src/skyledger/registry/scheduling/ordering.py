@@ -5,11 +5,9 @@ from collections.abc import Container, Generator, Sequence
 
 import numpy as np
 
-from skyledger.plan.regions import order_for_sweep
+from skyledger.plan.regions import order_for_sweep, sample_region
 from skyledger.registry.campaign import SiteCampaign
 
-# The sweep ends near the other sites. A sample of their shards finds that point without a quadratic cost.
-MAX_REGION_SAMPLES = 256
 # The greedy order has a quadratic cost. With more shards, any compact sweep's frontier is a small share.
 MAX_GREEDY_SHARDS = 512
 # These are added to the growth of the frontier, as a share of the shard's border images.
@@ -25,7 +23,7 @@ def order_blocks(campaign: SiteCampaign) -> Generator[None, None, list[int]]:
     for move in campaign.list_pending_moves():
         del assigned[move.block]
     other_regions = [ledger.list_shards(site) for site in sorted(ledger.totals) if site != campaign.site]
-    samples = [region[:: 1 + len(region) // MAX_REGION_SAMPLES] for region in other_regions]
+    samples = list(map(sample_region, other_regions))
     inputs = graph.inputs  # Computed on first use.
     yield
     shards = order_for_sweep(graph, list(itertools.takewhile(graph.is_patch_block, assigned)), samples)
