@@ -195,9 +195,9 @@ async def measure_registry(
         *_, (follower_ns, _), (leader_ns, event_loop_ns) = sorted(cpu_ns_per_row.tolist())
         if (done_count := (await operator.get_status()).local_done_job_count) != workload.job_count:
             raise RuntimeError(f"the registry has {done_count} done jobs; expected {workload.job_count}")
-        log_bytes = max(measure_disk_usage(node.data_directory) for node in registries)
+        log_bytes = max(measure_disk_usage(node.data_directory)[node.data_directory] for node in registries)
         stores = testbed.list_nodes(site, Role.STORE)
-        manifest_bytes = sum(measure_disk_usage(node.data_directory) for node in stores)
+        manifest_bytes = sum(measure_disk_usage(node.data_directory)[node.data_directory] for node in stores)
     return workload.compute_rates() | {
         "leader CPU, ns/row": leader_ns,
         "  in its event loop": event_loop_ns,

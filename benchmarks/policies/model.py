@@ -22,6 +22,7 @@ from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.plan.partition import assign_blocks
 from skyledger.plan.plan import Plan
 from skyledger.plan.regions import compute_depth
+from skyledger.plan.workload import estimate_manifest_bytes
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.ledger import Command, CreateCampaign, Proposal
 from skyledger.protocol.records import CampaignSpec, MoveReason
@@ -30,8 +31,6 @@ from skyledger.testbed.report import compute_ideal_seconds
 
 STEPS_PER_IDEAL_MAKESPAN = 1000
 MAX_STEPS = 20 * STEPS_PER_IDEAL_MAKESPAN
-MANIFEST_BYTES = 6000
-MANIFEST_BYTES_PER_OUTPUT = 40
 
 
 @dataclass(frozen=True)
@@ -125,9 +124,8 @@ class Model:
         """Return the sizes of the manifest, the INPUT packs and the published outputs."""
         job_count, pipeline = self._plan.graph.job_counts[block], self._plan.pipeline
         is_patch = self._plan.graph.is_patch_block(block)
-        output_count = job_count * len((pipeline.patch if is_patch else pipeline.image).outputs)
         pack_bytes = (0, job_count * self._published_bytes) if is_patch else (job_count * self.input_bytes, 0)
-        return MANIFEST_BYTES + MANIFEST_BYTES_PER_OUTPUT * output_count, *pack_bytes
+        return estimate_manifest_bytes(self._plan.graph, pipeline, block), *pack_bytes
 
     def _scale_patch_jobs(self, shard: int, value: float) -> float:
         return value * (self._options.depth_factor * self._depths[shard] / self._median_depth or 1.0)

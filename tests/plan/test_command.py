@@ -68,3 +68,22 @@ def test_planning_and_expansion_import_no_table_library():
     script = "import sys, skyledger.plan.builder, skyledger.plan.expansion; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert not {"astropy", "pyarrow"} & set(modules)
+
+
+def test_slow_links_carry_less_frontier_and_need_more_storage(tmp_path, capsys):
+    visits = "expnum,ra,dec\n" + "".join(f"{index},{index % 8 * 2},{index // 8 * 2}\n" for index in range(64))
+    keys = "policy.keep_intermediates = false\noutput_bytes.image = { image = 20e6 }"
+
+    def forecast_lyra(*options):
+        assert run_plan_command(tmp_path, visits, "--json", *options, keys=keys) == 0
+        summary = json.loads(capsys.readouterr().out)
+        return summary["sites"]["lyra"], [
+            summary["links"][f"lyra>{site}"] for site in ("westhaven", "northmoor")
+        ]
+
+    fast_site, fast_links = forecast_lyra()
+    assert sum(link["frontier_bytes"] for link in fast_links) == pytest.approx(fast_site["border_bytes"])
+    slow_site, slow_links = forecast_lyra("--link-mbit-s", "15", "--duration-hours", "1")
+    assert all(link["total_bytes"] < 15e6 / 8 * 3600 < fast_links[0]["total_bytes"] for link in slow_links)
+    assert fast_site["peak_storage_bytes"] < slow_site["peak_storage_bytes"]
+    assert run_plan_command(tmp_path, visits, "--link-mbit-s", "15") == 2

@@ -1,5 +1,6 @@
 """`skyledger plan`: previews a campaign without a cluster."""
 
+import math
 from pathlib import Path
 from typing import Annotated
 
@@ -11,13 +12,17 @@ from rich.table import Column, Table
 
 from skyledger.cli.common import JsonOption, print_json
 from skyledger.config.campaign import CampaignConfig, OutputSizes, load_campaign
+from skyledger.config.loading import read_toml
+from skyledger.config.scenario import load_scenario
 from skyledger.pipeline.synthetic.imaging import get_output_dtypes
 from skyledger.plan.builder import plan_survey
+from skyledger.plan.forecast import Conditions, add_forecast
 from skyledger.plan.plan import encode_plan
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.survey import load_survey
 from skyledger.plan.tables.exposure_table import TableSummary
 from skyledger.plan.workload import LinkTraffic, SiteWorkload, predict_workload
+from skyledger.system.errors import InputError
 
 
 class PlanSummary(msgspec.Struct):
@@ -42,10 +47,20 @@ class PlanSummary(msgspec.Struct):
 
 def show_plan(
     campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml", help="A campaign or scenario.")],
+    slots: Annotated[int | None, typer.Option(min=1, help="Of all sites, for the storage forecast.")] = None,
+    duration_hours: Annotated[float | None, typer.Option(min=1e-4, help="Of the campaign.")] = None,
+    link_mbit_s: Annotated[
+        float | None, typer.Option(min=1e-3, help="Of each link and direction. Needs --duration-hours.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show how a campaign file is interpreted, its job counts and their split between sites."""
-    summary = summarize_campaign(load_campaign(campaign_path))
+    config, defaults = load_campaign(campaign_path), _read_conditions(campaign_path)
+    duration_s = duration_hours * 3600 if duration_hours else defaults.duration_s
+    conditions = Conditions(slots or defaults.slot_count, duration_s, link_mbit_s or defaults.link_mbit_s)
+    if (duration_hours or link_mbit_s) and not math.isfinite(duration_s * conditions.link_mbit_s):
+        raise InputError("--link-mbit-s and --duration-hours must both be set, to finite values")
+    summary = summarize_campaign(config, conditions)
     if as_json:
         print_json(summary)
     else:
@@ -54,11 +69,27 @@ def show_plan(
         console.print(_build_label_table(_describe_workload(summary)))
 
 
-def summarize_campaign(config: CampaignConfig) -> PlanSummary:
+def _read_conditions(path: Path) -> Conditions:
+    """A scenario states its slots and links."""
+    if "testbed" not in read_toml(path):
+        return Conditions()
+    scenario = load_scenario(path)
+    return Conditions(scenario.slot_count, link_mbit_s=scenario.testbed.link_mbit_s)
+
+
+def summarize_campaign(config: CampaignConfig, conditions: Conditions) -> PlanSummary:
     survey = load_survey(config.exposures, config.camera, config.shares)
     plan = plan_survey(survey, config)
     sizes = resolve_output_sizes(config)
     sites, links = predict_workload(plan.graph, plan.pipeline, config.shares, sizes)
+    if (
+        conditions.duration_s == math.inf
+        and conditions.slot_count
+        and (synthetic := config.pipeline.synthetic)
+    ):
+        slot_seconds = synthetic.compute_slot_seconds(plan.graph.image_job_count, plan.graph.patch_job_count)
+        conditions = conditions._replace(duration_s=slot_seconds / conditions.slot_count or math.inf)
+    add_forecast(sites, links, conditions, keep_intermediates=config.policy.keep_intermediates)
     ra = (convert_to_degrees(plan.exposures.ra) % 360).round(6)
     dec = convert_to_degrees(plan.exposures.dec).round(6)
     return PlanSummary(
@@ -132,7 +163,18 @@ def _describe_table(table: TableSummary) -> dict[str, str]:
 
 def _describe_workload(summary: PlanSummary) -> dict[str, str]:
     return {
-        "Handoffs": "\n".join(f"{name}: {_describe_link(link)}" for name, link in summary.links.items()),
+        "Handoffs": "\n".join(
+            f"{name}: {_describe_link(link)}" for name, link in summary.links.items() if link.image_count
+        ),
+        "Link traffic": "\n".join(
+            f"{name}: {decimal(link.total_bytes)}, with {decimal(link.frontier_bytes)} of frontier"
+            for name, link in summary.links.items()
+            if link.total_bytes
+        ),
+        "Peak storage": "\n".join(
+            f"{name}: {decimal(site.peak_storage_bytes)} for each pack copy"
+            for name, site in summary.sites.items()
+        ),
         "Only one site": "\n".join(
             f"{name}: {site.exclusive_image_job_count:,} image jobs, "
             f"needed by {site.dependent_patch_job_count:,} patch jobs"

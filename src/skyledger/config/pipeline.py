@@ -1,5 +1,6 @@
 """The `[pipeline]` table of a campaign file."""
 
+import math
 from typing import Annotated, Any
 
 from msgspec import Meta
@@ -36,6 +37,11 @@ class SyntheticPipeline(Section, frozen=True):
     failure_rate: Fraction = 0.0
     straggler_rate: Fraction = 0.0
     deterministic: bool = False
+
+    def compute_slot_seconds(self, image_job_count: float, patch_job_count: float) -> float:
+        """Return the expected sleep of one normal attempt of every job."""
+        median_total_s = image_job_count * self.image_seconds + patch_job_count * self.patch_seconds
+        return median_total_s * math.exp(self.duration_sigma**2 / 2)
 
 
 class StageConfig(Section, frozen=True):

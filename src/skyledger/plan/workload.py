@@ -1,5 +1,6 @@
 """Predicts each site's jobs, output bytes and link traffic from the first assignment."""
 
+import itertools
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -9,6 +10,9 @@ from skyledger.config.campaign import OutputSizes
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import assign_blocks
 from skyledger.specs.pipeline import PipelineSpec
+
+MANIFEST_BYTES = 6000
+MANIFEST_BYTES_PER_OUTPUT = 40
 
 
 class SiteWorkload(msgspec.Struct):
@@ -23,11 +27,17 @@ class SiteWorkload(msgspec.Struct):
     published_bytes: int = 0  # Part of `output_bytes`. A second site receives a copy.
     sent_bytes: int = 0  # Inputs of other sites' patch jobs.
     received_bytes: int = 0
+    border_bytes: int = 0  # Inputs that several of its own shards read, and no other site.
+    manifest_bytes: int = 0
+    peak_storage_bytes: int = 0  # Including what it holds for other sites.
 
 
 class LinkTraffic(msgspec.Struct):
     image_count: int
     input_bytes: int
+    frontier_bytes: int = 0  # Inputs of the sender's own patch jobs, copied for checkpoints.
+    replica_bytes: int = 0  # Manifests and published outputs.
+    total_bytes: int = 0
 
 
 def predict_workload(
@@ -36,17 +46,27 @@ def predict_workload(
     """Return the workload by site, and the traffic by "source>target"."""
     owners = assign_blocks(graph, shares)
     sites = {site: _count_jobs(graph, owners, shares, site) for site in shares}
+    image_bytes = _sum_sizes(sizes.image, pipeline.patch.inputs)
+    for block, (owner, readers) in enumerate(zip(owners, graph.readers, strict=True)):
+        sites[owner].manifest_bytes += estimate_manifest_bytes(graph, pipeline, block)
+        if len(readers) > 1 and all(owners[reader] == owner for reader in readers):
+            sites[owner].border_bytes += graph.job_counts[block] * image_bytes
     for site in sites.values():
         site.output_bytes = site.image_job_count * _sum_sizes(sizes.image, pipeline.image.outputs)
         site.output_bytes += site.patch_job_count * _sum_sizes(sizes.patch, pipeline.patch.outputs)
         site.published_bytes = site.patch_job_count * _sum_sizes(sizes.patch, pipeline.patch.publish)
-    links = {}
-    for (source, target), image_count in sorted(_count_link_images(graph, owners).items()):
-        input_bytes = image_count * _sum_sizes(sizes.image, pipeline.patch.inputs)
+    links, image_counts = {}, _count_link_images(graph, owners)
+    for source, target in itertools.permutations(sorted(shares), 2):
+        input_bytes = (image_count := image_counts[source, target]) * image_bytes
         links[f"{source}>{target}"] = LinkTraffic(image_count, input_bytes)
         sites[source].sent_bytes += input_bytes
         sites[target].received_bytes += input_bytes
     return sites, links
+
+
+def estimate_manifest_bytes(graph: BlockGraph, pipeline: PipelineSpec, block: int) -> int:
+    stage = pipeline.patch if graph.is_patch_block(block) else pipeline.image
+    return MANIFEST_BYTES + MANIFEST_BYTES_PER_OUTPUT * len(stage.outputs) * graph.job_counts[block]
 
 
 def _sum_sizes(sizes: Mapping[str, float], names: Sequence[str]) -> int:

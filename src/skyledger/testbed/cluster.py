@@ -67,6 +67,7 @@ class Testbed:
         self.links: list[Link] = []
         self.operators: dict[str, OperatorClient] = {}  # By site.
         self.peak_disk_bytes = 0
+        self.peak_store_bytes: dict[str, int] = {}
         self._restart_workers = restart_workers
 
     def list_nodes(self, site: str, role: Role | None = None) -> list[LocalNode]:
@@ -98,7 +99,11 @@ class Testbed:
 
     async def sample_disk_usage(self) -> None:
         used_bytes = await asyncio.to_thread(measure_disk_usage, self.paths.data)
-        self.peak_disk_bytes = max(self.peak_disk_bytes, used_bytes)
+        self.peak_disk_bytes = max(self.peak_disk_bytes, used_bytes.get(self.paths.data, 0))
+        for site in self.scenario.sites:
+            stores = (node for node in self.nodes if (node.site, node.role) == (site, Role.STORE))
+            site_bytes = sum(used_bytes.get(self.paths.data / node.name, 0) for node in stores)
+            self.peak_store_bytes[site] = max(self.peak_store_bytes.get(site, 0), site_bytes)
 
 
 @contextlib.asynccontextmanager

@@ -62,7 +62,11 @@ def mirror_directory(source: Path, target: Path, mirrored_at: float = 0.0) -> No
                 shutil.copyfile(entry, target / name)
 
 
-def measure_disk_usage(directory: Path) -> int:
-    """Return allocated bytes. `du` tolerates files that vanish, and does not hold the interpreter lock."""
-    output = subprocess.run(["du", "-sk", directory], capture_output=True, check=False).stdout
-    return int(output.split()[0]) * 1024 if output else 0
+def measure_disk_usage(directory: Path) -> dict[Path, int]:
+    """Return the allocated bytes of `directory` and of each subdirectory.
+
+    `du` tolerates files that vanish, and does not hold the interpreter lock.
+    """
+    output = subprocess.run(["du", "-k", "-d1", directory], capture_output=True, check=False).stdout
+    rows = (line.split(b"\t", 1) for line in output.splitlines())
+    return {Path(os.fsdecode(path)): int(size) * 1024 for size, path in rows}

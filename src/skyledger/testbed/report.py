@@ -1,6 +1,5 @@
 """The contents of report.json."""
 
-import math
 import resource
 import time
 from collections import Counter
@@ -63,6 +62,7 @@ class Report(msgspec.Struct, kw_only=True):
     phases: dict[str, float] = {}
     resources: dict[str, RoleUsage] = {}
     peak_disk_bytes: int = 0
+    peak_store_bytes: dict[str, int] = {}
     faults: list[FaultRecord] = []
 
     def record_statuses(self, latest: Status, statuses: Mapping[str, Status]) -> None:
@@ -112,6 +112,7 @@ class Report(msgspec.Struct, kw_only=True):
         cpu_s = time.process_time()
         self.resources["runner"] = RoleUsage(1, cpu_s, cpu_s, peak_rss_bytes)
         self.peak_disk_bytes = testbed.peak_disk_bytes
+        self.peak_store_bytes = testbed.peak_store_bytes
         for link in testbed.links:
             if not link.is_local:
                 self.link_bytes.update(link.byte_counts)
@@ -125,9 +126,7 @@ def compute_ideal_seconds(scenario: Scenario, image_job_count: int, patch_job_co
     synthetic = scenario.campaign.pipeline.synthetic
     if synthetic is None:
         return None
-    median_total_s = image_job_count * synthetic.image_seconds + patch_job_count * synthetic.patch_seconds
-    mean_over_median = math.exp(synthetic.duration_sigma**2 / 2)
-    return median_total_s * mean_over_median / scenario.slot_count
+    return synthetic.compute_slot_seconds(image_job_count, patch_job_count) / scenario.slot_count
 
 
 def _sum_transfer_bytes(sites: list[SiteStatus]) -> dict[str, int]:
