@@ -85,9 +85,9 @@ def test_recent_deliveries_widen_the_frontier_window(now, expected_count):
     graph = build_strip_graph(3)
     site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
     for block in (*graph.inputs[1], 1):
-        site.seal_block(block, input_bytes=5 << 20)
+        site.seal_block(block, input_bytes=10 << 20)
     progress = site.campaign.progress[1]
-    progress.seal = replace(progress.seal, published_bytes=20 << 20)
+    progress.seal = replace(progress.seal, published_bytes=40 << 20)
     planner = CheckpointPlanner(site.campaign, {LYRA: 3})
     handoffs = planner.start_handoffs([LYRA], 0.0)
     assert sum(handoff.is_windowed for handoff in handoffs) == 1
@@ -135,7 +135,7 @@ def test_frontier_behind_a_stuck_sites_full_window_goes_to_the_third_site():
     graph = build_strip_graph(3)
     site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
     for block in (*graph.inputs[1], 1):
-        site.seal_block(block, input_bytes=5 << 20)
+        site.seal_block(block, input_bytes=10 << 20)
     planner = CheckpointPlanner(site.campaign, {LYRA: 3, WESTHAVEN: 30})
     planner._links[WESTHAVEN].offered_bytes = 100 << 20  # Keeps the stuck site the least loaded.
     handoffs = run_with_idle_links(planner)

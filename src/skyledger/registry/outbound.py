@@ -10,7 +10,7 @@ MAX_OFFERS_PER_SITE = 768  # Leaves room for other calls on the connection, whic
 # A transfer cannot be recalled, and a frontier block or a hedge may become unnecessary meanwhile. So only
 # about this many seconds of their bytes are offered at a time.
 WINDOW_S = 2.0
-MIN_WINDOW_BYTES_PER_STORE = 1_400_000  # A transfer can be slow because one store is, not the link.
+MIN_WINDOW_BYTES_PER_STORE = 3_000_000  # A transfer can be slow because one store is, not the link.
 MIN_OVERDUE_AGE_S = 10.0  # Longer than a failover, or a store's own switch to another replica.
 IDLE_TIMEOUT_S = 60.0  # A saturated link with resets can report no traffic for over 5 s.
 OVERDUE_BACKLOG_RATIO = 2.0
