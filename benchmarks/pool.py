@@ -20,7 +20,8 @@ from benchmarks.harness import Metrics, compare_contenders, create_parser, load_
 from benchmarks.outputs import SITE, build_image_batch, encode_outputs, hash_column, sync_file
 from skyledger.config.campaign import CampaignConfig
 from skyledger.pipeline import BatchResult, ImageBatch, PatchBatch
-from skyledger.pipeline.inputs import InputColumn, InputTable, PatchInputs
+from skyledger.pipeline.columns import PackedColumn
+from skyledger.pipeline.inputs import InputTable, PatchInputs
 from skyledger.pipeline.synthetic import calibrate_images, stack_patches
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander, ShardInputs
@@ -73,7 +74,7 @@ class ShardTask:
     def run_patches(self) -> Counter[str]:
         expander = load_expander(self._directory)
         plan, exposures = expander.plan, expander.plan.exposures
-        columns: dict[str, InputColumn] = {}
+        columns: dict[str, PackedColumn] = {}
         with self._time_step("expand patches"):
             shard = expander.expand_shard(self._shard)
             band = exposures.get_bands(shard.exposure_index)
@@ -107,7 +108,7 @@ class ShardTask:
             with self._time_step("write"):
                 (input_pack if name == INPUT_NAME else other_pack).write(column.data)
 
-    def _read_inputs(self, graph: BlockGraph, shard: ShardInputs) -> InputColumn:
+    def _read_inputs(self, graph: BlockGraph, shard: ShardInputs) -> PackedColumn:
         """Synthetic images all have one size, so the graph determines their offsets."""
         data, first_values = bytearray(), np.zeros(graph.block_count, np.int64)
         for block in graph.inputs[self._shard]:
@@ -119,7 +120,7 @@ class ShardTask:
                 pack.seek(image_bytes * count_jobs(graph, blocks[: blocks.index(block)]))
                 data += pack.read(image_bytes * graph.job_counts[block])
         offsets = np.arange(0, len(data) + 1, image_bytes)
-        return InputColumn(data, offsets, first_values[shard.block] + shard.job)
+        return PackedColumn(data, offsets, first_values[shard.block] + shard.job)
 
     @contextlib.contextmanager
     def _open_pack(self, suffix: str) -> Iterator[BinaryIO]:

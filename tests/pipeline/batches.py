@@ -5,7 +5,8 @@ import numpy as np
 
 from skyledger import ImageBatch, PatchBatch
 from skyledger.config.pipeline import SyntheticPipeline
-from skyledger.pipeline.inputs import InputColumn, InputTable, PatchInputs
+from skyledger.pipeline.columns import PackedColumn
+from skyledger.pipeline.inputs import InputTable, PatchInputs
 from skyledger.pipeline.synthetic import calibrate_images
 from skyledger.pipeline.synthetic.sky import compute_frames
 from skyledger.plan.healpix import compute_centers
@@ -46,7 +47,7 @@ def build_patch_batch(patches, order, images):
     """Calibrate `images`, and give each patch an equal run of them as its inputs."""
     records = calibrate_images(images).outputs["image"]
     rows = np.arange(len(records))
-    column = InputColumn(bytearray(records.tobytes()), np.arange(len(rows) + 1) * records.itemsize, rows)
+    column = PackedColumn(bytearray(records.tobytes()), np.arange(len(rows) + 1) * records.itemsize, rows)
     table = InputTable(images.exposure_id, images.detector, images.band, {"image": column})
     inputs = [PatchInputs(table, group) for group in np.split(rows, len(patches))]
     return PatchBatch(patches, *compute_centers(patches, order), inputs, order, "lyra", 1, images.parameters)

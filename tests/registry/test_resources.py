@@ -80,3 +80,17 @@ def test_job_that_is_given_back_twice_for_a_fault_is_a_problem_until_it_is_done(
     assert problem_counts == [0, 1] and "a: TMPDIR is too small" in problems[0].cause
     site.complete_jobs(lease.block, decode_jobs(lease))
     assert not list(site.scheduler.returns.find_problems(10.0))
+
+
+@pytest.mark.parametrize(
+    ("input_bytes", "slot_count", "expected"), [(1000, 2, 2), (10**9, 2, 4), (10**9, 1, 2)]
+)
+def test_patch_jobs_with_large_inputs_are_leased_ahead_as_a_run(input_bytes, slot_count, expected):
+    site = SiteHarness()
+    for block in (I0, P0):
+        site.observe_duration(block, 250.0)
+    for block in (BORDER, I1):
+        site.seal_block(block, input_bytes=input_bytes)
+    (lease,) = site.poll_work("a", slot_count)
+    assert list(decode_jobs(lease)) == list(range(expected))
+    assert site.poll_work("a", slot_count, [lease]) == []

@@ -119,6 +119,7 @@ def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) 
         slot_count=report.capacity.slot_count,
         store_count=report.capacity.store_count,
         slot_seconds=report.slot_seconds or SlotUsage(),
+        store_bytes=report.store_bytes,
         inbound_links=report.inbound_links,
         slow_transfers=report.slow_transfers,
         link_mbit_s=report.link_mbit_s,

@@ -4,85 +4,46 @@ The worker fetches and verifies every input before the job starts. A read theref
 network and cannot fail, in a child process or on the event loop. Inputs are freed when the call ends.
 """
 
-import mmap
-import os
-import weakref
+import contextlib
+import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, BinaryIO, overload
+from typing import IO, Any, overload
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
-from skyledger.formats.columns import build_binary_array, convert_to_arrow, get_value_buffers
+from skyledger.formats.columns import get_value_buffers
+from skyledger.pipeline.columns import InputColumn
 from skyledger.plan.arrays import IntArray
 
 MAX_BATCH_INPUTS = 4096
 MAX_BATCH_BYTES = 16 << 20
+COPY_PREFIX = "skyledger-input-"
 
 
-class Spool:
-    """A read-only mapping of a temporary file. A child process that unpickles it maps the same file."""
+class _InputCopies:
+    """Temporary files, which are deleted with this object at the latest."""
 
-    def __init__(self, descriptor: int, stays_mapped: bool) -> None:
-        self._stays_mapped = stays_mapped
-        self.descriptor = os.dup(descriptor)
-        weakref.finalize(self, os.close, self.descriptor)
-        self.mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
+    def __init__(self) -> None:
+        self._files: dict[tuple[InputColumn, int], IO[bytes]] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _open_spool, (f"/proc/{os.getpid()}/fd/{self.descriptor}", self._stays_mapped)
+        return _InputCopies, ()
 
-    def release_pages(self) -> None:
-        """Keep a large file out of the resident set, which batch systems limit."""
-        if not self._stays_mapped:
-            self.mapping.madvise(mmap.MADV_DONTNEED)
+    def remove_files(self) -> None:
+        while self._files:
+            with contextlib.suppress(FileNotFoundError):
+                self._files.popitem()[1].close()
 
-
-def _open_spool(path: str, stays_mapped: bool) -> Spool:
-    with open(path, "rb") as file:
-        return Spool(file.fileno(), stays_mapped)
-
-
-class InputColumn:
-    """One output of many images. Image `i` has value `value_indexes[i]` of those that `offsets` delimit."""
-
-    def __init__(self, data: bytearray | Spool, offsets: IntArray, value_indexes: IntArray) -> None:
-        self._data = data
-        self._offsets = offsets
-        self._value_indexes = value_indexes
-        self._buffer = data.mapping if isinstance(data, Spool) else data
-        self._values = build_binary_array(self._buffer, offsets)
-        self.sizes = np.diff(offsets)[value_indexes]
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return InputColumn, (self._data, self._offsets, self._value_indexes)
-
-    def read_value(self, image: int) -> bytes:
-        value = bytes(self._view_value(image))
-        self._release_pages()
-        return value
-
-    def write_value(self, image: int, file: BinaryIO) -> None:
-        view = self._view_value(image)
-        for start in range(0, len(view), MAX_BATCH_BYTES):
-            file.write(view[start : start + MAX_BATCH_BYTES])
-            self._release_pages()
-
-    def read_values(self, images: IntArray) -> pa.LargeBinaryArray:
-        values = self._values.take(convert_to_arrow(self._value_indexes.take(images)))
-        self._release_pages()
-        return values
-
-    def _view_value(self, image: int) -> memoryview:
-        index = self._value_indexes.item(image)
-        return memoryview(self._buffer)[self._offsets.item(index) : self._offsets.item(index + 1)]
-
-    def _release_pages(self) -> None:
-        if isinstance(self._data, Spool):
-            self._data.release_pages()
+    def get_path(self, column: InputColumn, image: int) -> Path:
+        if (column, image) not in self._files:
+            file = tempfile.NamedTemporaryFile(prefix=COPY_PREFIX)  # noqa: SIM115
+            column.copy_value(image, file.name)
+            self._files.setdefault((column, image), file)
+        return Path(self._files[column, image].name)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -94,6 +55,7 @@ class InputTable:
     band: NDArray[np.str_]
     columns: Mapping[str, InputColumn]
     detector_names: Mapping[int, str] = field(default_factory=dict)  # By `detector`.
+    copies: _InputCopies = field(default_factory=_InputCopies)
 
     def get_column(self, name: str) -> InputColumn:
         if name not in self.columns:
@@ -121,8 +83,19 @@ class PatchInput:
 
     def copy_to_file(self, name: str, path: str | Path) -> None:
         """Write the image job's output `name` to `path`, without holding all of it in memory."""
-        with open(path, "wb") as file:
-            self._table.get_column(name).write_value(self._image, file)
+        self._table.get_column(name).copy_value(self._image, path)
+
+    def get_path(self, name: str) -> Path:
+        """Return a file with the image job's output `name`. It is read-only and valid until the call ends."""
+        column = self._table.get_column(name)
+        return column.find_shared_file(self._image) or self._table.copies.get_path(column, self._image)
+
+    def link_to_file(self, name: str, path: str | Path) -> None:
+        """Like `copy_to_file`, but a large input becomes a symbolic link to a read-only file."""
+        if target := self._table.get_column(name).find_shared_file(self._image):
+            Path(path).symlink_to(target)
+        else:
+            self.copy_to_file(name, path)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -166,6 +139,10 @@ class PatchInputs(Sequence[PatchInput]):
         return PatchInput(
             table.exposure_id.item(image), table.detector.item(image), table.band.item(image), table, image
         )
+
+    def remove_copies(self) -> None:
+        """Delete the files that `get_path` created, for every job of the batch."""
+        self._table.copies.remove_files()
 
     def read_batches(self, name: str) -> Iterator[InputBatch]:
         table, remaining = self._table, self._images

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, ClassVar, TypeAlias
 
 import numpy as np
@@ -15,7 +16,7 @@ from skyledger.plan.arrays import IntArray
 from skyledger.plan.healpix import compute_corners
 from skyledger.specs.pipeline import ExternalInputSpec
 
-OutputColumn: TypeAlias = "Sequence[bytes | pa.Table | None] | NDArray[Any] | pa.Array"
+OutputColumn: TypeAlias = "Sequence[bytes | Path | pa.Table | None] | NDArray[Any] | pa.Array"
 
 
 class ExcludeJob(Exception):  # noqa: N818

@@ -33,6 +33,11 @@ class SlotUsage(msgspec.Struct, forbid_unknown_fields=True):
     waiting_for_inputs: float = 0.0
 
 
+class StoreBytes(msgspec.Struct, forbid_unknown_fields=True):
+    written: int = 0  # One copy of the outputs that workers reported.
+    read: int = 0  # The inputs that workers fetched.
+
+
 class Transfer(msgspec.Struct, frozen=True, order=True):
     """A block on its way to another site. Ordered by the jobs that wait to run or to be accepted."""
 
@@ -73,6 +78,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     slow_transfers: tuple[Transfer, ...] = ()  # The worst few inbound ones.
     link_mbit_s: dict[str, float] = msgspec.field(default_factory=dict)  # The site's caps, by peer site.
     refused_workers: tuple[RefusedWorkers, ...] = ()
+    store_bytes: StoreBytes = msgspec.field(default_factory=StoreBytes)
 
 
 class Status(msgspec.Struct, kw_only=True):

@@ -6,7 +6,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.ledger import Receipt
-from skyledger.protocol.operator import RefusedWorkers, SlotUsage, Transfer
+from skyledger.protocol.operator import RefusedWorkers, SlotUsage, StoreBytes, Transfer
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.storage import Availability
 
@@ -65,6 +65,7 @@ class SiteReport(Message, frozen=True):
     refused_file_count: int = 0
     failed_job_count: int = 0
     slot_seconds: SlotUsage | None = None
+    store_bytes: StoreBytes = msgspec.field(default_factory=StoreBytes)
     inbound_links: dict[str, dict[str, int]] = msgspec.field(default_factory=dict)
     slow_transfers: tuple[Transfer, ...] = ()
     link_mbit_s: dict[str, float] = msgspec.field(default_factory=dict)

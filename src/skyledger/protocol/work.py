@@ -3,6 +3,7 @@
 import enum
 from typing import Annotated
 
+from msgspec import Meta
 from pyroaring import BitMap
 
 from skyledger.config.cluster import Role
@@ -144,10 +145,16 @@ class Failure(Message, frozen=True, tag="failure"):
     log: FileRef | None = None  # The whole output of the attempt, already stored.
 
 
+class FetchUsage(Message, frozen=True):
+    read_bytes: Annotated[int, Meta(ge=0, le=1 << 50)]
+    waiting_slot_seconds: Annotated[float, Meta(ge=0, le=1e15)]
+
+
 class ReportRequest(Message, frozen=True):
     completions: list[Completion]
     failures: list[Failure]
     cancelled_slot_seconds: float  # Used by jobs of cancelled leases since the last report.
+    fetches: FetchUsage | None = None  # Of inputs, since the last report.
 
     @property
     def size(self) -> int:

@@ -1,6 +1,7 @@
 """One site's part of one campaign."""
 
 from collections.abc import Sequence
+from typing import Annotated
 
 import msgspec
 from pyroaring import BitMap
@@ -10,7 +11,7 @@ from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import Action, LedgerEvent, RetryJobs, SitePause, UpdatePipeline
 from skyledger.protocol.files import FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import Move, Receipt
-from skyledger.protocol.operator import SlotUsage
+from skyledger.protocol.operator import SlotUsage, StoreBytes
 from skyledger.protocol.records import BlockRecord, CatalogSchema
 from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus, Failure
 from skyledger.registry.block_states import ASSIGNED_STATES, BlockState
@@ -18,7 +19,7 @@ from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
 from skyledger.registry.schemas import ProvisionalSchemas
-from skyledger.specs.stored import StoredArray
+from skyledger.specs.stored import AddedIn, StoredArray
 
 MAX_SITE_PAUSES = 1000
 
@@ -37,6 +38,7 @@ class SiteCampaignState(StoredArray):
     job_seconds: list[float | None] = msgspec.field(default_factory=lambda: [None, None])
     site_pauses: list[SitePause] = []  # The latest, for the audit log.
     schemas: ProvisionalSchemas = msgspec.field(default_factory=ProvisionalSchemas)
+    store_bytes: Annotated[StoreBytes, AddedIn(2)] = msgspec.field(default_factory=StoreBytes)
 
 
 class SiteCampaign:

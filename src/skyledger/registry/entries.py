@@ -1,5 +1,7 @@
 """The entries of a site's log."""
 
+from typing import Annotated
+
 from skyledger.ledger.view import LedgerSummary
 from skyledger.protocol.codec import Codec
 from skyledger.protocol.control import SitePause
@@ -7,6 +9,7 @@ from skyledger.protocol.files import Message, Seal
 from skyledger.protocol.ledger import LedgerDelta, Move, Receipt
 from skyledger.protocol.work import Completion, Failure
 from skyledger.registry.migrations import migrate_version_1_entry
+from skyledger.specs.stored import AddedIn
 
 
 class BlockSealed(Message, frozen=True, tag="sealed"):
@@ -28,6 +31,7 @@ class SlotsUsed(Message, frozen=True, tag="slots"):
     campaign: str
     speculative: float = 0.0
     waiting_for_inputs: float = 0.0
+    read_bytes: Annotated[int, AddedIn(2)] = 0
 
 
 class WorkerChange(Message, frozen=True, tag="worker"):

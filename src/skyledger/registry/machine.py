@@ -60,6 +60,9 @@ class RegistryMachine:
                 result = self.campaigns[entry.campaign].record_completion(
                     entry, RowsLocation(index, len(data))
                 )
+                if read_version(data) > 1:
+                    store_bytes = self.campaigns[entry.campaign].state.store_bytes
+                    store_bytes.written += sum(pack.size for pack in entry.packs)
             case Failure():
                 self.campaigns[entry.campaign].record_failure(entry)
             case entries.BlockSealed(seal):
@@ -76,6 +79,7 @@ class RegistryMachine:
                 usage = self.campaigns[entry.campaign].state.slot_seconds
                 usage.speculative += entry.speculative
                 usage.waiting_for_inputs += entry.waiting_for_inputs
+                self.campaigns[entry.campaign].state.store_bytes.read += entry.read_bytes
             case entries.WorkerChange(worker, is_present=True):
                 self.workers.add(worker)
             case entries.WorkerChange(worker, is_present=False):

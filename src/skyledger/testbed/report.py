@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from skyledger.config.scenario import Scenario
-from skyledger.protocol.operator import SiteStatus, SlotUsage, Status
+from skyledger.protocol.operator import SiteStatus, SlotUsage, Status, StoreBytes
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.faults import FaultRecord
 
@@ -57,6 +57,7 @@ class Report(msgspec.Struct, kw_only=True):
     ledger_write_count: int = 0
     slot_count: int
     slot_seconds: dict[str, float] = {}
+    store_bytes: StoreBytes = msgspec.field(default_factory=StoreBytes)
     link_bytes: dict[str, int] = {}
     transfer_bytes: dict[str, int] = {}
     phases: dict[str, float] = {}
@@ -80,6 +81,9 @@ class Report(msgspec.Struct, kw_only=True):
         self.failed_job_count = sum(site.failed_job_count for site in sites)
         self.refused_job_count = sum(site.refused_job_count for site in sites)
         self.refused_file_count = sum(site.refused_file_count for site in sites)
+        self.store_bytes = StoreBytes(
+            sum(site.store_bytes.written for site in sites), sum(site.store_bytes.read for site in sites)
+        )
         self.transfer_bytes = _sum_transfer_bytes(sites)
         self.slot_seconds = {
             use: sum(getattr(site.slot_seconds, use) for site in sites) for use in SlotUsage.__struct_fields__

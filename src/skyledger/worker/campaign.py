@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import aclosing
 from functools import partial
 
 import numpy as np
@@ -13,7 +14,7 @@ from skyledger.pipeline.loader import Pipeline
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
-from skyledger.protocol.resources import convert_to_mib
+from skyledger.protocol.resources import WorkerCapacity, convert_to_mib
 from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
@@ -22,6 +23,7 @@ from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.fetching import UnreadableInputError
 from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable, encode_jobs
 from skyledger.worker.locations import locate_outputs
+from skyledger.worker.metering import FetchMeter
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.polling import MIN_POLL_INTERVAL_S
 from skyledger.worker.preparation import LeasePreparer
@@ -52,6 +54,7 @@ class CampaignRunner:
     ) -> None:
         self._context = context
         self._name = name
+        self._graph = plan.graph
         self._tasks = tasks
         self._versions = versions
         self._is_draining = False
@@ -60,9 +63,10 @@ class CampaignRunner:
         self._unreadable_blocks: list[int] = []
         self._memory_requests: list[MemoryRequest] = []
         self._preparer = LeasePreparer(plan, expander, context.site, partial(locate_outputs, context.stores))
-        self._stager = InputStager(context)
+        self._meter = FetchMeter()
+        self._stager = InputStager(context, self._meter)
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
-        self._outbox = Outbox(context, name, self._table)
+        self._outbox = Outbox(context, name, self._table, self._meter)
         self._slots = SlotPool(context, self._outbox, self)
 
     @property
@@ -72,7 +76,8 @@ class CampaignRunner:
     async def run(self) -> None:
         self._tasks.create_task(self._outbox.run())
         self._tasks.create_task(self._versions.run())
-        await self._slots.run()
+        async with aclosing(self._stager):
+            await self._slots.run()
 
     def start_drain(self) -> None:
         self._is_draining = True
@@ -115,6 +120,11 @@ class CampaignRunner:
                 self._start_preparation(self._table.add_lease(grant, versions.spec, get_time()))
 
     def accept_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
+        if not self._stager.check_inputs(lease, results.indexes):
+            self._outbox.add_cancelled_seconds(job_seconds * len(results.indexes))
+            self._return_indexes(lease, results.indexes)
+            self._return_unstarted_jobs()  # They may have been given the same files.
+            return
         self._table.finish_jobs(lease, results.indexes)
         self._outbox.add_results(lease, results, job_seconds)
         if success_count := len(results.indexes) - len(results.failures) - len(results.exclusions):
@@ -151,6 +161,16 @@ class CampaignRunner:
         self.return_jobs(group)
         self._context.poller.request_poll()
 
+    def record_free_slots(self, capacity: WorkerCapacity) -> None:
+        slot_count = 0
+        for lease in self._preparations:
+            if lease.ready_count < len(lease.jobs) and self._graph.is_patch_block(lease.grant.block):
+                free_count = int(capacity.count_fitting_jobs(lease.grant.resources))
+                slot_count = max(
+                    slot_count, min(free_count, slot_count + len(lease.jobs) - lease.ready_count)
+                )
+        self._meter.set_waiting_slots(slot_count)
+
     def reject_pipeline(self, pipeline: Pipeline) -> None:
         if pipeline is self._versions.pipeline:
             self._versions.reload_pipeline(pipeline.spec)
@@ -177,7 +197,12 @@ class CampaignRunner:
         self._preparations[lease] = self._tasks.create_task(
             self._prepare_lease(lease, self._versions.pipeline)
         )
-        self._preparations[lease].add_done_callback(lambda _: self._preparations.pop(lease))
+        self._preparations[lease].add_done_callback(lambda _: self._end_preparation(lease))
+        self._slots.review_queue()
+
+    def _end_preparation(self, lease: LeaseState) -> None:
+        del self._preparations[lease]
+        self._slots.review_queue()
 
     async def _prepare_lease(self, lease: LeaseState, pipeline: Pipeline | None) -> None:
         def enqueue_ready_jobs(ready_count: int) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain, groupby
+from operator import itemgetter
 from typing import TypeVar
 
 import numpy as np
@@ -19,6 +20,7 @@ from skyledger.protocol.files import FileRef
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import gather_results
 from skyledger.system.disk import Buffer
+from skyledger.worker.metering import FetchMeter
 
 MAX_CHUNK_BYTES = 32 << 20  # Read at once, gaps included.
 MAX_GAP_BYTES = 8 << 10  # Reading over a gap of this size is cheaper than another range.
@@ -51,49 +53,81 @@ async def retry_read(block: int, read: Callable[[], Awaitable[_ResultT]]) -> _Re
 class _Chunk:
     images: IntArray
     ranges: list[_Range]
+    first_images: IntArray  # Of each range.
     offsets: IntArray  # Of each image's value in the concatenated ranges.
 
 
-async def fetch_values(
-    stores: StoreClient, packs: Sequence[FileRef], locations: OutputColumns, images: IntArray, write: _Writer
-) -> None:
-    """Call `write`, in a thread, with the values of `images`, which are in storage order.
+@dataclass(frozen=True, slots=True)
+class ColumnFetcher:
+    """Reads one output of a lease's images. After an `UnreadableInputError`, what it wrote is invalid."""
 
-    Raises `UnreadableInputError`, after which the written values must not be used.
-    """
+    stores: StoreClient
+    meter: FetchMeter
+    packs: Sequence[FileRef]
+    locations: OutputColumns
+    blocks: IntArray  # Of each image. A reused pack names a block of the campaign that wrote it.
 
-    def write_values(chunk: _Chunk, buffers: list[list[Buffer]]) -> None:
-        write(
-            chunk.images, 0, _extract_values(packs, locations, chunk, b"".join(chain.from_iterable(buffers)))
+    async def copy_values(self, images: IntArray, write: _Writer) -> None:
+        """Call `write`, in a thread, with the values of `images`, which are in storage order."""
+
+        def write_values(chunk: _Chunk, buffers: list[list[Buffer]]) -> None:
+            write(chunk.images, 0, self._extract_values(chunk, b"".join(chain.from_iterable(buffers))))
+
+        for chunk in await asyncio.to_thread(_plan_reads, self.packs, self.locations, images):
+            if len(chunk.images) == 1:
+                await self.copy_value(chunk.images.item(0), partial(write, chunk.images))
+                continue
+            # One read per block, so that a failure names its block.
+            ranges = zip(self.blocks[chunk.first_images].tolist(), chunk.ranges, strict=True)
+            buffers = await gather_results(
+                self._read_ranges(block, [item for _, item in items])
+                for block, items in groupby(ranges, itemgetter(0))
+            )
+            await asyncio.to_thread(write_values, chunk, buffers)
+
+    async def copy_value(self, image: int, write: Callable[[int, memoryview], object]) -> None:
+        """Call `write`, in a thread, with each part of the value and its offset, in order."""
+
+        def write_part(start: int, data: Buffer) -> None:
+            digest.update(data)
+            write(start, memoryview(data))
+
+        locations, digest = self.locations, hashlib.sha256()
+        offset, size = locations.offset.item(image), locations.size.item(image)
+        for start in range(0, size, MAX_CHUNK_BYTES):
+            part = (
+                self.packs[locations.pack_index[image]],
+                offset + start,
+                min(MAX_CHUNK_BYTES, size - start),
+            )
+            await asyncio.to_thread(
+                write_part, start, *await self._read_ranges(self.blocks.item(image), [part])
+            )
+        if digest.digest() != locations.sha256[image].tobytes():
+            raise self._build_mismatch_error(image)
+
+    async def _read_ranges(self, block: int, ranges: list[_Range]) -> list[Buffer]:
+        buffers = await retry_read(block, partial(self.stores.read_ranges, ranges))
+        self.meter.read_bytes += sum(size for _, _, size in ranges)
+        return buffers
+
+    def _extract_values(self, chunk: _Chunk, contents: bytes) -> memoryview:
+        """Remove the gaps from `contents`, and check each value against its SHA-256."""
+        bounds = np.column_stack([chunk.offsets, chunk.offsets + self.locations.size[chunk.images]]).ravel()
+        values_and_gaps = build_binary_array(contents, bounds)
+        data, offsets = get_value_buffers(
+            values_and_gaps.take(convert_to_arrow(np.arange(0, len(bounds), 2)))
         )
+        digests, expected = hash_ranges(data, offsets), self.locations.sha256.take(chunk.images)
+        if digests.tobytes() != expected.tobytes():
+            raise self._build_mismatch_error(chunk.images.item((digests != expected).argmax()))
+        return data
 
-    for chunk in await asyncio.to_thread(_plan_reads, packs, locations, images):
-        if len(chunk.images) == 1 and locations.size[chunk.images[0]] > MAX_CHUNK_BYTES:
-            await _copy_large_value(stores, chunk, locations.sha256[chunk.images[0]].tobytes(), write)
-            continue
-        # One read per block, so that a failure names its block.
-        buffers = await gather_results(
-            retry_read(block, partial(stores.read_ranges, list(ranges)))
-            for block, ranges in groupby(chunk.ranges, lambda item: item[0].block)
+    def _build_mismatch_error(self, image: int) -> UnreadableInputError:
+        pack, offset = self.packs[self.locations.pack_index[image]], self.locations.offset[image]
+        return UnreadableInputError(
+            self.blocks.item(image), f"the value at offset {offset} of {pack} does not match its SHA-256"
         )
-        await asyncio.to_thread(write_values, chunk, buffers)
-
-
-async def _copy_large_value(
-    stores: StoreClient, chunk: _Chunk, expected_digest: bytes, write: _Writer
-) -> None:
-    def write_part(start: int, data: Buffer) -> None:
-        digest.update(data)
-        write(chunk.images, start, memoryview(data))
-
-    (pack, offset, size), digest = chunk.ranges[0], hashlib.sha256()
-    for start in range(0, size, MAX_CHUNK_BYTES):
-        part = (pack, offset + start, min(MAX_CHUNK_BYTES, size - start))
-        await asyncio.to_thread(
-            write_part, start, *await retry_read(pack.block, partial(stores.read_ranges, [part]))
-        )
-    if digest.digest() != expected_digest:
-        raise _build_mismatch_error(pack, offset)
 
 
 def _plan_reads(packs: Sequence[FileRef], locations: OutputColumns, images: IntArray) -> list[_Chunk]:
@@ -125,24 +159,4 @@ def _coalesce_ranges(packs: Sequence[FileRef], locations: OutputColumns, images:
         np.add.reduceat(gaps + sizes, range_starts).tolist(),
         strict=True,
     )
-    return _Chunk(images, list(ranges), (gaps + sizes).cumsum() - sizes)
-
-
-def _extract_values(
-    packs: Sequence[FileRef], locations: OutputColumns, chunk: _Chunk, contents: bytes
-) -> memoryview:
-    """Remove the gaps from `contents`, and check each value against its SHA-256."""
-    bounds = np.column_stack([chunk.offsets, chunk.offsets + locations.size[chunk.images]]).ravel()
-    values_and_gaps = build_binary_array(contents, bounds)
-    data, offsets = get_value_buffers(values_and_gaps.take(convert_to_arrow(np.arange(0, len(bounds), 2))))
-    digests, expected = hash_ranges(data, offsets), locations.sha256.take(chunk.images)
-    if digests.tobytes() != expected.tobytes():
-        image = chunk.images[(digests != expected).argmax()]
-        raise _build_mismatch_error(packs[locations.pack_index[image]], locations.offset[image])
-    return data
-
-
-def _build_mismatch_error(pack: FileRef, offset: int) -> UnreadableInputError:
-    return UnreadableInputError(
-        pack.block, f"the value at offset {offset} of {pack} does not match its SHA-256"
-    )
+    return _Chunk(images, list(ranges), first_images, (gaps + sizes).cumsum() - sizes)

@@ -5,15 +5,19 @@ import time
 import traceback
 from collections.abc import Callable, Mapping
 from contextlib import aclosing
+from dataclasses import replace
+from itertools import chain, repeat
+from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 
-from skyledger.pipeline import ExcludeJob, PatchBatch
+from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
 from skyledger.pipeline.loader import FunctionStage
 from skyledger.plan.arrays import IntArray
 from skyledger.worker.calls import Call, ResultsCallback, SlotCall, StageJobs
 from skyledger.worker.failures import OutputError
+from skyledger.worker.output_files import read_output_file
 from skyledger.worker.results import Results, parse_batch_result
 
 # A slot runs a `function` on consecutive jobs for this long, so that short jobs share the cost of one call.
@@ -27,6 +31,7 @@ class _FunctionCall(Call):
         super().__init__(group, on_results)
         assert isinstance(group.stage, FunctionStage)
         self._stage = group.stage
+        self.output_paths: list[Path] = []  # Those that the function returned.
 
     def _call_batch(self) -> Any:
         return self._stage.function(self.group.batch.select_jobs(self.group.indexes))
@@ -35,7 +40,40 @@ class _FunctionCall(Call):
         return self._converter.convert_job_results(self.group.indexes[: len(returned)], returned)
 
     def _convert_batch(self, returned: object) -> Results:
-        return self._converter.convert_whole_batch(self.group.indexes, returned)
+        return self._converter.convert_whole_batch(self.group.indexes, self._read_batch_files(returned))
+
+    def _convert_yield(self, indexes: IntArray, result: BatchResult) -> Results:
+        return self._converter.convert_batch_result(indexes, self._read_batch_files(result))
+
+    def _copy_outputs(self, outputs: object) -> object:
+        """Conversion follows the time slice, in which a later job could reuse a dict, buffer or file."""
+        if not isinstance(outputs, Mapping):
+            return outputs
+        return {
+            name: value if type(value) is bytes else self._copy_value(name, value)
+            for name, value in outputs.items()
+        }
+
+    def _copy_value(self, name: str, value: Any) -> Any:
+        if isinstance(value, Path):
+            self.output_paths.append(value)
+            return read_output_file(self._stage.config, self.group.batch.stage_name, name, value)
+        return bytes(value) if type(value) in _MUTABLE_BUFFERS else value
+
+    def _read_batch_files(self, returned: Any) -> BatchResult:
+        result = returned if isinstance(returned, BatchResult) else BatchResult(returned)
+        if not isinstance(result.outputs, Mapping):
+            return result
+        errors = () if result.errors is None else result.errors
+        columns = {
+            name: [
+                self._copy_value(name, value) if isinstance(value, Path) and error is None else value
+                for value, error in zip(column, chain(errors, repeat(None)), strict=False)
+            ]
+            for name, column in result.outputs.items()
+            if isinstance(column, list | tuple)
+        }
+        return replace(result, outputs={**result.outputs, **columns}) if columns else result
 
 
 class BlockingCall(_FunctionCall):
@@ -57,7 +95,7 @@ class BlockingCall(_FunctionCall):
         returned = []
         for index in self.group.indexes.tolist():
             try:
-                returned.append(_copy_outputs(function(batch[index])))
+                returned.append(self._copy_outputs(function(batch[index])))
             except ExcludeJob as exclusion:
                 returned.append(exclusion)
             except BaseException as error:
@@ -92,7 +130,10 @@ class AsyncCall(_FunctionCall, SlotCall):
         returned = []
         for index in self.group.indexes.tolist():
             try:
-                returned.append(_copy_outputs(await function(batch[index])))
+                outputs = await function(batch[index])
+                if isinstance(outputs, Mapping) and any(isinstance(item, Path) for item in outputs.values()):
+                    outputs = await asyncio.to_thread(self._copy_outputs, outputs)
+                returned.append(self._copy_outputs(outputs))
             except BaseException as error:
                 _reraise_interruption(error)
                 returned.append(error)
@@ -105,8 +146,9 @@ class AsyncCall(_FunctionCall, SlotCall):
             async for returned in generator:
                 result, rows = parse_batch_result(returned, self._is_pending)
                 if len(rows):
-                    convert = self._converter.convert_batch_result
-                    results = await self._run_conversion(convert, self.group.indexes[rows], result)
+                    results = await self._run_conversion(
+                        self._convert_yield, self.group.indexes[rows], result
+                    )
                     self._emit_results(rows, results)
         if self._is_pending.any():
             raise OutputError("the batch function ended without yielding a result for this job")
@@ -116,15 +158,6 @@ class AsyncCall(_FunctionCall, SlotCall):
         if isinstance(self.group.batch, PatchBatch):
             return await asyncio.to_thread(convert, *arguments)
         return convert(*arguments)
-
-
-def _copy_outputs(outputs: object) -> object:
-    """Outputs are converted after the time slice, so a later job could overwrite a reused dict or buffer."""
-    if not isinstance(outputs, Mapping):
-        return outputs
-    return {
-        name: bytes(value) if type(value) in _MUTABLE_BUFFERS else value for name, value in outputs.items()
-    }
 
 
 def _reraise_interruption(error: BaseException) -> None:

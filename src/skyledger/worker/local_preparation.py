@@ -10,7 +10,7 @@ from skyledger.client.outputs import JobOutput, copy_output, read_job_records
 from skyledger.formats.digests import DIGEST_DTYPE
 from skyledger.formats.manifest import OutputColumns, OutputLocations
 from skyledger.pipeline import ImageBatch, PatchBatch
-from skyledger.pipeline.inputs import InputColumn, Spool
+from skyledger.pipeline.columns import InputColumn, PackedColumn, Spool
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.trace import JobRecord, OutputRecord
@@ -71,4 +71,4 @@ async def _download_column(
         data = Spool(file.fileno(), stays_mapped=False) if file.tell() else bytearray()
     digests = np.frombuffer(b"".join(output.sha256 for output in outputs), DIGEST_DTYPE)
     locations = OutputColumns(np.zeros(len(outputs), np.int32), offsets[:-1], np.diff(offsets), digests)
-    return locations, InputColumn(data, offsets, np.arange(len(outputs)))
+    return locations, PackedColumn(data, offsets, np.arange(len(outputs)))

@@ -25,6 +25,7 @@ from skyledger.system.backoff import Backoff
 from skyledger.worker.completions import CompletionBuffer, FailedJobs, build_failures
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.leases import LeaseState, LeaseTable
+from skyledger.worker.metering import FetchMeter
 from skyledger.worker.results import Results
 
 logger = logging.getLogger(__name__)
@@ -43,7 +44,8 @@ _BufferKey = tuple[int, int, bytes, str]  # Block, epoch, digest of the input ma
 
 
 class Outbox:
-    def __init__(self, context: WorkerContext, campaign: str, leases: LeaseTable) -> None:
+    def __init__(self, context: WorkerContext, campaign: str, leases: LeaseTable, meter: FetchMeter) -> None:
+        self._meter = meter
         self._context = context
         self._campaign = campaign
         self._leases = leases
@@ -141,7 +143,9 @@ class Outbox:
         if await self._retry_call(
             f"storing packs of {subject}", partial(self._context.stores.put_files, packs)
         ):
-            verdicts = await self._send_report(subject, ReportRequest([completion], [], 0.0))
+            verdicts = await self._send_report(
+                subject, ReportRequest([completion], [], 0.0, self._meter.take_usage())
+            )
         self._is_schema_final |= any(verdict.is_schema_final for verdict in verdicts)
         if verdicts and verdicts[0].status == CompletionStatus.SCHEMA_CONFLICT:
             # The expected schema changes at most twice, to the block's and to the ledger's.

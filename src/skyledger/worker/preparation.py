@@ -9,7 +9,8 @@ import numpy as np
 from skyledger.formats.digests import compute_input_digests
 from skyledger.formats.manifest import OutputLocations
 from skyledger.pipeline import ImageBatch, PatchBatch
-from skyledger.pipeline.inputs import InputColumn, InputTable, PatchInputs
+from skyledger.pipeline.columns import InputColumn
+from skyledger.pipeline.inputs import InputTable, PatchInputs
 from skyledger.pipeline.rows import RowColumn
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
@@ -112,4 +113,4 @@ class LeasePreparer:
             lease.pipeline.parameters,
             lease.pipeline.patch.external_inputs,
         )
-        return batch, LeaseInputs(locations, groups, columns)
+        return batch, LeaseInputs(locations, groups, columns, shard.block[images].astype(np.int64))

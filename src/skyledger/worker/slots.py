@@ -49,6 +49,9 @@ class SlotListener(Protocol):
     def request_memory(self, group: JobGroup) -> None:
         """Give jobs back to the leader, to be leased again with more memory."""
 
+    def record_free_slots(self, capacity: WorkerCapacity) -> None:
+        """`capacity` is what remains after every queued job that fits has started."""
+
     def reject_pipeline(self, pipeline: Pipeline) -> None:
         """Start no more jobs of `pipeline`, whose files have changed."""
 
@@ -92,6 +95,9 @@ class SlotPool:
         queue.insert(0 if is_first else len(queue), group)
         self._has_changed.set()
 
+    def review_queue(self) -> None:
+        self._has_changed.set()
+
     def take_queued_jobs(self) -> list[JobGroup]:
         groups = [*self._urgent_queue, *self._normal_queue]
         self._urgent_queue.clear()
@@ -113,7 +119,9 @@ class SlotPool:
                     await self._has_changed.wait()
                     await self._outbox.has_capacity.wait()
                     self._has_changed.clear()
-                    if (job_seconds := self._start_calls()) is not None:
+                    job_seconds = self._start_calls()
+                    self._listener.record_free_slots(self._capacity)
+                    if job_seconds is not None:
                         await asyncio.sleep(min(REFILL_INTERVAL_SHARE * job_seconds, MAX_REFILL_INTERVAL_S))
 
     def _start_calls(self) -> float | None:

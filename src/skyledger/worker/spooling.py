@@ -1,18 +1,15 @@
-"""Holds a lease's inputs in sparse files, where only the values that jobs currently need take space."""
+"""Holds a lease's small inputs in sparse files, where only the values that jobs currently need take space."""
 
+import asyncio
 import ctypes
 import os
 import tempfile
-from collections.abc import Sequence
 
 import numpy as np
 
-from skyledger.formats.manifest import OutputColumns
-from skyledger.pipeline.inputs import InputColumn, Spool
+from skyledger.pipeline.columns import PackedColumn, Spool
 from skyledger.plan.arrays import BoolArray, IntArray
-from skyledger.protocol.files import FileRef
-from skyledger.store.client import StoreClient
-from skyledger.worker.fetching import fetch_values
+from skyledger.worker.fetching import ColumnFetcher
 
 SPOOL_PREFIX = "skyledger-inputs-"
 _PUNCH_HOLE_MODE = 0x03  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
@@ -22,11 +19,9 @@ _LIBC = ctypes.CDLL(None)
 class SpoolWriter:
     """Fills the file of `column`, which has one output of every image. The constructor blocks."""
 
-    def __init__(
-        self, packs: Sequence[FileRef], locations: OutputColumns, *, is_in_memory: bool, stays_mapped: bool
-    ) -> None:
-        self._packs = packs
-        self._locations = locations
+    def __init__(self, fetcher: ColumnFetcher, *, is_in_memory: bool, stays_mapped: bool) -> None:
+        self._fetcher = fetcher
+        packs, locations = fetcher.packs, fetcher.locations
         # Values are in storage order, so that a range of a pack is one write.
         pack_starts = np.cumsum([0, *(pack.size for pack in packs)])
         self._images = (pack_starts[locations.pack_index] + locations.offset).argsort()
@@ -41,16 +36,19 @@ class SpoolWriter:
         ) as file:
             file.truncate(max(1, self._offsets.item(-1)))  # An empty file cannot be mapped.
             self._spool = Spool(file.fileno(), stays_mapped)
-        self.column = InputColumn(self._spool, self._offsets, self._value_indexes)
+        self.column = PackedColumn(self._spool, self._offsets, self._value_indexes)
 
-    async def fetch_images(self, stores: StoreClient, is_needed: BoolArray) -> None:
+    async def fetch_images(self, is_needed: BoolArray) -> None:
         """Raises `UnreadableInputError`, or `OSError` if the temporary directory is full."""
         is_missing = is_needed[self._images] & ~self._is_present
         self._is_present |= is_missing  # After an error, these values take space too.
-        await fetch_values(stores, self._packs, self._locations, self._images[is_missing], self._write_values)
+        await self._fetcher.copy_values(self._images[is_missing], self._write_values)
 
-    def evict_images(self, is_needed: BoolArray) -> None:
-        """Blocks. A filesystem without hole punching frees the space only when the file is closed."""
+    async def evict_images(self, is_needed: BoolArray) -> None:
+        await asyncio.to_thread(self._punch_holes, is_needed)
+
+    def _punch_holes(self, is_needed: BoolArray) -> None:
+        """A filesystem without hole punching frees the space only when the file is closed."""
         is_unused = ~is_needed[self._images]
         for start, stop in np.flatnonzero(np.diff(is_unused, prepend=False, append=False)).reshape(-1, 2):
             if self._is_present[start:stop].any():

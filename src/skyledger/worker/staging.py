@@ -2,6 +2,7 @@
 
 A job is *staged* from the start of its fetch until it finishes. The slots limit the staged jobs, so the space
 for inputs does not depend on the size of a lease. Consecutive jobs keep the inputs that they share.
+An output with large values goes to the worker's cache, and any other to a spool of the lease.
 """
 
 import asyncio
@@ -14,14 +15,17 @@ from typing import NamedTuple
 import numpy as np
 
 from skyledger.formats.manifest import OutputLocations
-from skyledger.pipeline.inputs import InputColumn
+from skyledger.pipeline.columns import InputColumn
 from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.worker.cache import CacheWriter, InputCache
 from skyledger.worker.context import WorkerContext
-from skyledger.worker.fetching import UnreadableInputError
+from skyledger.worker.fetching import ColumnFetcher, UnreadableInputError
 from skyledger.worker.leases import LeaseState
+from skyledger.worker.metering import FetchMeter
 from skyledger.worker.spooling import SpoolWriter
 
-MAX_MEMORY_BYTES = 1 << 30  # Of the leases whose inputs are in memory. Further leases use TMPDIR.
+MIN_CACHED_VALUE_BYTES = 256 << 10  # The mean of an output. Smaller values are worth no file or request each.
+MAX_MEMORY_BYTES = 1 << 30  # Of the leases whose spools are in memory. Further leases use TMPDIR.
 PREFETCH_SLOT_SHARE = 0.25  # Jobs that are staged beyond the slots.
 PREFETCH_BYTES = 128 << 20  # In memory, this much may be fetched ahead, so that small jobs share reads.
 MAX_STEP_BYTES = 256 << 20  # The jobs of one step wait for each other's inputs.
@@ -37,6 +41,7 @@ class LeaseInputs(NamedTuple):
     locations: OutputLocations  # One row for each image that the lease reads.
     job_images: list[IntArray]  # The rows that each job reads.
     columns: dict[str, InputColumn]  # Those that the lease's batch reads from. `InputStager` adds them.
+    blocks: IntArray  # Of each row.
 
 
 @dataclass(slots=True, eq=False)
@@ -46,26 +51,46 @@ class _Staging:
     image_bytes: IntArray
     on_ready: Callable[[int], None]
     on_error: Callable[[FetchError], None]
-    writers: list[SpoolWriter] = field(default_factory=list)
+    writers: list[SpoolWriter | CacheWriter] = field(default_factory=list)
     job_count: int = 0  # Staged, or finished and not yet evicted.
     is_fetching: bool = False
 
-    def evict_other_jobs(self, indexes: IntArray) -> BoolArray:
-        """Blocks. Return whether each image is read by one of the jobs at `indexes`."""
+    async def evict_other_jobs(self, indexes: IntArray) -> BoolArray:
+        """Return whether each image is read by one of the jobs at `indexes`."""
+        is_needed = await asyncio.to_thread(self._mark_images, indexes)
+        for writer in self.writers:
+            await writer.evict_images(is_needed)
+        return is_needed
+
+    def _mark_images(self, indexes: IntArray) -> BoolArray:
         is_needed = np.zeros(len(self.image_bytes), np.bool_)
         for index in indexes.tolist():
             is_needed[self.inputs.job_images[index]] = True
-        for writer in self.writers:
-            writer.evict_images(is_needed)
         return is_needed
 
 
 class InputStager:
-    def __init__(self, context: WorkerContext) -> None:
+    def __init__(self, context: WorkerContext, meter: FetchMeter) -> None:
         self._context = context
+        self._meter = meter
+        self._cache = InputCache(context.slot_count, context.resources.memory_mib)
         self._memory_bytes = 0
         self._stagings: list[_Staging] = []  # Of the leases that are staged in steps, by priority.
         self._fetch_limit = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
+
+    async def aclose(self) -> None:
+        await self._cache.aclose()
+
+    def check_inputs(self, lease: LeaseState, indexes: IntArray) -> bool:
+        """Return whether the cached inputs of the jobs at `indexes` are unchanged."""
+        return all(
+            writer.check_images(staging.inputs.job_images[index])
+            for staging in self._stagings
+            if staging.lease is lease
+            for writer in staging.writers
+            if isinstance(writer, CacheWriter)
+            for index in indexes.tolist()
+        )
 
     async def stage_lease(
         self,
@@ -79,31 +104,45 @@ class InputStager:
         `on_error` must give back the jobs that are not ready. Raises `OSError` if no file can be created.
         """
         image_bytes = np.sum([output.size for output in inputs.locations.outputs.values()], axis=0)
-        staging, byte_count = _Staging(lease, inputs, image_bytes, on_ready, on_error), int(image_bytes.sum())
+        staging = _Staging(lease, inputs, image_bytes, on_ready, on_error)
+        outputs = inputs.locations.outputs
+        spooled = {
+            name
+            for name, output in outputs.items()
+            if output.size.sum() <= MIN_CACHED_VALUE_BYTES * len(output.size)
+        }
+        byte_count = sum(int(outputs[name].size.sum()) for name in spooled)
         is_in_memory = self._memory_bytes + byte_count <= MAX_MEMORY_BYTES
-        is_tiny = byte_count <= TINY_VALUE_BYTES * len(image_bytes)
-        is_whole = is_tiny or (is_in_memory and self._memory_bytes + byte_count <= PREFETCH_BYTES)
+        is_small = is_in_memory and self._memory_bytes + byte_count <= PREFETCH_BYTES
+        is_spooled = len(spooled) == len(outputs)
+        is_whole = is_spooled and (is_small or byte_count <= TINY_VALUE_BYTES * len(image_bytes))
         self._memory_bytes += byte_count * is_in_memory
         try:
-            for name, output in inputs.locations.outputs.items():
-                writer = await asyncio.to_thread(
-                    SpoolWriter,
-                    inputs.locations.packs,
-                    output,
-                    is_in_memory=is_in_memory,
-                    stays_mapped=is_whole and is_in_memory,
+            for name, output in outputs.items():
+                fetcher = ColumnFetcher(
+                    self._context.stores, self._meter, inputs.locations.packs, output, inputs.blocks
                 )
+                writer: SpoolWriter | CacheWriter
+                if name in spooled:
+                    writer = await asyncio.to_thread(
+                        SpoolWriter,
+                        fetcher,
+                        is_in_memory=is_in_memory,
+                        stays_mapped=is_whole and is_in_memory,
+                    )
+                else:
+                    writer = CacheWriter(self._cache, await self._cache.open_directory(), fetcher)
                 staging.writers.append(writer)
                 inputs.columns[name] = writer.column
             if is_whole:
                 await self._fetch_images(staging, np.ones(len(image_bytes), np.bool_))
                 on_ready(len(lease.jobs))
                 await asyncio.Future()
-            await self._stage_in_steps(staging, PREFETCH_BYTES * is_in_memory)
+            await self._stage_in_steps(staging, PREFETCH_BYTES * (is_in_memory and is_spooled))
         finally:
             try:
                 # A child process or a traceback may keep the files open.
-                await asyncio.to_thread(staging.evict_other_jobs, np.arange(0))
+                await staging.evict_other_jobs(np.arange(0))
             finally:
                 self._memory_bytes -= byte_count * is_in_memory
                 self._stagings = [item for item in self._stagings if item is not staging]
@@ -136,7 +175,7 @@ class InputStager:
     async def _run_step(self, staging: _Staging, indexes: IntArray, new_job_count: int) -> None:
         """Make the jobs at `indexes` the staged ones."""
         staging.job_count = max(staging.job_count, len(indexes))
-        is_needed = await asyncio.to_thread(staging.evict_other_jobs, indexes)
+        is_needed = await staging.evict_other_jobs(indexes)
         staging.job_count, staging.is_fetching = len(indexes), new_job_count > 0
         self._wake_next_lease()
         if staging.is_fetching:
@@ -147,7 +186,7 @@ class InputStager:
         try:
             async with self._fetch_limit:
                 for writer in staging.writers:
-                    await writer.fetch_images(self._context.stores, is_needed)
+                    await writer.fetch_images(is_needed)
         except (UnreadableInputError, OSError) as error:
             staging.on_error(error)
 

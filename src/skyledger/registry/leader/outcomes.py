@@ -60,4 +60,7 @@ class OutcomeRecorder:
             entries.append(
                 SlotsUsed(context.get_campaign(None).name, speculative=request.cancelled_slot_seconds)
             )
+        if (fetches := request.fetches) and request.completions:
+            campaign = request.completions[0].campaign
+            entries.append(SlotsUsed(campaign, 0.0, fetches.waiting_slot_seconds, fetches.read_bytes))
         return entries

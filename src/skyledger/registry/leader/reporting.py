@@ -118,6 +118,7 @@ class Reporter:
             exhausted_blocks=exhausted_blocks,
             failed_job_count=sum(job_count for _, _, job_count in exhausted_blocks),
             slot_seconds=replace(campaign.state.slot_seconds),
+            store_bytes=replace(campaign.state.store_bytes),
         )
 
     def _describe_oldest_lease(self) -> RunningLease | None:

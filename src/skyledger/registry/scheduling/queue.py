@@ -38,6 +38,7 @@ class RunQueue:
         self._campaign = campaign
         self._graph = campaign.graph
         self._leases = leases
+        self._job_bytes: dict[int, float] = {}  # Of the patch blocks that have been runnable.
         self.demands = JobDemands(campaign)
         self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
@@ -65,6 +66,10 @@ class RunQueue:
     def update_throttle(self, *, can_checkpoint: bool) -> None:
         """Apply `max_unaccepted_jobs`, unless no checkpoint can lower the number of unaccepted jobs."""
         self._is_throttled = can_checkpoint and self._campaign.exceeds_unaccepted_limit()
+
+    def get_job_bytes(self, block: int) -> float:
+        """Return the bytes of the block's inputs, divided among its jobs."""
+        return self._job_bytes.get(block, 0.0)
 
     def is_unreadable(self, block: int) -> bool:
         return block in self._unreadable_blocks
@@ -143,6 +148,14 @@ class RunQueue:
             return
         if block in campaign.ledger.exclusions:
             self._excludable[block] = None
+        if self._graph.is_patch_block(block) and block not in self._job_bytes:
+            seals = (
+                campaign.get_local_seal(item) or campaign.ledger.records[item].seal
+                for item in self._graph.inputs[block]
+            )
+            self._job_bytes[block] = (
+                sum(seal.input_bytes for seal in seals if seal) / self._graph.job_counts[block]
+            )
         jobs = BitMap(range(self._graph.job_counts[block]))
         jobs -= self._leases.find_leased_jobs(block, campaign.ledger.records[block].epoch)
         if jobs := campaign.select_runnable_jobs(block, jobs):

@@ -241,7 +241,13 @@ class Scheduler:
     def compute_budget(self, worker: WorkerState, now: float) -> WorkerBudget:
         slot_seconds = self.queue.image_job_count * (self.durations.image_seconds or 0.0)
         slot_seconds += self.queue.patch_job_count * (self.durations.patch_seconds or 0.0)
-        return WorkerBudget(worker, self.durations, slot_seconds / max(1, self._leases.slot_count), now)
+        return WorkerBudget(
+            worker,
+            self.durations,
+            self.queue.get_job_bytes,
+            slot_seconds / max(1, self._leases.slot_count),
+            now,
+        )
 
     def estimate_duration(self, block: int) -> Estimate | None:
         """A new leader has no samples, and gets none if only stragglers remain, so it uses the site's log."""

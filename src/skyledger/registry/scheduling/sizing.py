@@ -2,9 +2,11 @@
 
 A worker holds enough to fill its slots for one *horizon*, and one horizon more, so that no slot waits
 for a lease. That is thousands of 20 µs jobs per slot, or one three-hour job and nothing queued behind it.
+Patch jobs with large inputs are also sized in bytes, and leased ahead as runs of neighbours.
 """
 
 import math
+from collections.abc import Callable
 
 from skyledger.protocol.resources import (
     Resources,
@@ -21,6 +23,11 @@ MAX_WHOLE_BLOCK_S = 2.0
 # That cost is highest for a patch block, so while work is plentiful few workers share one.
 MAX_PATCH_LEASE_S = 8.0
 PATCH_LEASE_SHARE = 0.25  # Of the site's runnable time.
+# Of a job's share of its block's inputs, which is what a run of neighbours has to fetch for each job.
+MIN_LARGE_JOB_BYTES = 4 << 20
+SLOT_BYTES_PER_S = 50e6  # A shorter job counts as this slow, which bounds the bytes of a lease.
+MAX_RUN_JOBS = 64  # 8 x 8 patches fetch an image under twice, where single patches fetch it ten times.
+MAX_RUN_S = 600.0  # Unless the run is one job for each slot.
 
 
 class WorkerBudget:
@@ -29,9 +36,19 @@ class WorkerBudget:
     A job with `cores` or `memory_gb` sees only as many slots as the worker can fill with such jobs.
     """
 
-    def __init__(self, worker: WorkerState, durations: DurationModel, runnable_s: float, now: float) -> None:
+    def __init__(
+        self,
+        worker: WorkerState,
+        durations: DurationModel,
+        estimate_job_bytes: Callable[[int], float],
+        runnable_s: float,
+        now: float,
+    ) -> None:
         """`runnable_s` is how long the site's unleased jobs would fill all its slots."""
         self._worker = worker
+        self._estimate_job_bytes = estimate_job_bytes
+        self._max_queue_s = PATCH_LEASE_SHARE * runnable_s
+        self._run_job_s = 0.0
         self._total = self._create_capacity()
         self._free = self._create_capacity()
         self._durations = durations
@@ -51,13 +68,13 @@ class WorkerBudget:
 
     def estimate_queue_time(self, job: Resources) -> float:
         """Return an upper estimate of the seconds until the last such job that the worker holds starts."""
-        return (
-            1 - self._free.count_fitting_jobs(job) / self._total.count_fitting_jobs(job)
-        ) * self._horizon_s
+        load_share = 1 - self._free.count_fitting_jobs(job) / self._total.count_fitting_jobs(job)
+        return load_share * max(self._horizon_s, self._run_job_s)
 
     def add_jobs(self, block: int, job: Resources, job_count: int) -> None:
-        estimate = self._durations.estimate_duration(block)
-        self._add_load(job, job_count * (min(1.0, estimate.mean_s / self._horizon_s) if estimate else 1.0))
+        mean_s = self._estimate_job_seconds(block)
+        self._add_load(job, job_count * (min(1.0, mean_s / self._horizon_s) if mean_s else 1.0))
+        self._run_job_s = max(self._run_job_s, self._estimate_run_job_seconds(block))
 
     def fits_without_smaller_jobs(self, job: Resources) -> bool:
         capacity, count_jobs = self._create_capacity(), self._total.count_fitting_jobs
@@ -70,22 +87,39 @@ class WorkerBudget:
         """Return how many of the block's `available_count` jobs to lease next; 0 if the worker is full."""
         max_count = self._total.count_fitting_jobs(job)
         slot_count, load = int(max_count), max_count - self._free.count_fitting_jobs(job)
-        estimate = self._durations.estimate_duration(block)
-        if estimate is None:
+        job_count = self._size_by_horizon(block, slot_count, load, available_count)
+        # The next run is leased while all slots are still busy, so that its inputs can be prefetched.
+        if 0 < (mean_s := self._estimate_run_job_seconds(block)) <= self._max_queue_s and load <= slot_count:
+            round_count = max(1, int(min(self._max_queue_s, MAX_RUN_S) / mean_s))
+            return max(job_count, min(available_count, slot_count * round_count, MAX_RUN_JOBS))
+        return job_count
+
+    def _size_by_horizon(self, block: int, slot_count: int, load: float, available_count: int) -> int:
+        if (mean_s := self._estimate_job_seconds(block)) is None:
             return min(available_count, max(0, math.ceil(slot_count - load)))
-        jobs_per_slot = self._horizon_s / estimate.mean_s
+        jobs_per_slot = self._horizon_s / mean_s
         prefetch = max(0.0, slot_count - self._late_slot_count) * min(1.0, jobs_per_slot)
         free = slot_count + prefetch - load
         if free <= prefetch / 4:
             return 0
         if jobs_per_slot <= 1:
             return min(available_count, int(free))
-        if available_count * estimate.mean_s <= self._whole_block_s * slot_count:
+        if available_count * mean_s <= self._whole_block_s * slot_count:
             return available_count
         job_count = min(free, slot_count) * jobs_per_slot
         if self._durations.graph.is_patch_block(block):
-            job_count = max(job_count, self._patch_lease_s / estimate.mean_s)
+            job_count = max(job_count, self._patch_lease_s / mean_s)
         return min(available_count, max(1, int(job_count)))
+
+    def _estimate_job_seconds(self, block: int) -> float | None:
+        estimate = self._durations.estimate_duration(block)
+        return max(estimate.mean_s, self._estimate_job_bytes(block) / SLOT_BYTES_PER_S) if estimate else None
+
+    def _estimate_run_job_seconds(self, block: int) -> float:
+        """Return 0 unless the block is leased in runs. Until a patch job finishes, assume an image's."""
+        if self._estimate_job_bytes(block) < MIN_LARGE_JOB_BYTES:
+            return 0.0
+        return self._estimate_job_seconds(block) or self._durations.image_seconds or 0.0
 
     def _add_load(self, job: Resources, load: float) -> None:
         self._loads[job] = self._loads.get(job, 0.0) + load

@@ -85,7 +85,7 @@ class ArgumentBuilder:
 
     @cached_property
     def _input_paths(self) -> dict[str, list[str]]:
-        """All of the stage's `inputs` are written, since a program may find one file by another's name."""
+        """All of the stage's `inputs` get files, since a program may find one file by another's name."""
         assert isinstance(self._job, PatchJob)
         config, directory = self._stage.config, self._directory / "inputs"
         directory.mkdir()
@@ -93,7 +93,7 @@ class ArgumentBuilder:
         for index, image in enumerate(self._job.inputs):
             for name in config.inputs:
                 paths[name].append(f"{directory}/{index:06d}-{config.get_file_name(name)}")
-                image.copy_to_file(name, paths[name][-1])
+                image.link_to_file(name, paths[name][-1])
         return paths
 
     def _write_file(self, name: str, contents: bytes) -> Path:

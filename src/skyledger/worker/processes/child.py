@@ -22,6 +22,7 @@ from skyledger.worker.processes.logs import LogCapture
 from skyledger.worker.processes.supervisor import Exit, Launch
 
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
+SERVER_EXIT_TIMEOUT_S = 0.2
 MAX_PENDING_FORKS = 8  # Their requests fit in the socket's buffer, so sending never blocks.
 
 
@@ -129,6 +130,8 @@ class ForkServer:
     def _stop_server(self, core_count: int) -> None:
         process, requests = self._servers.pop(core_count)
         requests.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(SERVER_EXIT_TIMEOUT_S)
         process.kill()
         process.wait()
 

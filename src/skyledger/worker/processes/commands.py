@@ -7,11 +7,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from skyledger.formats.catalog import CATALOG_OUTPUT
-from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
-from skyledger.pipeline.catalog_files import read_catalog
-from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
@@ -19,6 +15,7 @@ from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import OutputError, ProcessError
 from skyledger.worker.outbox import Outbox
+from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.child import ChildProcess, ForkServer
 from skyledger.worker.results import ResultConverter, Results
@@ -113,17 +110,7 @@ def read_results(config: StageSpec, batch: ImageBatch | PatchBatch, directory: P
     def read_output(name: str) -> bytes | pa.Table:
         if name == LOG_OUTPUT:
             return log.encode()
-        path = directory / config.get_file_name(name)
-        try:
-            if not path.is_file():
-                raise ValueError(f"the command exited with code 0, but wrote no file {path.name!r}")
-            if (size := path.stat().st_size) > MAX_OUTPUT_BYTES:
-                raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
-            if isinstance(batch, PatchBatch) and name in (CATALOG_OUTPUT, *config.tables):
-                return read_catalog(path, resolve_column_types(config, name))
-            return path.read_bytes()
-        except (OSError, ValueError) as error:
-            raise OutputError(f"output {name!r}: {error}") from error
+        return read_output_file(config, batch.stage_name, name, directory / config.get_file_name(name))
 
     returned: object
     try:

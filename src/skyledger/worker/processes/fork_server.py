@@ -7,6 +7,7 @@ Its stdin is a socket to the worker. Each message is the parent of the child's d
 of the supervisor's socket, of the log and, for a function, of its channel. It exits when the socket closes.
 """
 
+import contextlib
 import gc
 import os
 import signal
@@ -27,18 +28,26 @@ def main() -> None:
     tune_process()
     for signal_number in IGNORED_SIGNALS:
         signal.signal(signal_number, lambda *_: None)
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel then reaps the supervisors.
+    signal.signal(signal.SIGCHLD, lambda *_: _reap_supervisors(os.WNOHANG))
     requests = socket.socket(fileno=sys.stdin.fileno())
     while True:
         directory, descriptors, _, _ = socket.recv_fds(requests, _MAX_PATH_BYTES, _MAX_DESCRIPTORS)
         if not descriptors:
-            return
+            _reap_supervisors(0)
+            os._exit(0)
         connection, log, *channel = descriptors
         program = partial(_import_function_server(), channel[0]) if channel else _execute_command
         if os.fork() == 0:
             _run_supervisor(program, os.fsdecode(directory), connection, log)
         for descriptor in descriptors:
             os.close(descriptor)
+
+
+def _reap_supervisors(options: int) -> None:
+    """Waiting for them adds their jobs' CPU time to the worker's."""
+    with contextlib.suppress(ChildProcessError):
+        while os.waitpid(-1, options)[0]:
+            pass
 
 
 @cache

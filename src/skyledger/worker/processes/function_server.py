@@ -10,6 +10,7 @@ import os
 import shutil
 import signal
 import time
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -79,6 +80,7 @@ class _Server:
         self._stage = stage
         self._scratch_directory = scratch_directory
         self._pid = os.getpid()
+        self._temporary_directory = Path(os.environ["TMPDIR"]).resolve()
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     def run(self) -> None:
@@ -91,7 +93,7 @@ class _Server:
         meter = _CallMeter()
         results: list[Results] = []
         call = BlockingCall(StageJobs(self._stage, batch, np.arange(len(batch))), results.append)
-        self._end_call(call_id, results, call.run(), meter)
+        self._end_call(call_id, results, call.run(), meter, call)
 
     async def _serve_concurrent_calls(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -111,16 +113,27 @@ class _Server:
         results: list[Results] = []
         jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
         call = AsyncCall(jobs, send_results if jobs.is_generator else results.append)
-        self._end_call(call_id, results, await call.run(), meter)
+        self._end_call(call_id, results, await call.run(), meter, call)
         self._tasks.pop(call_id, None)
 
     def _end_call(
-        self, call_id: int, results: list[Results], unfinished: list[IntArray], meter: _CallMeter
+        self,
+        call_id: int,
+        results: list[Results],
+        unfinished: list[IntArray],
+        meter: _CallMeter,
+        call: BlockingCall | AsyncCall,
     ) -> None:
         if os.getpid() != self._pid:  # The function forked, and returned in both processes.
             os._exit(0)
         if results and not self._stage.is_cooperative:  # Concurrent calls cannot be told apart.
             meter.record_usage(results[0])
+        if isinstance(batch := call.group.batch, PatchBatch):
+            batch.inputs[0].remove_copies()
+        for path in call.output_paths:
+            if path.parent.resolve().is_relative_to(self._temporary_directory):
+                with contextlib.suppress(OSError):
+                    path.unlink()
         if self._scratch_directory:
             shutil.rmtree(self._scratch_directory, ignore_errors=True)
             os.makedirs(self._scratch_directory, exist_ok=True)

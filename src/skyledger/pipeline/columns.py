@@ -1,0 +1,131 @@
+"""Where a patch job's inputs are: small ones packed in one buffer, and large ones in a file each."""
+
+import mmap
+import os
+import shutil
+import weakref
+from abc import ABC, abstractmethod
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from skyledger.formats.columns import build_binary_array, convert_to_arrow
+from skyledger.plan.arrays import IntArray
+
+MAX_WRITE_BYTES = 16 << 20
+
+
+class Spool:
+    """A read-only mapping of a temporary file. A child process that unpickles it maps the same file."""
+
+    def __init__(self, descriptor: int, stays_mapped: bool) -> None:
+        self._stays_mapped = stays_mapped
+        self.descriptor = os.dup(descriptor)
+        weakref.finalize(self, os.close, self.descriptor)
+        self.mapping = mmap.mmap(self.descriptor, 0, access=mmap.ACCESS_READ)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _open_spool, (f"/proc/{os.getpid()}/fd/{self.descriptor}", self._stays_mapped)
+
+    def release_pages(self) -> None:
+        """Keep a large file out of the resident set, which batch systems limit."""
+        if not self._stays_mapped:
+            self.mapping.madvise(mmap.MADV_DONTNEED)
+
+
+def _open_spool(path: str, stays_mapped: bool) -> Spool:
+    with open(path, "rb") as file:
+        return Spool(file.fileno(), stays_mapped)
+
+
+class InputColumn(ABC):
+    """One output of many images."""
+
+    sizes: IntArray
+
+    @abstractmethod
+    def read_value(self, image: int) -> bytes: ...
+
+    @abstractmethod
+    def read_values(self, images: IntArray) -> pa.LargeBinaryArray: ...
+
+    @abstractmethod
+    def copy_value(self, image: int, path: str | Path) -> None: ...
+
+    def find_shared_file(self, image: int) -> Path | None:
+        """Return a file with the value, if there is one that a job may be given."""
+        return None
+
+
+class PackedColumn(InputColumn):
+    """Image `i` has value `value_indexes[i]` of those that `offsets` delimit."""
+
+    def __init__(self, data: bytearray | Spool, offsets: IntArray, value_indexes: IntArray) -> None:
+        self._data = data
+        self._offsets = offsets
+        self._value_indexes = value_indexes
+        self._buffer = data.mapping if isinstance(data, Spool) else data
+        self._values = build_binary_array(self._buffer, offsets)
+        self.sizes = np.diff(offsets)[value_indexes]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return PackedColumn, (self._data, self._offsets, self._value_indexes)
+
+    def read_value(self, image: int) -> bytes:
+        value = bytes(self._view_value(image))
+        self._release_pages()
+        return value
+
+    def copy_value(self, image: int, path: str | Path) -> None:
+        view = self._view_value(image)
+        with open(path, "wb") as file:
+            for start in range(0, len(view), MAX_WRITE_BYTES):
+                file.write(view[start : start + MAX_WRITE_BYTES])
+                self._release_pages()
+
+    def read_values(self, images: IntArray) -> pa.LargeBinaryArray:
+        values = self._values.take(convert_to_arrow(self._value_indexes.take(images)))
+        self._release_pages()
+        return values
+
+    def _view_value(self, image: int) -> memoryview:
+        index = self._value_indexes.item(image)
+        return memoryview(self._buffer)[self._offsets.item(index) : self._offsets.item(index + 1)]
+
+    def _release_pages(self) -> None:
+        if isinstance(self._data, Spool):
+            self._data.release_pages()
+
+
+class FileColumn(InputColumn):
+    """Each value is a file of the worker's cache."""
+
+    def __init__(self, directory: Path, sizes: IntArray) -> None:
+        self._directory = directory
+        self.sizes = sizes
+        self.file_numbers = np.full(len(sizes), -1)
+        self.is_shared = True
+
+    def read_value(self, image: int) -> bytes:
+        return self._get_path(image).read_bytes()
+
+    def read_values(self, images: IntArray) -> pa.LargeBinaryArray:
+        offsets = np.append(0, self.sizes[images].cumsum())
+        if len(images) == 1 and offsets[1]:
+            with self._get_path(images.item(0)).open("rb") as file:
+                return build_binary_array(
+                    mmap.mmap(file.fileno(), offsets.item(1), access=mmap.ACCESS_READ), offsets
+                )
+        values = list(map(self.read_value, images.tolist()))
+        return build_binary_array(b"".join(values), np.cumsum([0, *map(len, values)]))
+
+    def copy_value(self, image: int, path: str | Path) -> None:
+        shutil.copyfile(self._get_path(image), path)
+
+    def find_shared_file(self, image: int) -> Path | None:
+        return self._get_path(image) if self.is_shared else None
+
+    def _get_path(self, image: int) -> Path:
+        return self._directory / str(self.file_numbers[image])

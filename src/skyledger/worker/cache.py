@@ -1,0 +1,179 @@
+"""Keeps large inputs as files, which a worker fetches and verifies once for all its leases.
+
+Jobs get these files themselves. They are read-only, but their owner or root could still write to them. A job
+therefore counts only if its inputs are unchanged when it ends, and after a change all jobs get copies.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import os
+import shutil
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+
+from skyledger.pipeline.columns import FileColumn
+from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.protocol.resources import NO_RESOURCES
+from skyledger.system.concurrency import process_items
+from skyledger.worker.fetching import ColumnFetcher
+from skyledger.worker.processes.child import ForkServer
+
+logger = logging.getLogger(__name__)
+
+# Files that no staged job reads are evicted while the cache exceeds any of these.
+MAX_BYTES_PER_SLOT = 1 << 30
+MAX_MEMORY_SHARE = 0.25  # Of the worker's, so that the files stay in the page cache. TMPDIR may be memory.
+MAX_DISK_SHARE = 0.25  # Of the space that was free under TMPDIR.
+MAX_CONCURRENT_DOWNLOADS = 4  # For one lease.
+
+_FileVersion = tuple[int, int, int]
+
+
+@dataclass(slots=True, eq=False)
+class _Entry:
+    digest: bytes
+    size: int
+    path: Path
+    user_count: int = 0
+    version: _FileVersion | None = None  # Set once the file is complete and verified.
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class InputCache:
+    def __init__(self, slot_count: int, memory_mib: int) -> None:
+        self.is_shared = True  # No job has changed a file.
+        self._max_bytes = min(MAX_BYTES_PER_SLOT * slot_count, MAX_MEMORY_SHARE * (memory_mib << 20))
+        self._byte_count = 0
+        self._entries: dict[bytes, _Entry] = {}
+        self._unused_entries: dict[_Entry, None] = {}  # The least recently used first.
+        self._file_numbers = itertools.count()
+        self._directory: Path | None = None
+        self._directory_lock = asyncio.Lock()
+        self._resources = contextlib.AsyncExitStack()
+
+    async def aclose(self) -> None:
+        await self._resources.aclose()
+
+    async def open_directory(self) -> Path:
+        """A supervisor without a program owns it, and removes it even if the worker is killed."""
+        async with self._directory_lock:
+            if self._directory is None or not await asyncio.to_thread(self._directory.is_dir):
+                await self._resources.aclose()
+                server = self._resources.enter_context(contextlib.closing(ForkServer()))
+                child = await self._resources.enter_async_context(server.open_child("cache", NO_RESOURCES))
+                usage = await asyncio.to_thread(shutil.disk_usage, child.directory)
+                self._directory = child.directory
+                self._max_bytes = min(self._max_bytes, MAX_DISK_SHARE * usage.free)
+            return self._directory
+
+    def acquire_entry(self, directory: Path, digest: bytes, size: int) -> _Entry:
+        entry = self._entries.get(digest)
+        if entry is None or entry.path.parent != directory or (entry.version and not self.check_entry(entry)):
+            entry = self._entries[digest] = _Entry(digest, size, directory / str(next(self._file_numbers)))
+            self._byte_count += size
+        entry.user_count += 1
+        self._unused_entries.pop(entry, None)
+        return entry
+
+    def release_entry(self, entry: _Entry) -> None:
+        entry.user_count -= 1
+        if not entry.user_count:
+            self._unused_entries[entry] = None
+
+    def check_entry(self, entry: _Entry) -> bool:
+        """Return whether its file is as it was verified."""
+        if (version := _read_version(entry.path)) == entry.version:
+            return True
+        if version is not None and self.is_shared:
+            logger.warning("a job changed one of its input files, so later jobs get copies of their inputs")
+            self.is_shared = False
+        return False
+
+    async def evict_entries(self) -> None:
+        """Call this after acquiring the next job's entries, which may have just been released."""
+        paths = []
+        while self._unused_entries and self._byte_count > self._max_bytes:
+            del self._unused_entries[entry := next(iter(self._unused_entries))]
+            if self._entries.get(entry.digest) is entry:
+                del self._entries[entry.digest]
+            self._byte_count -= entry.size
+            paths.append(entry.path)
+        if paths:
+            await asyncio.shield(asyncio.to_thread(_remove_files, paths))
+
+
+class CacheWriter:
+    """Holds the cache's files for `column`, which has one output of every image of a lease."""
+
+    def __init__(self, cache: InputCache, directory: Path, fetcher: ColumnFetcher) -> None:
+        self._cache = cache
+        self._directory = directory
+        self._fetcher = fetcher
+        self._entries: dict[int, _Entry] = {}  # By image.
+        self.column = FileColumn(directory, fetcher.locations.size)
+
+    async def fetch_images(self, is_needed: BoolArray) -> None:
+        locations = self._fetcher.locations
+        images = [image for image in np.flatnonzero(is_needed).tolist() if image not in self._entries]
+        for image in images:
+            digest, size = locations.sha256[image].tobytes(), locations.size.item(image)
+            entry = self._entries[image] = self._cache.acquire_entry(self._directory, digest, size)
+            self.column.file_numbers[image] = int(entry.path.name)
+        self.column.is_shared = self._cache.is_shared
+        await self._cache.evict_entries()
+        try:
+            await process_items(self._fetch_image, images, MAX_CONCURRENT_DOWNLOADS)
+        except OSError:  # The files that did fit must not keep TMPDIR full for other jobs.
+            for image in images:
+                self._cache.release_entry(self._entries.pop(image))
+            await self._cache.evict_entries()
+            raise
+
+    async def evict_images(self, is_needed: BoolArray) -> None:
+        for image in [image for image in self._entries if not is_needed[image]]:
+            self._cache.release_entry(self._entries.pop(image))
+
+    def check_images(self, images: IntArray) -> bool:
+        return all(self._cache.check_entry(self._entries[image]) for image in images.tolist())
+
+    async def _fetch_image(self, image: int) -> None:
+        entry = self._entries[image]
+        async with entry.lock:
+            if entry.version is None:
+                await _create_file(
+                    entry.path, lambda file: self._fetcher.copy_value(image, lambda _, data: file.write(data))
+                )
+                entry.version = _get_version(entry.path.stat())
+
+
+async def _create_file(path: Path, write: Callable[[BinaryIO], Awaitable[None]]) -> None:
+    try:
+        with open(path, "xb") as file:
+            await write(file)
+        path.chmod(0o400)
+        os.utime(path, (0, path.stat().st_mtime - 1))  # A write within the clock's resolution changes it too.
+    except BaseException:
+        _remove_files([path])
+        raise
+
+
+def _remove_files(paths: list[Path]) -> None:
+    for path in paths:
+        with contextlib.suppress(OSError):
+            path.unlink()
+
+
+def _read_version(path: Path) -> _FileVersion | None:
+    with contextlib.suppress(OSError):
+        return _get_version(path.stat())
+    return None
+
+
+def _get_version(status: os.stat_result) -> _FileVersion:
+    return status.st_size, status.st_mtime_ns, status.st_ctime_ns
