@@ -15,12 +15,13 @@ from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK
 from tests.worker.test_inputs import compute_expected_inputs, join_images
 
 FUNCTIONS = """
-import os, pathlib, tempfile
+import os, pathlib, tempfile, time
 from tests.worker.pipelines import calibrate_image as image
 
 def patch(job):
     directory = pathlib.Path(tempfile.gettempdir())
     assert not os.listdir(directory)
+    time.sleep(0.05)  # Ends the call, and with it the lifetime of its files.
     (directory / "coadd").write_bytes(b"".join(item.get_path("image").read_bytes() for item in job.inputs))
     (directory / "catalog").write_text(f"ra,dec\\n{job.ra},{job.dec}\\n")
     return {name: directory / name for name in ("coadd", "catalog")}
