@@ -128,7 +128,7 @@ def measure_shards(plan: Plan, sample_size: int) -> None:
             PLAN_DIGEST,
             shard,
             expected,
-            [plan.pipeline.version],
+            [[(None, plan.pipeline.version)]] * 2,
             settings,
             {"catalog": files.schema},
         )

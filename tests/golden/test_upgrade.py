@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from skyledger.config.cluster import load_cluster, write_cluster
 from skyledger.net.certificates import create_certificates
+from skyledger.plan.plan import decode_plan
 from skyledger.system.version import get_max_cluster_version
 from skyledger.testbed.ports import reserve_address
 from tests.end_to_end.commands import runs_cluster
@@ -67,6 +68,7 @@ def test_stopped_cluster_upgrades_and_loses_nothing(directory, run_json):
     )
     assert run_json("pipeline", "update", "dr2.toml", "--pipeline-only")["version"] == "1"
     check_campaign_keeps_its_done_jobs(directory, run_json)
+    check_successor_reuses_the_release(directory, run_json)
 
 
 def check_release_is_unchanged(directory, run_json):
@@ -90,6 +92,42 @@ def check_campaign_keeps_its_done_jobs(directory, run_json):
     done_jobs = json.loads((directory / "done-jobs.json").read_text())
     assert not all(job["is_accepted"] for job in done_jobs)
     assert [job for job in done_jobs if finish_times[job["block"]][job["job"]] != job["finished_at"]] == []
+
+
+def check_successor_reuses_the_release(directory, run_json):
+    """The successor has the release's camera as a corner table, and vetoes its last exposure."""
+    camera = decode_plan((directory / "export/plan.bin").read_bytes()).camera
+    corners = zip(camera.detector_names, camera.corners.tolist(), strict=True)
+    lines = [f"{name},{x!r},{y!r}" for name, points in corners for x, y in points]
+    (directory / "camera.csv").write_text("\n".join(["detector,x,y", *lines]))
+    visits = directory / "function_visits.csv"
+    visits.write_text("\n".join(visits.read_text().splitlines()[:-1]))
+    (directory / "dr3.toml").write_text(
+        (directory / "dr1.toml")
+        .read_text()
+        .replace('name = "dr1"', 'name = "dr3"\nreuse_from = "dr1"')
+        .replace(
+            'camera.name = "lsstcam"',
+            'camera = { path = "camera.csv", angle_unit = "rad", parity = "x_east" }',
+        )
+    )
+    assert run_json("submit", "dr3.toml", "--dry-run")["stages"]["image"]["reused_job_count"] == 3 * 189
+    assert run_json("submit", "dr3.toml") == run_json("submit", "dr3.toml", "--supersede")
+    assert "is a source of" in run_json("campaign", "prune", "dr1", expected_exit_code=2)["error"]
+    run_json("release", "publish", "--wait", "--timeout=120")
+    run_json("campaign", "prune", "dr1")
+    # The pipeline excludes one detector of each exposure, and an excluded job runs again.
+    expected = {"stage": "image", "version": "1", "reused_from": "dr1", "job_count": 3 * 188}
+    assert expected in run_json("release", "check")["versions"]
+    run_json("release", "export", "--output=dr3")
+    summary = run_json("verify", "dr3", "--processes=1")["summary"]
+    first, _, third = run_json("campaign", "list")["campaigns"]
+    assert (first["is_pruned"], third["sources"]) == (True, ["dr1"])
+    assert summary["reused_job_count"] == third["reused_job_count"] > 3 * 188
+    trace = run_json("trace", "--release=dr3", "--exposure=1", "--detector=0")
+    assert trace["images"][0]["result"]["reused_from"] == "dr1"
+    assert trace["reused_code_digests"] == {"dr1": trace["code_digests"]}
+    run_json("release", "verify", "--campaign=dr1")
 
 
 def read_files(directory):

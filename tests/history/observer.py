@@ -13,6 +13,7 @@ from typing import Annotated
 import typer
 
 from skyledger.cli.common import ClusterOption, run_coroutine
+from skyledger.client.ancestors import read_ancestry
 from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.cluster import ClusterConfig, Role, load_cluster
@@ -21,6 +22,7 @@ from skyledger.net.transport import open_network
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
+from skyledger.protocol.operator import CLOSED_STATES
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
 from skyledger.system.concurrency import open_background_tasks
@@ -63,11 +65,15 @@ class Observer:
                 tasks.create_task(_repeat_operation(operator.run_step, STATUS_INTERVAL_S))
             for operation, interval_s in (
                 (self._client.get_records, RECORDS_INTERVAL_S),
-                (lambda: self._client.submit_campaign(self._campaign, self._plan), SUBMIT_INTERVAL_S),
+                (self._resubmit_campaign, SUBMIT_INTERVAL_S),
                 (self._publish_release, PUBLISH_INTERVAL_S),
                 (self._read_release, EXPORT_INTERVAL_S),
             ):
                 tasks.create_task(_repeat_operation(operation, interval_s))
+
+    async def _resubmit_campaign(self) -> None:
+        ancestry = await read_ancestry(self._client, self._campaign, supersedes=False)
+        await self._client.submit_campaign(self._campaign, self._plan, ancestry)
 
     async def _poll_status(self) -> None:
         name = (await self._client.get_status(timeout_s=STATUS_TIMEOUT_S)).campaign
@@ -78,8 +84,10 @@ class Observer:
 
     async def _publish_earlier_campaign(self) -> None:
         if self._earlier_campaign:
-            await self._client.get_status(self._earlier_campaign)
-            await publish_release(self._client, self._earlier_campaign)
+            status = await self._client.get_status(self._earlier_campaign)
+            # With reuse, it may be complete before it is superseded or cancelled.
+            if not self._campaign.reuse_from or status.state in CLOSED_STATES:
+                await publish_release(self._client, self._earlier_campaign)
 
     async def _publish_release(self) -> None:
         try:

@@ -115,14 +115,7 @@ class RecordingNetwork:
                 ]
                 return {"leases": leases, "cancelled_lease_ids": reply.cancelled_lease_ids}
             case work.ReportReply():
-                verdicts = [
-                    {
-                        "is_revoked": item.is_revoked,
-                        "duplicate_jobs": list(BitMap.deserialize(item.duplicate_jobs)),
-                    }
-                    for item in reply.verdicts
-                ]
-                return {"verdicts": verdicts}
+                return {"verdicts": list(map(describe_verdict, reply.verdicts))}
             case operator.Status():
                 return _describe_status(reply)
             case operator.CampaignRecords():
@@ -133,6 +126,8 @@ class RecordingNetwork:
                     "is_permanent": reply.is_permanent,
                     "release": _get_root_digest(reply.release),
                 }
+            case [operator.CampaignListing(), *_]:
+                return {"campaigns": [item.name for item in reply]}
             case list():  # Of `FailureGroup`.
                 return {"exhausted": _decode_job_sets(item for group in reply for item in group.exhausted)}
         return {}
@@ -168,12 +163,16 @@ def _describe_request(request: object) -> dict[str, Any]:
             return {"lease_count": len(request.leases), **fields}
         case work.ReportRequest():
             return {
-                "completions": list(map(_describe_completion, request.completions)),
+                "completions": list(map(describe_completion, request.completions)),
                 "failures": list(map(_describe_failure, request.failures)),
                 "campaign": next((item.campaign for item in request.completions + request.failures), None),
             }
         case operator.SubmitRequest():
-            return {"campaign": request.spec.name, "job_count": sum(request.spec.graph.job_counts)}
+            return {
+                "campaign": request.spec.name,
+                "job_count": sum(request.spec.graph.job_counts),
+                "supersedes": request.succession.supersedes,
+            }
         case operator.PublishRequest():
             return _select_fields(request, "campaign", "is_check_only")
         case operator.CampaignQuery():
@@ -228,12 +227,19 @@ def _describe_failure(failure: work.Failure) -> dict[str, Any]:
     return fields | {"jobs": list(BitMap.deserialize(failure.jobs))}
 
 
-def _describe_completion(completion: work.Completion) -> dict[str, Any]:
+def describe_completion(completion: work.Completion, fingerprints: list[str] | None = None) -> dict[str, Any]:
     jobs = list(BitMap.deserialize(completion.jobs))
     return _select_fields(completion, "block", "epoch", "catalog_schema_ids") | {
         "inputs_digest": completion.inputs_digest.hex(),
         "jobs": jobs,
-        "fingerprints": fingerprint_reported_rows(bytes(completion.rows), jobs),
+        "fingerprints": fingerprints or fingerprint_reported_rows(bytes(completion.rows), jobs),
+    }
+
+
+def describe_verdict(verdict: work.CompletionResult) -> dict[str, Any]:
+    return {
+        "is_revoked": verdict.is_revoked,
+        "duplicate_jobs": list(BitMap.deserialize(verdict.duplicate_jobs)),
     }
 
 

@@ -30,7 +30,7 @@ from tests.history.command import REPOSITORY_DIRECTORY
 from tests.history.mark import Phase, mark_fault
 from tests.history.observer import Observer, build_pinned_plan, open_observer
 from tests.history.storage import StorageFault, inject_storage_fault, serve_s3
-from tests.history.succession import SuccessionRun
+from tests.history.succession import ReuseRun, SuccessionRun
 from tests.history.workload import LINK_CAP_MBIT_S, Workload
 
 READER_TIMEOUT_S = 90.0
@@ -120,7 +120,8 @@ async def _record_scenario(
             if workload.cancel_after_s is None:
                 run = ScenarioRun(testbed)
             else:
-                run = SuccessionRun(testbed, history_directory, workload.cancel_after_s)
+                run_class = ReuseRun if campaign.reuse_from else SuccessionRun
+                run = run_class(testbed, history_directory, workload.cancel_after_s)
             after_shutdown.callback(run.write_report)
             observers = [
                 await stack.enter_async_context(

@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from skyledger.config.cluster import Role
 from skyledger.config.scenario import Action
+from skyledger.store.cleanup import SWEEP_INTERVAL_S
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.runner import ScenarioRun
 from tests.history.command import CommandRunner
 from tests.history.inventory import count_block_files, record_inventory
-from tests.history.workload import write_campaign
+from tests.history.workload import SUPERSEDE_AFTER_S, SUPERSEDED_CAMPAIGN, write_campaign
 
 CANCELLED_CAMPAIGN = "cancelled"
 DELETION_TIMEOUT_S = 30.0
@@ -69,3 +70,32 @@ class SuccessionRun(ScenarioRun):
     def _draw_runner(self) -> CommandRunner:
         site = random.choice(self.monitor.list_live_sites() or self._scenario.sites)
         return CommandRunner(self._history_directory, self._testbed.paths.cluster_file, site)
+
+
+class ReuseRun(SuccessionRun):
+    """The cancelled campaign supersedes a third, which both reuse. It is pruned before the export."""
+
+    async def _submit_campaign(self) -> None:
+        campaign = self._scenario.campaign
+        policy = replace(campaign.policy, keep_intermediates=True)
+        source = replace(campaign, name=SUPERSEDED_CAMPAIGN, reuse_from=None, rerun=(), policy=policy)
+        await self._submit_file(write_campaign(source, self._history_directory.parent))
+
+    async def _publish_release(self) -> None:
+        await asyncio.sleep(SUPERSEDE_AFTER_S)
+        while await self._draw_runner().run_command("submit", self._first_path, "--supersede"):
+            pass
+        await self._draw_runner().run_action("campaign", "prune", SUPERSEDED_CAMPAIGN)  # It must be refused.
+        await super()._publish_release()
+        await self._record_source_blocks()
+        while await self._draw_runner().run_action("campaign", "prune", SUPERSEDED_CAMPAIGN):
+            pass
+        await asyncio.sleep(2 * SWEEP_INTERVAL_S)
+
+    async def _record_source_blocks(self) -> None:
+        """`audit` reads the ledger's records, which are final at a site that has the release."""
+        while True:
+            runner = self._draw_runner()
+            is_final = self.monitor.statuses[runner.site].release is not None
+            if not await runner.run_command("audit", f"--campaign={SUPERSEDED_CAMPAIGN}") and is_final:
+                return

@@ -11,6 +11,7 @@ import tomlkit
 from msgspec.structs import replace
 
 from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig, ReadabilityRule
+from skyledger.config.reuse import RerunConfig
 from skyledger.config.scenario import Action, Fault, Scenario
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.synthetic import generate_exposures
@@ -23,6 +24,9 @@ SITES_COLUMN = "sites"
 RESTRICTED_RA_QUANTILES = (0.12, 0.7)
 FAILING_JOB_PERIOD = 1500
 LINK_CAP_MBIT_S = 2.0
+SUPERSEDED_CAMPAIGN = "superseded"
+SUPERSESSION_RATE = 0.7  # Among the runs with a cancellation.
+SUPERSEDE_AFTER_S = 22.0
 CRASH_LOG = "crashes.log"  # One line for each crash of a function.
 
 
@@ -53,6 +57,14 @@ def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scena
         campaign = set_parameters(campaign, has_schema_conflicts=True)
     if random.random() < FEATURE_RATE:
         campaign = set_parameters(campaign, crash_log=str(directory.absolute() / CRASH_LOG))
+    if workload.cancel_after_s and random.random() < SUPERSESSION_RATE:
+        exposure_ids = generate_exposures(scenario.campaign.exposures.synthetic).ids.tolist()
+        rerun = RerunConfig(exposure=tuple(random.sample(exposure_ids, 3)))  # Their packs are partly reused.
+        campaign = replace(campaign, reuse_from=SUPERSEDED_CAMPAIGN, rerun=rerun)
+        faults = (
+            *_postpone_faults(faults[:1], SUPERSEDE_AFTER_S),
+            *_postpone_faults(faults[1:], SUPERSEDE_AFTER_S / 2),
+        )
     return replace(scenario, campaign=campaign, faults=faults), workload
 
 
@@ -120,7 +132,8 @@ def _add_cancellation_fault(scenario: Scenario, cancel_after_s: float, random: R
         at_s=round(cancel_after_s - lead_s, 2),
         duration_s=round(lead_s + random.uniform(1, 7), 1),
     )
-    return outage, *(
-        fault if fault.at_s is None else replace(fault, at_s=fault.at_s + cancel_after_s)
-        for fault in scenario.faults
-    )
+    return outage, *_postpone_faults(scenario.faults, cancel_after_s)
+
+
+def _postpone_faults(faults: tuple[Fault, ...], delay_s: float) -> list[Fault]:
+    return [fault if fault.at_s is None else replace(fault, at_s=fault.at_s + delay_s) for fault in faults]

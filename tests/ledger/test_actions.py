@@ -6,7 +6,7 @@ from pyroaring import BitMap
 
 from skyledger.ledger.audit_log import build_audit_log
 from skyledger.ledger.machine import LedgerMachine
-from skyledger.ledger.rules import describe_retention
+from skyledger.ledger.retention import describe_retention
 from skyledger.ledger.state import Ledger
 from skyledger.protocol import control
 from skyledger.protocol.control import CommitAction, JobSet
@@ -88,9 +88,10 @@ def test_cancellation_revokes_accepted_blocks_and_admits_the_next_campaign():
     ledger = LedgerHarness()
     ledger.accept_blocks(NORTHMOOR, build_seal(I0))
     assert ledger.commit_action(control.Cancel()) is ledger.commit_action(control.Cancel()) is None
-    assert {describe_retention(ledger.campaign, item).epoch for item in ledger.campaign.records.values()} == {
-        2
-    }
+    assert {
+        describe_retention(ledger.machine.ledger, ledger.campaign, block).epoch
+        for block in ledger.campaign.records
+    } == {2}
     for refusal in (
         ledger.commit_action(control.Resume()),
         ledger.accept_blocks(NORTHMOOR, build_seal(I1, epoch=2)).refusal,

@@ -1,7 +1,7 @@
 import pytest
 
-from skyledger.ledger import rules
 from skyledger.ledger.machine import LedgerMachine
+from skyledger.ledger.retention import describe_retention
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.ledger import (
     AddHolder,
@@ -130,7 +130,7 @@ def test_holder_is_added_only_to_accepted_blocks(ledger):
 def test_intermediates_are_dropped_only_after_every_reader_is_accepted(ledger):
     ledger.accept_blocks(NORTHMOOR, SEALS[I0], SEALS[BORDER], SEALS[P0])
     retentions = [
-        rules.describe_retention(ledger.campaign, record) for record in ledger.campaign.records.values()
+        describe_retention(ledger.machine.ledger, ledger.campaign, block) for block in ledger.campaign.records
     ]
     assert [retention.block for retention in retentions if retention.drops_intermediates] == [P0, I0]
 

@@ -16,6 +16,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import Role
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.operator import GET_STATUS
 from skyledger.protocol.records import MoveReason, Release
 from skyledger.protocol.work import Lease
@@ -65,6 +66,7 @@ class SimulatedCluster:
         self.settings = settings
         self.config = settings.build_cluster_config()
         self.plan = restrict_plan(build_small_plan(settings.plan_seed), settings.site_sets)
+        self.has_one_plan = True  # Otherwise `plan` is that of the latest campaign.
         self.monitor = Monitor(self.config)
         self.pipeline = PipelineBehavior(Random(f"pipeline-{settings.seed}"), **settings.pipeline)
         self.fabric = SimulatedFabric(self.config, Random(f"network-{settings.seed}"))
@@ -274,7 +276,9 @@ def run_cluster(
         "skyledger.worker.leases.LOSSES_TO_ISOLATE_WORKER": float("inf"),
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.node.registry.RaftGroup": partial(RaftGroup, limits=RAFT_LIMITS),
-        "skyledger.worker.loading.PlanExpander": lambda _: build_shared_expander(cluster.plan),
+        "skyledger.worker.loading.PlanExpander": lambda plan: (
+            build_shared_expander(cluster.plan) if cluster.has_one_plan else PlanExpander(plan)
+        ),
         "skyledger.blobs.backends.SharedDisk": lambda root: Mount(cluster.filesystems[root.name]),
         "tests.simulation.pipeline.behavior": cluster.pipeline,
     }

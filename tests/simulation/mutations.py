@@ -7,7 +7,7 @@ from unittest import mock
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.ledger import rules
+from skyledger.ledger import retention, rules
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.storage import Purpose
@@ -17,10 +17,11 @@ from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.store.client import StoreClient
 
 _RULES = "skyledger.ledger.rules"
+_DESCRIBE_RETENTION = "skyledger.ledger.retention.describe_retention"
 _GET_READABLE_MANIFEST = "skyledger.registry.campaign.SiteCampaign.get_readable_manifest"
 
 _accept_checkpoint = LedgerMachine._accept_checkpoint
-_describe_retention = rules.describe_retention
+_describe_retention = retention.describe_retention
 _get_readable_manifest = SiteCampaign.get_readable_manifest
 _is_held_elsewhere = rules.is_held_elsewhere
 _plan_demand = Balancer.plan_demand
@@ -87,12 +88,14 @@ def _has_receipt_of_any_epoch(campaign, site, checkpoint, block):
     return _is_held_elsewhere(campaign, site, {**checkpoint, block: item}, block)
 
 
-def _drop_inputs_of_unaccepted_readers(campaign, record):
-    return replace(_describe_retention(campaign, record), drops_intermediates=record.seal is not None)
+def _drop_inputs_of_unaccepted_readers(ledger, campaign, block):
+    record = campaign.records[block]
+    return replace(_describe_retention(ledger, campaign, block), drops_intermediates=record.seal is not None)
 
 
-def _treat_unaccepted_as_revoked(campaign, record):
-    return replace(_describe_retention(campaign, record), epoch=record.epoch + (record.seal is None))
+def _treat_unaccepted_as_revoked(ledger, campaign, block):
+    record = campaign.records[block]
+    return replace(_describe_retention(ledger, campaign, block), epoch=record.epoch + (record.seal is None))
 
 
 def _take_over_only_when_all_is_sealed(balancer, owner):
@@ -122,8 +125,8 @@ MUTATIONS = {
         }
     },
     "no_r7_accepted": {f"{_RULES}.is_movable": lambda *_: True},
-    "no_r8_readers": {f"{_RULES}.describe_retention": _drop_inputs_of_unaccepted_readers},
-    "no_r8_timeout": {f"{_RULES}.describe_retention": _treat_unaccepted_as_revoked},
+    "no_r8_readers": {_DESCRIBE_RETENTION: _drop_inputs_of_unaccepted_readers},
+    "no_r8_timeout": {_DESCRIBE_RETENTION: _treat_unaccepted_as_revoked},
     "no_r9_epochs": {
         "skyledger.ledger.state.Campaign.iterate_done_blocks": lambda campaign, report: [
             (block, job_count)

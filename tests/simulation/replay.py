@@ -14,7 +14,7 @@ from pyroaring import BitMap
 
 from skyledger.config.campaign import Policy
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.ledger import rules
+from skyledger.ledger import retention
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import ledger
@@ -136,8 +136,8 @@ class TraceReplay:
     def _delete_file(self, name: str, kind: str, site: str) -> None:
         version, copy, table = self._get_version(name), self._registries[site].ledger, RetentionTable()
         campaign = copy.campaigns[CAMPAIGN]
-        retention = rules.describe_retention(campaign, campaign.records[version.block])
-        table.apply_update(RetentionUpdate(copy.sequence, [retention]))
+        facts = retention.describe_retention(copy, campaign, version.block)
+        table.apply_update(RetentionUpdate(copy.sequence, [facts]))
         digest = version.seal.manifest.digest
         if table.is_refused(FileRef(CAMPAIGN, version.block, version.epoch, KINDS[kind], digest, 1)):
             version.holders[kind].discard(site)

@@ -13,6 +13,7 @@ from tests.simulation.invariants.violations import check_rule
 from tests.simulation.operations import RandomOperator
 from tests.simulation.pipeline import build_conflicting_columns
 from tests.simulation.settings import SITES, Settings
+from tests.simulation.successors import RandomSuccession
 
 PLAN_COUNT = 8
 STORAGE_SITE_COUNTS = (0, 1, 0, 2, 0, 0, 3)  # By `seed % 7`: the sites with a shared filesystem.
@@ -22,6 +23,7 @@ PUBLICATION_WINDOW_S = 1.2
 OPERATED_SEEDS = (11, 13, 14, 15)
 CANCELLING_SEED, RESTRICTED_SEED = 13, 14
 SCHEMA_CONFLICT_SEEDS = (2, 5, 7, 15)
+SUCCESSOR_SEEDS = (16, 17, 18, 19, 20, 22, 26, 27, 28, 31)  # By `seed % 32`.
 EXCLUDING_SEED_INTERVAL = 5  # Coprime with 16, so that permanent failures meet every other variant.
 
 
@@ -121,6 +123,8 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
     # Publication restores missing copies itself, which would hide a failure of the background repair.
     is_publication_deferred = loss_phase != "publication" and random.random() < 0.4
 
+    succession = RandomSuccession(cluster) if cluster.settings.seed % 32 in SUCCESSOR_SEEDS else None
+
     async def inject_faults(phase: str, fault_count: int, window_s: float) -> None:
         losses = [injector.inject_fault(site_loss, window_s)] if phase == loss_phase else []
         await asyncio.gather(injector.inject_faults(fault_count, window_s), *losses)
@@ -129,7 +133,10 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
         operator, variant = RandomOperator(cluster), cluster.settings.seed % 16
         if variant == CANCELLING_SEED:
             await operator.submit_and_cancel(CAMPAIGN_WINDOW_S / 2)
-        await cluster.submit_campaign(site=random.choice(SITES))
+        if succession:
+            await succession.submit_chain(CAMPAIGN_WINDOW_S)
+        else:
+            await cluster.submit_campaign(site=random.choice(SITES))
         if variant in OPERATED_SEEDS:
             await operator.run_operations(CAMPAIGN_WINDOW_S)
         await cluster.wait_for_acceptance()
@@ -138,9 +145,15 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
                 cluster.publish_release(random.choice(SITES)),
                 inject_faults("publication", random.choice((0, 0, 1, 2)), PUBLICATION_WINDOW_S),
             )
+        if succession:
+            await asyncio.gather(
+                succession.prune_campaigns(0.7, PUBLICATION_WINDOW_S),
+                inject_faults("pruning", random.randint(0, 3), CAMPAIGN_WINDOW_S),
+            )
 
     await asyncio.gather(
-        operate_campaign(), inject_faults("campaign", random.randint(3, 14), CAMPAIGN_WINDOW_S)
+        operate_campaign(),
+        inject_faults("campaign", random.randint(3, 14), CAMPAIGN_WINDOW_S * (4 if succession else 1)),
     )
     if is_publication_deferred:
         await cluster.wait_for_repairs()

@@ -13,7 +13,7 @@ from tests.simulation.seeds import run_seed
 REPLAYED_SEED = 0
 
 
-@pytest.mark.parametrize("seed", [*range(1, 11), 13, 14])
+@pytest.mark.parametrize("seed", [*range(1, 11), 13, 14, 16])
 def test_seed_keeps_every_invariant_and_publishes(seed: int) -> None:
     assert run_seed(seed).campaign.release is not None
 

@@ -47,7 +47,9 @@ async def test_sweep_deletes_unnamed_packs_only_after_acceptance():
     await asyncio.sleep(30)
     assert all(map(cluster.list_holders, unnamed))
 
-    await cluster.apply_retention("lyra", Retention("dr1", BLOCK, EPOCH, seal.manifest, False))
+    await cluster.apply_retention(
+        "lyra", Retention("dr1", BLOCK, EPOCH, [(seal.manifest, PACK_KINDS)], False)
+    )
     await asyncio.sleep(30)
     assert not any(map(cluster.list_holders, unnamed))
     assert all(len(cluster.list_holders(file)) == 2 for file in (seal.manifest, *named))

@@ -20,7 +20,7 @@ from skyledger.cli.common import (
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.audit_log import AuditEntry, build_audit_log
 from skyledger.protocol.control import Cancel, Pause, Resume
-from skyledger.protocol.operator import Status
+from skyledger.protocol.operator import CLOSED_STATES, Status
 from skyledger.system.errors import InputError
 
 LocalOption = Annotated[
@@ -98,7 +98,7 @@ async def cancel_confirmed_campaign(
     status = await client.get_status(campaign)
     if status.campaign is None:
         raise InputError(f"site {client.site} knows no campaign")
-    if not (campaign or is_confirmed or status.state in ("cancelled", "published")):
+    if not (campaign or is_confirmed or status.state in CLOSED_STATES):
         raise InputError(
             f"cancelling deletes the results of {status.done_job_count:,} done jobs; "
             f"confirm with --campaign {status.campaign} or --yes"

@@ -29,6 +29,8 @@ COMMANDS = {
     "dashboard": "dashboard:serve_dashboard",
     "verify": "release:run_verify",
     "trace": "trace:show_trace",
+    "campaign list": "campaigns:list_campaigns",
+    "campaign prune": "campaigns:prune_campaign",
     "jobs failed": "jobs:show_failures",
     "jobs logs": "jobs:show_logs",
     "jobs why": "jobs:explain_jobs",
@@ -59,6 +61,7 @@ COMMANDS = {
 
 GROUP_DESCRIPTIONS = {
     "jobs": "Inspect, debug, retry and exclude jobs.",
+    "campaign": "List campaigns, and free the storage of closed ones.",
     "pipeline": "Change a running campaign's pipeline.",
     "site": "Take a site out of service, or return it.",
     "release": "Check, publish, verify, export and serve a release.",

@@ -25,7 +25,8 @@ from skyledger.cli.common import (
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
-from skyledger.protocol.operator import Status
+from skyledger.ledger.results import count_results_by_version
+from skyledger.protocol.operator import CampaignRecords, Status
 from skyledger.protocol.records import Release
 from skyledger.release.audit.release import VerificationReport
 from skyledger.release.export import export_release
@@ -50,18 +51,30 @@ def run_check(
 ) -> None:
     """List every reason why the release would be refused. Publishes nothing."""
 
-    async def check_campaign(client: OperatorClient) -> Status:
-        return await client.get_status(await check_release(client, campaign))
+    async def check_campaign(client: OperatorClient) -> tuple[Status, CampaignRecords]:
+        name = await check_release(client, campaign)
+        return await client.get_status(name), await client.get_records(name)
 
-    status = run_as_operator(cluster_path, site, check_campaign)
+    status, records = run_as_operator(cluster_path, site, check_campaign)
+    versions = count_results_by_version(records)
     if as_json:
-        names = ("total_job_count", "excluded_job_count", "catalog_row_count", "dropped_row_count")
+        names = (
+            "total_job_count",
+            "excluded_job_count",
+            "reused_job_count",
+            "catalog_row_count",
+            "dropped_row_count",
+        )
         counts = {name: getattr(status, name) for name in names}
-        print_json({"campaign": status.campaign, "reasons": [], **counts})
+        print_json({"campaign": status.campaign, "reasons": [], **counts, "versions": versions})
     else:
         print(f"Campaign {status.campaign} passes the release check.")
         print(f"{status.excluded_job_count:,} of its {status.total_job_count:,} jobs are excluded.")
         print(f"Its catalog has {format_catalog_rows(status.catalog_row_count, status.dropped_row_count)}.")
+        for item in versions:
+            version = "an unrecorded pipeline version" if item.version is None else f"pipeline {item.version}"
+            origin = f", reused from {item.reused_from}" if item.reused_from else ""
+            print_text(f"{item.job_count:,} {item.stage} jobs have {version}{origin}.")
 
 
 def run_publish(
@@ -197,10 +210,11 @@ def _format_progress(progress: Progress) -> str:
 
 
 def _format_summary(summary: ReleaseSummary) -> str:
+    reused = f", {summary.reused_job_count:,} reused" if summary.reused_job_count else ""
     name = f"a CANDIDATE, not a release, of {summary.campaign}" if summary.is_candidate else summary.campaign
     return (
         f"{name}: {summary.image_job_count:,} image jobs, "
-        f"{summary.patch_job_count:,} patch jobs, {summary.excluded_job_count:,} excluded\n"
+        f"{summary.patch_job_count:,} patch jobs, {summary.excluded_job_count:,} excluded{reused}\n"
         f"Catalog of {format_catalog_rows(summary.catalog_row_count, summary.dropped_row_count)}\n"
         f"Root digest {summary.root_digest}"
     )

@@ -46,7 +46,7 @@ def show_status(
         while True:
             status = await _get_explained_status(client, campaign)
             (print_json if as_json else _print_status)(status)
-            if watch and status.state in ("blocked", "cancelled"):
+            if watch and status.state in ("blocked", "cancelled", "superseded"):
                 raise typer.Exit(ReleaseRefusedError.exit_code)
             if not watch or status.state in ("complete", "published"):
                 return
@@ -102,6 +102,8 @@ def _print_status(status: Status) -> None:
         f"({status.accepted_job_count / total:.1%}); provisionally done {status.done_job_count / total:.1%}"
     )
     print(f"excluded {status.excluded_job_count:,} of the {status.done_job_count:,} done jobs")
+    if status.reused_job_count:
+        print(f"reused {status.reused_job_count:,} of the {status.accepted_job_count:,} accepted jobs")
     print(f"catalog: {format_catalog_rows(status.catalog_row_count, status.dropped_row_count)}")
     table = _create_table("site", "state", "owned", "accepted", "done", "refused", "failed", "slots")
     for name, site in status.sites.items():

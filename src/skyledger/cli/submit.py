@@ -1,7 +1,7 @@
 """`skyledger submit`."""
 
 import asyncio
-import contextlib
+from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
@@ -17,8 +17,11 @@ from skyledger.cli.common import (
     print_json,
     run_as_operator,
 )
+from skyledger.client.ancestors import read_ancestry
 from skyledger.client.changes import list_changed_sections
-from skyledger.client.operator import OperatorClient, UnknownCampaignError
+from skyledger.client.operator import OperatorClient
+from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
+from skyledger.client.succession import Ancestry
 from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
@@ -31,23 +34,44 @@ def submit_campaign(
     campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml")],
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
+    supersedes: Annotated[
+        bool, typer.Option("--supersede", help="Close the open campaign. It keeps its accepted results.")
+    ] = False,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only estimate which jobs would be reused, and why others run.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Plan a campaign and start it on a running cluster. Safe to repeat."""
     config = load_campaign(campaign_path)
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
+    async def plan_campaign(client: OperatorClient) -> tuple[Plan, Ancestry]:
+        ancestry = await read_ancestry(client, config, supersedes=supersedes or is_dry_run)
+        plan = await asyncio.to_thread(build_plan, config, ancestry.base_shards)
+        return replace(plan, pipeline=pipeline), ancestry
+
+    async def estimate_submission(client: OperatorClient) -> ReuseEstimate:
+        plan, ancestry = await plan_campaign(client)
+        request, _ = await client.build_submission(config, plan, ancestry)
+        return await asyncio.to_thread(estimate_reuse, ancestry, plan, request)
+
     async def submit_plan(client: OperatorClient) -> int:
-        plan = await asyncio.to_thread(build_plan, config)
-        await _submit_once(client, config, replace(plan, pipeline=pipeline), campaign_path)
-        outline = await client.get_outline(config.name)
-        if outline.pipeline.version != outline.pipelines[0].version:
-            print_diagnostic(
-                f"warning: campaign {config.name} was already submitted, and keeps its updated pipeline "
-                f"version {outline.pipeline.version}; `skyledger pipeline update` changes that"
-            )
+        for campaign in await client.list_campaigns():
+            if campaign.name == config.name and campaign.state not in ("cancelled", "superseded"):
+                await _check_same_campaign(client, config, campaign_path)
+                return campaign.total_job_count
+        plan, ancestry = await plan_campaign(client)
+        await client.submit_campaign(config, plan, ancestry)
         return sum(plan.graph.job_counts)
 
+    if is_dry_run:
+        estimate = run_as_operator(cluster_path, site, estimate_submission)
+        if as_json:
+            print_json(estimate)
+        else:
+            print("\n".join(_format_estimate(estimate)))
+        return
     job_count = run_as_operator(cluster_path, site, submit_plan)
     if as_json:
         print_json({"campaign": config.name, "total_job_count": job_count})
@@ -55,27 +79,37 @@ def submit_campaign(
         print(f"submitted campaign {config.name} with {job_count:,} jobs")
 
 
-async def _submit_once(
-    client: OperatorClient, config: CampaignConfig, plan: Plan, campaign_path: Path
-) -> None:
-    try:
-        await client.submit_campaign(config, plan)
-    except InputError:
-        with contextlib.suppress(UnknownCampaignError):
-            if (await client.get_status(config.name)).state != "cancelled":
-                await _check_same_campaign(client, config, campaign_path)
-                return
-        raise
+def _format_estimate(estimate: ReuseEstimate) -> Iterator[str]:
+    yield f"dry run: campaign {estimate.campaign} would have {estimate.total_job_count:,} jobs"
+    if estimate.supersedes:
+        yield f"submitting it needs --supersede, which closes campaign {estimate.supersedes}"
+    if estimate.sources:
+        sample = (
+            f" from {estimate.sampled_fraction:.1%} of the shards" if estimate.sampled_fraction < 1 else ""
+        )
+        yield f"estimated reuse of {', '.join(estimate.sources)}{sample}:"
+    for name, stage in estimate.stages.items():
+        yield (
+            f"{stage.job_count:,} {name} jobs: {stage.reused_job_count:,} reused, "
+            f"{stage.excluded_job_count:,} excluded, {stage.run_job_count:,} run"
+        )
+        yield from (f"  {count:,} run because {reason}" for reason, count in stage.reasons.items())
 
 
 async def _check_same_campaign(client: OperatorClient, config: CampaignConfig, campaign_path: Path) -> None:
     """The ledger compares plans by digest, which differs if an earlier release planned the same file."""
     sections = await list_changed_sections(client, config)
-    submitted = (await client.get_outline(config.name)).pipelines[0]
+    outline = await client.get_outline(config.name)
+    submitted = outline.pipelines[0]
     if not is_same_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent, submitted):
         sections.append("pipeline")
     if sections:
         raise InputError(
             f"name: {config.name!r} exists with another plan or policy: {campaign_path} differs from "
             f"campaign {config.name} in [{'], ['.join(sections)}], which cannot change; use another name"
+        )
+    if outline.pipeline.version != submitted.version:
+        print_diagnostic(
+            f"warning: campaign {config.name} was already submitted, and keeps its updated pipeline "
+            f"version {outline.pipeline.version}; `skyledger pipeline update` changes that"
         )

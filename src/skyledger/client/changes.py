@@ -21,12 +21,19 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
         sections.append("shares")
     if config.policy.build_spec() != spec.policy:
         sections.append("policy")
+    parent = spec.reuse.sources[0] if spec.reuse else None
+    if config.reuse_from != (parent and parent.campaign):
+        sections.append("reuse_from")
+    if parent and config.list_rerun_rules() != parent.rerun:
+        sections.append("rerun")
+    if spec.reuse and config.pipeline.get_reuse_versions() != spec.reuse.reuse_versions:
+        sections.append("reuse_versions")
     return sections
 
 
 def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
     """Compare values, because the digest of an earlier format version would always differ."""
-    plan = decode_plan(encode_plan(build_plan(config)))
+    plan = decode_plan(encode_plan(build_plan(config, submitted.shards if config.reuse_from else None)))
     has_other_margin = plan.camera.margin != submitted.camera.margin
     # `[camera]` sets neither of these.
     camera = dataclasses.replace(

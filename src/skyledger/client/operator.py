@@ -35,6 +35,7 @@ from skyledger.system.errors import InputError
 
 # Modules that import numpy or pyarrow are imported on use, so that `status` starts quickly.
 if TYPE_CHECKING:
+    from skyledger.client.succession import Ancestry
     from skyledger.plan.plan import Plan
     from skyledger.store.client import StoreClient
 
@@ -103,30 +104,48 @@ class OperatorClient:
                 raise UnknownCampaignError(error.code, str(error)) from error
             raise
 
-    async def submit_campaign(self, config: CampaignConfig, plan: "Plan") -> None:
-        from skyledger.plan.partition import assign_blocks
+    async def submit_campaign(
+        self, config: CampaignConfig, plan: "Plan", ancestry: "Ancestry | None" = None
+    ) -> None:
+        """A successor, or a campaign that supersedes another, needs the `ancestry` from `read_ancestry`."""
+        request, contents = await self.build_submission(config, plan, ancestry)
+        await self.stores.put_files([(request.spec.plan, contents)])
+        await self.call_leader(operator.SUBMIT_CAMPAIGN, request, call_timeout_s=COMMAND_TIMEOUT_S)
+
+    async def build_submission(
+        self, config: CampaignConfig, plan: "Plan", ancestry: "Ancestry | None"
+    ) -> tuple[operator.SubmitRequest, bytes]:
+        """Return the request and the encoded plan that it names."""
+        from skyledger.client.succession import Ancestry
         from skyledger.plan.plan import encode_plan
 
         for site in config.shares:
             if site not in self.cluster.sites:
                 raise InputError(f"shares.{site}: the cluster's sites are {', '.join(self.cluster.sites)}")
+        if ancestry is None and config.reuse_from:
+            raise InputError("reuse_from requires `skyledger submit` on the cluster that has that campaign")
+        ancestry = ancestry or Ancestry()
+        reuse = ancestry.build_reuse(config, plan)
         shares = _select_shares(config.shares, plan.graph, await self.get_status())
-        contents, owners = await asyncio.gather(
-            asyncio.to_thread(encode_plan, plan), asyncio.to_thread(assign_blocks, plan.graph, shares)
+        contents, owners, succession = await asyncio.gather(
+            asyncio.to_thread(encode_plan, plan),
+            asyncio.to_thread(ancestry.assign_blocks, plan, shares),
+            asyncio.to_thread(ancestry.build_succession, config, plan, reuse),
         )
-        file = describe_document(config.name, contents)
-        await self.stores.put_files([(file, contents)])
         spec = CampaignSpec(
             config.name,
-            file,
+            describe_document(config.name, contents),
             plan.graph,
             plan.pipeline,
             config.policy.build_spec(),
             config.shares,
             get_operator_name(),
+            reuse,
         )
-        request = operator.SubmitRequest(spec, owners)
-        await self.call_leader(operator.SUBMIT_CAMPAIGN, request, call_timeout_s=COMMAND_TIMEOUT_S)
+        return operator.SubmitRequest(spec, owners, succession), contents
+
+    async def list_campaigns(self) -> list[operator.CampaignListing]:
+        return await self.call_leader(operator.LIST_CAMPAIGNS, None)
 
     async def commit_action(self, campaign: str | None, action: Action, reason: str = "") -> None:
         """Raise `InputError` if the ledger refuses `action`. After an `RpcError` the result is unknown."""

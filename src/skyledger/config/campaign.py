@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from skyledger.config.credentials import CREDENTIAL_REMEDY, list_document_credentials
 from skyledger.config.loading import convert_document, read_toml
 from skyledger.config.pipeline import PipelineConfig, resolve_pipeline
+from skyledger.config.reuse import RerunConfig
 from skyledger.config.schema import (
     SITE_NAME,
     SITE_NAME_RULE,
@@ -23,6 +24,7 @@ from skyledger.config.schema import (
     convert_section,
 )
 from skyledger.specs.policy import PolicySpec
+from skyledger.specs.reuse import RerunRule
 from skyledger.system.errors import InputError
 
 MAX_PATCH_ORDER = 13
@@ -187,6 +189,9 @@ class CampaignConfig(Section, frozen=True):
     )
     policy: Policy = Policy()
     output_bytes: OutputSizes = OutputSizes()
+    reuse_from: str | None = None
+    rerun: RerunConfig | tuple[RerunConfig, ...] = ()
+    keep_exclusions: bool = True  # Those of `reuse_from` and of the superseded campaign.
 
     def __post_init__(self) -> None:
         # The name becomes a directory name on every store.
@@ -195,6 +200,14 @@ class CampaignConfig(Section, frozen=True):
         self._validate_shares()
         self._validate_readable_at()
         self._validate_output_bytes()
+        if self.reuse_from == self.name:
+            raise ValueError(f"reuse_from = {self.name!r} is the campaign's own name; give it a new one")
+        if self.reuse_from is None and (self.rerun or self.pipeline.get_reuse_versions()):
+            raise ValueError("rerun and reuse_versions require reuse_from")
+
+    def list_rerun_rules(self) -> tuple[RerunRule, ...]:
+        sections = self.rerun if isinstance(self.rerun, tuple) else (self.rerun,)
+        return tuple(dict.fromkeys(section.build_spec() for section in sections))
 
     def _validate_shares(self) -> None:
         for site, share in self.shares.items():

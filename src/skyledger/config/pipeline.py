@@ -22,9 +22,15 @@ from skyledger.config.schema import (
     Section,
     convert_section,
 )
-from skyledger.specs.pipeline import LOG_OUTPUT, REFERENCE_COLUMN, ExternalInputSpec, PipelineSpec, StageSpec
-
-SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
+from skyledger.specs.pipeline import (
+    LOG_OUTPUT,
+    REFERENCE_COLUMN,
+    SYNTHETIC_MODULE,
+    ExternalInputSpec,
+    PipelineSpec,
+    StageSpec,
+)
+from skyledger.specs.reuse import STAGE_NAMES, StageName
 
 
 class SyntheticPipeline(Section, frozen=True):
@@ -61,6 +67,9 @@ class StageConfig(Section, frozen=True):
     cores: CoreCount | None = None
     memory_gb: Gigabytes | None = None
     max_memory_gb: Gigabytes | None = None
+    parameters: dict[str, Any] = {}
+    files: tuple[str, ...] = ()
+    reuse_versions: tuple[str, ...] = ()  # A successor accepts their results although the code differs.
     tables: tuple[str, ...] = ()
     table_columns: dict[str, tuple[str, ...]] = {}
     external_inputs: Annotated[dict[str, ExternalInputSpec], Meta(max_length=32)] = {}
@@ -121,16 +130,22 @@ class PipelineConfig(Section, frozen=True):
         self._validate_placeholders("image", self.image, IMAGE_PLACEHOLDERS)
         self._validate_placeholders("patch", self.patch, PATCH_PLACEHOLDERS)
 
+    def get_reuse_versions(self) -> dict[StageName, tuple[str, ...]]:
+        stages = zip(STAGE_NAMES, (self.image, self.patch), strict=True)
+        return {name: stage.reuse_versions for name, stage in stages if stage and stage.reuse_versions}
+
     def _validate_placeholders(self, key: str, stage: StageConfig, job_placeholders: tuple[str, ...]) -> None:
         _validate_external_inputs(
-            key, stage, [*job_placeholders, *(f"parameters.{name}" for name in self.parameters)]
+            key,
+            stage,
+            [*job_placeholders, *(f"parameters.{name}" for name in self.parameters | stage.parameters)],
         )
         if stage.command is not None:
             placeholders = [
                 *job_placeholders,
                 *COMMAND_PLACEHOLDERS,
                 *(f"external_inputs.{name}" for name in stage.external_inputs),
-                *(f"parameters.{name}" for name in self.parameters),
+                *(f"parameters.{name}" for name in self.parameters | stage.parameters),
                 *(f"output.{name}" for name in stage.outputs if name != LOG_OUTPUT),
                 *(f"{kind}.{name}" for kind in ("inputs", "input_list") for name in stage.inputs),
             ]

@@ -26,4 +26,5 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def convert_section(section: Section, spec_type: type[SpecT]) -> SpecT:
     """Return the stored form of `section`: the keys that `spec_type` has a field for."""
-    return spec_type(**{name: getattr(section, name) for name in spec_type.__struct_fields__})
+    names = [name for name in section.__struct_fields__ if name in spec_type.__struct_fields__]
+    return spec_type(**{name: getattr(section, name) for name in names})

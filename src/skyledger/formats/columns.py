@@ -71,5 +71,12 @@ def encode_strings(
     )
 
 
+def decode_strings(column: pa.ChunkedArray) -> tuple[list[str], IntArray]:
+    """Return a column's dictionary, and each row's index into it. A null's index is one past the end."""
+    values = column.combine_chunks()
+    strings, codes = values.dictionary.to_pylist(), pa.chunked_array([values.indices])
+    return strings, np.where(get_null_mask(codes), len(strings), convert_to_numpy(codes, np.int32))
+
+
 def _combine_chunks(column: pa.ChunkedArray) -> pa.Array:
     return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()

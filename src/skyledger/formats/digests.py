@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from skyledger.formats.rows_header import DIGEST_BYTES
 from skyledger.plan.arrays import IntArray
+from skyledger.plan.expansion import ShardInputs
 from skyledger.system.disk import Buffer
 
 DIGEST_DTYPE = np.dtype((np.void, DIGEST_BYTES))
@@ -49,3 +50,8 @@ def compute_input_digests(
         input_counts.append(len(inputs))
         input_digests.append(sha256(table.take(inputs, axis=0).tobytes()).digest())
     return np.array(input_counts, np.int64), np.frombuffer(b"".join(input_digests), DIGEST_DTYPE)
+
+
+def hash_input_keys(inputs: ShardInputs, keys: IntArray, is_excluded: NDArray[np.bool_]) -> Digests:
+    """Hash each patch job's int64 `keys`, since `input_digest` cannot distinguish images with equal bytes."""
+    return compute_input_digests({"key": keys.view("V8")}, is_excluded, inputs.offsets, inputs.images)[1]

@@ -3,7 +3,7 @@
 import hashlib
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -16,16 +16,17 @@ from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode
 from skyledger.formats.digests import DIGEST_DTYPE, Digests
 from skyledger.formats.external import build_external_columns
 from skyledger.formats.merge import UNKNOWN_COUNT, MergedRows, merge_completions
+from skyledger.formats.reused_rows import REUSED_FROM, SourceRows, count_versions, insert_reused_rows
 from skyledger.formats.rows_header import get_output_kinds
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import DroppedRows, FileKind, FileRef, Seal, hash_manifests
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
-from skyledger.specs.stored import StoredMap
+from skyledger.specs.stored import AddedIn, StoredMap
 from skyledger.system.disk import Buffer
 
 HEADER_KEY = b"skyledger.manifest.v2"
-_VERSION_1_HEADER_KEY = b"skyledger.manifest.v1"  # It lacks dropped_row_count and the usage columns.
+_VERSION_1_HEADER_KEY = b"skyledger.manifest.v1"  # It lacks some columns (docs/formats.md).
 OUTCOMES = ("succeeded", "excluded")
 # Reading one job's row decodes its whole row group (journal/trace.md).
 ROW_GROUP_JOBS = 16_384
@@ -43,9 +44,14 @@ class ManifestHeader(StoredMap, frozen=True):
     # Kind, digest, size and home. The `KIND_pack` columns index this list.
     packs: list[tuple[FileKind, bytes, int, int | None]]
     inputs: list[FileRef]
+    # By index in `packs`: the campaign, block and epoch of each pack that an earlier campaign wrote.
+    pack_origins: Annotated[dict[int, tuple[str, int, int]], AddedIn(2)] = {}
 
     def list_packs(self) -> list[FileRef]:
-        return [FileRef(self.campaign, self.block, self.epoch, *pack) for pack in self.packs]
+        packs = [FileRef(self.campaign, self.block, self.epoch, *pack) for pack in self.packs]
+        for index, (campaign, block, epoch) in self.pack_origins.items():
+            packs[index] = FileRef(campaign, block, epoch, *self.packs[index])
+        return packs
 
 
 @dataclass(frozen=True, slots=True)
@@ -141,7 +147,21 @@ def read_output_locations(manifest: Buffer, names: Sequence[str]) -> OutputLocat
     return Manifest(manifest).read_locations(names)
 
 
-def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> tuple[Seal, bytes]:
+def read_source_rows(contents: Buffer) -> SourceRows:
+    manifest = Manifest(contents)
+    pack_columns: dict[str, list[str]] = {}
+    for name, kind in manifest.header.outputs.items():
+        pack_columns.setdefault(format_pack_column(kind), []).append(name)
+    return SourceRows(
+        manifest.header.campaign, manifest.header.list_packs(), pack_columns, manifest.read_all_columns()
+    )
+
+
+def build_manifest(
+    request: SealRequest,
+    completions: Sequence[Completion],
+    sources: Mapping[FileRef, SourceRows] | None = None,
+) -> tuple[Seal, bytes]:
     """Seal validated `completions`, given in commit order. Raises `ValueError` if a job has no outcome."""
     merged = merge_completions(request, completions)
     kinds = get_output_kinds(request.pipeline, request.is_patch_block)
@@ -157,6 +177,12 @@ def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> t
         **_build_output_columns(merged, is_excluded),
         **build_external_columns(merged.external_inputs),
     }
+    table, packs = insert_reused_rows(pa.table(columns), merged, completions, sources or {})
+    origins = {
+        index: (pack.campaign, pack.block, pack.epoch)
+        for index, pack in enumerate(packs)
+        if pack.campaign != request.campaign
+    }
     header = ManifestHeader(
         campaign=request.campaign,
         plan_digest=request.plan_digest,
@@ -164,10 +190,11 @@ def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> t
         epoch=request.epoch,
         site=request.site,
         outputs=kinds,
-        packs=[(pack.kind, pack.digest, pack.size, pack.home) for pack in merged.packs],
+        packs=[(pack.kind, pack.digest, pack.size, pack.home) for pack in packs],
         inputs=request.inputs,
+        pack_origins=origins,
     )
-    contents = _write_parquet(pa.table(columns), header)
+    contents = _write_parquet(table, header)
     digest = hashlib.sha256(contents).digest()
     requests = [(BitMap.deserialize(jobs), reason) for jobs, reason in request.exclusions]
     seal = Seal(
@@ -181,15 +208,17 @@ def build_manifest(request: SealRequest, completions: Sequence[Completion]) -> t
             request.home,
         ),
         inputs_digest=hash_manifests(request.inputs),
-        input_bytes=sum(pack.size for pack in merged.packs if pack.kind == FileKind.INPUT),
-        published_bytes=sum(pack.size for pack in merged.packs if pack.kind == FileKind.PUBLISHED),
+        input_bytes=sum(pack.size for pack in packs if pack.kind == FileKind.INPUT),
+        published_bytes=sum(pack.size for pack in packs if pack.kind == FileKind.PUBLISHED),
         output_row_count=(request.job_count - len(merged.exclusions)) * len(kinds),
         catalog_row_count=(
-            int(merged.records["catalog_row_count"][~is_excluded].sum()) if request.is_patch_block else 0
+            int(convert_to_numpy(table["catalog_row_count"], np.int64).sum()) if request.is_patch_block else 0
         ),
         excluded_job_count=len(merged.exclusions),
-        dropped_rows=_summarize_dropped_rows(merged) if request.is_patch_block else DroppedRows(0, 0, True),
+        dropped_rows=_summarize_dropped_rows(table) if request.is_patch_block else DroppedRows(0, 0, True),
         operator_exclusions=serialize_jobs(select_operator_exclusions(merged.exclusions, requests)),
+        version_counts=count_versions(table),
+        reused_blocks=tuple(sorted({origin[:2] for origin in origins.values()})),
     )
     return seal, contents
 
@@ -207,9 +236,10 @@ def format_pack_column(kind: FileKind) -> str:
     return f"{kind.name.lower()}_pack"
 
 
-def _summarize_dropped_rows(merged: MergedRows) -> DroppedRows:
-    counts = merged.dropped_row_counts
-    is_known, is_emptied = counts != UNKNOWN_COUNT, (counts > 0) & (merged.records["catalog_row_count"] == 0)
+def _summarize_dropped_rows(table: pa.Table) -> DroppedRows:
+    counts = convert_to_numpy(table["dropped_row_count"], np.int64)
+    is_known = ~get_null_mask(table["dropped_row_count"])
+    is_emptied = is_known & (counts > 0) & (convert_to_numpy(table["catalog_row_count"], np.int64) == 0)
     return DroppedRows(int(counts[is_known].sum()), int(is_emptied.sum()), bool(is_known.all()))
 
 
@@ -259,6 +289,7 @@ def _build_outcome_columns(
         "attempt": convert_to_arrow(merged.records["attempt"].astype(np.int32)),
         "finished_at": convert_to_arrow(merged.records["finished_at"]),
         "pipeline_version": encode_strings(merged.source_index, versions),
+        REUSED_FROM: pa.nulls(request.job_count, pa.dictionary(pa.int32(), pa.string())),
         **{
             name: convert_to_arrow(merged.usage[name], merged.usage[name] == 0)
             for name in ("duration_s", "peak_memory_mib")

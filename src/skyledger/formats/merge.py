@@ -53,7 +53,12 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
     source_index = np.repeat(np.arange(len(sources), dtype=np.int32), job_counts)[winners]
 
     dtype = get_record_dtype(len(kinds), request.is_patch_block)
-    all_records = np.frombuffer(b"".join([rows.records for rows in sources]), dtype)
+    # Reused jobs get placeholders, which `reused_rows` replaces.
+    record_buffers = [
+        rows.records or bytes(job_count * dtype.itemsize)
+        for rows, job_count in zip(sources, job_counts, strict=True)
+    ]
+    all_records = np.frombuffer(b"".join(record_buffers), dtype)
     records = all_records.take(winners)
 
     boundaries = np.cumsum([0, *job_counts])

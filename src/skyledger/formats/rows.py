@@ -77,7 +77,7 @@ def build_completion(
     is_patch_block = isinstance(outcomes.provenance, PatchProvenance)
     kinds = get_output_kinds(pipeline, is_patch_block)
     jobs = np.asarray(outcomes.jobs, np.uint32)
-    encoded_jobs = _encode_jobs(jobs)
+    encoded_jobs = encode_completion_jobs(jobs)
 
     records = np.empty(len(jobs), get_record_dtype(len(kinds), is_patch_block))
     string_ids = _fill_provenance(records, outcomes)
@@ -142,7 +142,7 @@ def build_completion(
     return completion, packs
 
 
-def _encode_jobs(jobs: NDArray[np.uint32]) -> bytes:
+def encode_completion_jobs(jobs: NDArray[np.uint32]) -> bytes:
     bitmap = BitMap(jobs.tolist())
     if not 1 <= len(bitmap) == len(jobs) <= MAX_COMPLETION_JOBS:
         raise ValueError(

@@ -98,6 +98,8 @@ def validate_completion(
 
     `job_count` is that of the whole block.
     """
+    if completion.reused is not None:
+        raise ValueError("reused is set, but only a store may reuse results")
     jobs = _decode_jobs(completion.jobs, job_count)
     rows = decode_rows(completion.rows)
     kinds = get_output_kinds(pipeline, is_patch_block)

@@ -3,14 +3,13 @@
 import asyncio
 from contextlib import suppress
 from functools import partial
-from itertools import islice
 
 from cachetools import LRUCache
 
 from skyledger.handoff.link import InboundLink
 from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.files import FileRef
+from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, BlockFiles, FetchOptions
 from skyledger.protocol.store import FileState, ReplicaRequest
 from skyledger.store.client import StoreClient
@@ -81,7 +80,7 @@ class Replicator:
             await self._client.ensure_replicas([pack for _, packs in expansions for pack in packs], options)
         )
         return {
-            block: max([availability, *islice(pack_results, len(packs))])
+            block: max([availability, *map(partial(_judge_pack, block.manifest), packs, pack_results)])
             for block, (availability, packs) in zip(blocks, expansions, strict=True)
         }
 
@@ -206,3 +205,9 @@ class Replicator:
         if upload.is_refused:
             return Availability.UNREACHABLE
         return Availability.HELD if len(upload.holders) >= copy_count else Availability.DEGRADED
+
+
+def _judge_pack(manifest: FileRef, pack: FileRef, result: Availability) -> Availability:
+    """A result is reused even if its INTERMEDIATE packs are at another site or lost (R17.5)."""
+    is_optional = pack.kind == FileKind.INTERMEDIATE and pack.campaign != manifest.campaign
+    return Availability.HELD if is_optional and result == Availability.LOST else result

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from skyledger.ledger.state import Campaign, Ledger
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import control
 from skyledger.protocol.codec import decode_jobs
 from skyledger.protocol.control import AuditRecord, JobSet, SiteAction
@@ -20,6 +21,8 @@ def find_refusal(ledger: Ledger, campaign: Campaign, record: AuditRecord) -> str
         return f"{type(action).__name__} is not an operator's action"
     if isinstance(action, SiteAction):
         return _find_site_refusal(ledger, record.site, action)
+    if isinstance(action, control.Prune):
+        return _find_prune_refusal(ledger, campaign)
     return _find_campaign_refusal(campaign, record)
 
 
@@ -32,14 +35,25 @@ def find_overlong_text(record: AuditRecord | control.SitePause) -> str | None:
 
 def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | None:
     if campaign.is_closed:
-        return f"campaign {campaign.name!r} is {'cancelled' if campaign.is_cancelled else 'published'}"
+        return f"campaign {campaign.name!r} is {campaign.closed_state}"
     match record.action:
         case control.ExcludeJobs() if not record.reason.strip():
             return "reason is empty; an exclusion needs one"
         case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
-            return _find_invalid_jobs(campaign, job_sets)
+            return find_invalid_jobs(campaign.graph, job_sets)
         case control.UpdatePipeline(pipeline):
             return _find_pipeline_conflict(campaign, pipeline)
+    return None
+
+
+def _find_prune_refusal(ledger: Ledger, campaign: Campaign) -> str | None:
+    if not campaign.is_closed:
+        return (
+            f"campaign {campaign.name!r} is neither published nor superseded; `skyledger cancel` deletes it"
+        )
+    latest = ledger.latest_campaign
+    if latest and not latest.is_closed and campaign.name in latest.spec.list_sources():
+        return f"campaign {campaign.name!r} is a source of {latest.name!r}; publish or cancel that first"
     return None
 
 
@@ -55,10 +69,10 @@ def _find_site_refusal(ledger: Ledger, caller_site: str, action: SiteAction) -> 
     return None
 
 
-def _find_invalid_jobs(campaign: Campaign, job_sets: Sequence[JobSet]) -> str | None:
+def find_invalid_jobs(graph: BlockGraph, job_sets: Sequence[JobSet]) -> str | None:
     try:
         for job_set in job_sets:
-            decode_jobs(campaign.graph, job_set.block, job_set.jobs)
+            decode_jobs(graph, job_set.block, job_set.jobs)
     except ValueError as error:
         return str(error)
     return None

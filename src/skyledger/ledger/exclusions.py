@@ -1,7 +1,7 @@
 """What operators' exclusions did. Each is a request, which loses to a job's earlier outcome (R3)."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -18,6 +18,10 @@ class ActionEffect:
     jobs: defaultdict[int, BitMap] = field(default_factory=lambda: defaultdict(BitMap))
     unaffected_jobs: defaultdict[int, BitMap] = field(default_factory=lambda: defaultdict(BitMap))
     unconfirmed_job_count: int = 0  # Those of `jobs` whose outcome the ledger does not have.
+
+
+def list_operator_exclusions(records: Iterable[AuditRecord]) -> list[tuple[AuditRecord, ExcludeJobs]]:
+    return [(record, record.action) for record in records if isinstance(record.action, ExcludeJobs)]
 
 
 def get_operator_exclusions(seal: Seal | None) -> BitMap | None:

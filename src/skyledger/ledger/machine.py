@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from skyledger.ledger import actions, rules
+from skyledger.ledger import actions, rules, succession
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.protocol import control
 from skyledger.protocol.codec import Codec, read_version
@@ -35,9 +35,9 @@ class _RefusalError(Exception):
         self.blocks = tuple(blocks)
 
 
-def _refuse_if_cancelled(campaign: Campaign) -> None:
-    if campaign.is_cancelled:
-        raise _RefusalError(f"campaign {campaign.name!r} is cancelled")
+def _refuse_if_abandoned(campaign: Campaign) -> None:
+    if campaign.is_abandoned:
+        raise _RefusalError(f"campaign {campaign.name!r} is {campaign.closed_state}")
 
 
 class LedgerMachine:
@@ -114,21 +114,37 @@ class LedgerMachine:
     def _create_campaign(self, proposal: Proposal, command: CreateCampaign) -> None:
         spec, latest = command.spec, self.ledger.latest_campaign
         if existing := self.ledger.campaigns.get(spec.name):
-            if existing.is_cancelled:
-                raise _RefusalError(f"name: campaign {spec.name!r} is cancelled; use another name")
-            if (existing.spec.plan, existing.spec.policy) != (spec.plan, spec.policy):
+            if existing.is_abandoned:
+                raise _RefusalError(
+                    f"name: campaign {spec.name!r} is {existing.closed_state}; use another name"
+                )
+            if (existing.spec.plan, existing.spec.policy, existing.spec.reuse) != (
+                spec.plan,
+                spec.policy,
+                spec.reuse,
+            ):
                 raise _RefusalError(f"name: campaign {spec.name!r} exists with another plan or policy")
             return
+        if refusal := succession.find_creation_refusal(self.ledger, command):
+            raise _RefusalError(refusal)
         if latest is not None and not latest.is_closed:
-            raise _RefusalError(f"campaign {latest.name!r} is not yet published or cancelled")
+            self._record_event(proposal, control.Superseded(spec.name), spec.submitted_by)
+            self._revoke_blocks(
+                latest, [block for block in latest.records if block not in latest.accepted_blocks]
+            )
         campaign = self.ledger.campaigns[spec.name] = Campaign(spec, self.ledger.sequence)
         for block, owner in enumerate(command.owners):
             campaign.put_record(BlockRecord(block, owner, FIRST_EPOCH), self.ledger.sequence)
+        for record in command.succession.exclusions:
+            campaign.append_action(record, self.ledger.sequence)
+        for name in spec.list_sources() if command.succession.inherits_schema else ():
+            if schema := self.ledger.campaigns[name].catalog_schema:
+                campaign.fix_catalog_schema(schema, self.ledger.sequence)
         self._record_event(proposal, control.Submitted(), spec.submitted_by)
 
     def _accept_checkpoint(self, site: str, command: Checkpoint) -> None:
         campaign = self._get_campaign(command.campaign)
-        _refuse_if_cancelled(campaign)
+        _refuse_if_abandoned(campaign)
         checkpoint = {item.seal.manifest.block: item for item in command.blocks}
         if offending_blocks := rules.find_offending_blocks(campaign, site, checkpoint):
             refused_count = campaign.header.refused_checkpoint_count + 1
@@ -150,7 +166,7 @@ class LedgerMachine:
     def _reassign_blocks(self, proposal: Proposal, command: Reassign) -> None:
         campaign, previous_owner = self._get_campaign(command.campaign), command.previous_owner
         if command.moves:  # A fence without moves also protects the copies of earlier releases.
-            _refuse_if_cancelled(campaign)
+            _refuse_if_abandoned(campaign)
         if command.reason != MoveReason.FENCE and proposal.site != previous_owner:
             raise _RefusalError(f"{proposal.site} cannot give up the blocks of {previous_owner}")
         stale = [move.block for move in command.moves if not rules.is_movable(campaign, previous_owner, move)]
@@ -181,11 +197,15 @@ class LedgerMachine:
         is_repeated = any(record in each.actions for each in self.ledger.campaigns.values())
         if is_repeated or (campaign.is_cancelled and record.action == control.Cancel()):
             return
+        if record.action == control.Prune() and (campaign.is_pruned or campaign.is_cancelled):
+            return
         if refusal := actions.find_refusal(self.ledger, campaign, record):
             raise _RefusalError(refusal)
         campaign.append_action(record, self.ledger.sequence)
         match record.action:
             case control.Cancel():
+                self._revoke_campaign(campaign)
+            case control.Prune() if campaign.is_abandoned:
                 self._revoke_campaign(campaign)
             case control.DrainSite(site):
                 self._set_site_modes(site, drained=True)
@@ -202,7 +222,11 @@ class LedgerMachine:
         campaign.header = replace(
             campaign.header, cancelled_job_counts={site: count for site, count in job_counts.items() if count}
         )
-        for block, record in sorted(campaign.records.items()):
+        self._revoke_blocks(campaign, list(campaign.records))
+
+    def _revoke_blocks(self, campaign: Campaign, blocks: Sequence[int]) -> None:
+        for block in sorted(blocks):
+            record = campaign.records[block]
             campaign.put_record(BlockRecord(block, record.owner, record.epoch + 1), self.ledger.sequence)
 
     def _publish_release(self, proposal: Proposal, command: Publish) -> None:

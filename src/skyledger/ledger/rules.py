@@ -1,15 +1,11 @@
-"""The conditions for accepting, revoking, deleting and publishing (R5 to R8, R10)."""
+"""The conditions for accepting, revoking and publishing (R5 to R7, R10)."""
 
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
-
-from pyroaring import BitMap
 
 from skyledger.ledger.state import Campaign
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.ledger import CheckpointBlock, Move
 from skyledger.protocol.records import BlockRecord
-from skyledger.protocol.storage import CampaignRetention, Retention
 
 CheckpointBlocks = Mapping[int, CheckpointBlock]
 
@@ -101,32 +97,10 @@ def close_downstream(campaign: Campaign, previous_owner: str, moves: Sequence[Mo
     return owners
 
 
-def describe_retention(campaign: Campaign, record: BlockRecord) -> Retention:
-    """R8: say which of a block's files may be deleted."""
-    drops_intermediates = (
-        not campaign.spec.policy.keep_intermediates
-        and record.seal is not None
-        and not campaign.list_unaccepted_readers(record.block)
-    )
-    manifest = record.seal.manifest if record.seal else None
-    return Retention(campaign.name, record.block, record.epoch, manifest, drops_intermediates)
-
-
-def describe_campaign_retention(campaign: Campaign) -> CampaignRetention:
-    """R8: summarize a closed campaign, whose blocks are either all accepted or all revoked."""
-    blocks: defaultdict[int, list[int]] = defaultdict(list)
-    for record in campaign.records.values():
-        blocks[record.epoch].append(record.block)
-    bitmaps = {epoch: BitMap(members, optimize=True).serialize() for epoch, members in blocks.items()}
-    is_accepted = not campaign.is_cancelled
-    drops_intermediates = is_accepted and not campaign.spec.policy.keep_intermediates
-    return CampaignRetention(campaign.name, bitmaps, is_accepted, drops_intermediates)
-
-
 def list_unaccepted_work(campaign: Campaign) -> list[str]:
     """R10: describe the jobs that prevent a release."""
-    if campaign.is_cancelled:
-        return [f"campaign {campaign.name!r} is cancelled"]
+    if campaign.is_abandoned:
+        return [f"campaign {campaign.name!r} is {campaign.closed_state}"]
     return [
         f"{totals.job_count - totals.accepted_job_count} of {site}'s {totals.job_count} jobs are not accepted"
         for site, totals in sorted(campaign.totals.items())

@@ -13,9 +13,11 @@ from skyledger.protocol import control
 from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.ledger import CampaignDelta, CampaignHeader, LedgerDelta, SiteModes
+from skyledger.protocol.operator import CampaignState
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, MoveReason, OwnershipEvent
 from skyledger.protocol.sites import SiteReport
+from skyledger.protocol.storage import BlockKey
 
 
 @dataclass(slots=True)
@@ -52,6 +54,10 @@ class Campaign:
         self.actions: list[AuditRecord] = []
         self.is_paused = False
         self.is_cancelled = False
+        self.superseded_by: str | None = None
+        self.prune_sequence = 0  # Set once the campaign is pruned.
+        # By block of an earlier campaign: this campaign's blocks that were accepted with a pack of it.
+        self.reusing_blocks: defaultdict[BlockKey, set[int]] = defaultdict(set)
         self.pipeline = spec.pipeline  # The version for jobs that are not yet done.
         self.pipelines = [spec.pipeline]
         self.catalog_schema: CatalogSchema | None = None
@@ -73,8 +79,28 @@ class Campaign:
         self._shards: defaultdict[str, BitMap] = defaultdict(BitMap)
 
     @property
+    def closed_state(self) -> CampaignState | None:
+        if self.header.release is not None:
+            return "published"
+        return "cancelled" if self.is_cancelled else "superseded" if self.superseded_by else None
+
+    @property
     def is_closed(self) -> bool:
-        return self.is_cancelled or self.header.release is not None
+        return self.closed_state is not None
+
+    @property
+    def is_abandoned(self) -> bool:
+        """Whether it is closed without a release."""
+        return self.is_cancelled or self.superseded_by is not None
+
+    @property
+    def is_pruned(self) -> bool:
+        return self.prune_sequence > 0
+
+    @property
+    def is_discarded(self) -> bool:
+        """Whether its accepted blocks are revoked too."""
+        return self.is_cancelled or (self.is_abandoned and self.is_pruned)
 
     @property
     def is_complete(self) -> bool:
@@ -94,6 +120,9 @@ class Campaign:
         return file.epoch < self.records[file.block].epoch
 
     def list_unaccepted_readers(self, block: int) -> list[int]:
+        """Return the blocks that have yet to read `block`."""
+        if self.superseded_by:
+            return []
         return [reader for reader in self.graph.readers[block] if self.records[reader].seal is None]
 
     def list_documents(self) -> list[FileRef]:
@@ -158,6 +187,8 @@ class Campaign:
             self.held_blocks[site].add(record.block)
         if self.graph.is_patch_block(record.block):
             self._shards[record.owner].add(record.block)
+        for key in record.seal.reused_blocks if record.seal else ():
+            self.reusing_blocks[key].add(record.block)
         self.records[record.block] = record
         self._block_sequences[record.block] = sequence
 
@@ -182,6 +213,10 @@ class Campaign:
                 self.is_paused = False
             case control.Cancel():
                 self.is_cancelled = True
+            case control.Superseded(successor):
+                self.superseded_by = successor
+            case control.Prune():
+                self.prune_sequence = sequence
             case control.UpdatePipeline(pipeline):
                 self.pipeline = pipeline
                 if pipeline not in self.pipelines:
@@ -267,7 +302,7 @@ class Ledger:
 
     @property
     def latest_campaign(self) -> Campaign | None:
-        """The only campaign that can be neither published nor cancelled."""
+        """The only campaign that can be open."""
         return next(reversed(self.campaigns.values()), None)
 
     def build_delta(self, base_sequence: int) -> LedgerDelta:

@@ -6,9 +6,10 @@ from skyledger.ledger import outages, replicas
 from skyledger.ledger.exclusion_limits import find_release_problems, find_suspensions
 from skyledger.ledger.results import ResultTotals
 from skyledger.ledger.state import Campaign, Ledger, SiteTotals
+from skyledger.ledger.succession import find_source_refusal
 from skyledger.protocol.files import Message
 from skyledger.protocol.ledger import CampaignHeader
-from skyledger.protocol.operator import CampaignState, SiteStatus, SlotUsage, Status
+from skyledger.protocol.operator import CampaignListing, CampaignState, SiteStatus, SlotUsage, Status
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import AgedReport
@@ -53,12 +54,31 @@ def build_status(
         output_row_count=results.output_row_count,
         catalog_row_count=results.catalog_row_count,
         excluded_job_count=campaign.count_excluded_jobs(site_reports) if campaign else 0,
+        reused_job_count=results.reused_job_count,
         dropped_row_count=results.dropped_row_count,
         ledger_write_count=header.write_count,
         refused_checkpoint_count=header.refused_checkpoint_count,
         release=header.release.root_digest.hex() if header.release else None,
         problems=list(dict.fromkeys(map(str, _find_problems(ledger, campaign, reports, sites)))),
         sites=sites,
+    )
+
+
+def describe_campaign(
+    ledger: Ledger, campaign: Campaign, reports: Mapping[str, AgedReport]
+) -> CampaignListing:
+    release = campaign.header.release
+    return CampaignListing(
+        name=campaign.name,
+        state=_classify_campaign(ledger, campaign, reports),
+        is_pruned=campaign.is_pruned,
+        total_job_count=sum(totals.job_count for totals in campaign.totals.values()),
+        accepted_job_count=sum(totals.accepted_job_count for totals in campaign.totals.values()),
+        reused_job_count=campaign.results.reused_job_count,
+        release=release.root_digest.hex() if release else None,
+        sources=campaign.spec.list_sources(),
+        superseded_by=campaign.superseded_by,
+        reuse_refusal=find_source_refusal(campaign.name, campaign),
     )
 
 
@@ -99,7 +119,7 @@ def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) 
     totals = campaign.totals[report.site] if campaign else SiteTotals()
     unaccepted_count = sum(count for _, count in campaign.iterate_done_blocks(report)) if campaign else 0
     accepted_count = totals.accepted_job_count
-    if campaign and campaign.is_cancelled:  # R9: the count does not fall when the blocks are revoked.
+    if campaign and campaign.is_discarded:  # R9: the count does not fall when the blocks are revoked.
         accepted_count = campaign.header.cancelled_job_counts.get(report.site, 0)
     modes = ledger.site_modes
     return SiteStatus(
@@ -131,8 +151,8 @@ def _classify_campaign(
 ) -> CampaignState:
     if campaign is None:
         return "none"
-    if campaign.is_closed:
-        return "cancelled" if campaign.is_cancelled else "published"
+    if campaign.closed_state:
+        return campaign.closed_state
     if campaign.is_complete:
         return "blocked" if any(item.is_blocking for item in find_release_problems(campaign)) else "complete"
     if campaign.is_paused:

@@ -12,6 +12,7 @@ from skyledger.handoff.replicator import Replicator
 from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.protocol.reuse import MATCH_BLOCK
 from skyledger.protocol.storage import (
     SEND_HEARTBEAT,
     RetentionUpdate,
@@ -30,6 +31,7 @@ from skyledger.protocol.store import (
 from skyledger.protocol.trace import EXTRACT_ROWS
 from skyledger.release.service import ReleaseService
 from skyledger.release.trace.extraction import RowExtractor
+from skyledger.reuse.service import ReuseService
 from skyledger.store.cleanup import Cleaner
 from skyledger.store.client import StoreClient
 from skyledger.store.documents import DocumentCache
@@ -107,6 +109,8 @@ async def run_store(
         network.register_handler(EXTRACT_ROWS, RowExtractor(network, client).extract_rows)
         releases = ReleaseService(name, client)
         releases.register_handlers(network)
+        reuse = ReuseService(client, LeaderClient(network, registry_nodes))
+        network.register_handler(MATCH_BLOCK, reuse.match_block)
 
         tasks.create_task(cleaner.run_deletions())
         tasks.create_task(cleaner.run_sweeps())
@@ -114,6 +118,7 @@ async def run_store(
             tasks.create_task(cleaner.run_listings())
         tasks.create_task(run_scrub(inventory, monitors, random))
         tasks.create_task(releases.evict_idle_plans())
+        tasks.create_task(reuse.evict_idle_plans())
         leader = LeaderClient(network, registry_nodes)
         interval_s = compute_heartbeat_interval(len(cluster.sites[network.identity.site].stores))
         incarnation = cluster.get_incarnation(name)

@@ -14,9 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
-from skyledger.config.pipeline import SYNTHETIC_MODULE
 from skyledger.pipeline.versions import InstalledCode
-from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec, StageSpec
+from skyledger.specs.pipeline import SYNTHETIC_MODULE, AllowedPipeline, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 
 

@@ -2,7 +2,7 @@
 
 import hashlib
 import importlib.util
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 
@@ -25,14 +25,21 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
     directory = Path(directory).resolve()
     # The spec lists the imports, because a worker could not tell them from libraries once all are installed.
     modules: set[str] = set()
-    files = list(spec.files)
-    for stage in spec.stages.values():
-        if stage.command is None:
-            modules.update(imports.find_function_imports(stage.module_name, directory))
-        else:
-            files += _list_script_imports(stage, directory)
+    files, stages = list(spec.files), {}
+    importlib.invalidate_caches()
+    for key, stage in spec.stages.items():
+        stage_modules = (
+            [] if stage.command else sorted(imports.find_function_imports(stage.module_name, directory))
+        )
+        scripts = list(_list_script_imports(stage, directory)) if stage.command else []
+        code = _find_files({key: stage}, set(stage_modules) - {stage.module_name}, scripts, directory)
+        declared_files = _find_files({}, (), spec.files + stage.files, directory)
+        stages[key] = replace(stage, code_digest=_hash_files(code), files_digest=_hash_files(declared_files))
+        modules.update(stage_modules)
+        files += scripts
     spec = replace(
         spec,
+        **stages,
         files=tuple(dict.fromkeys(files)),
         imported_modules=tuple(sorted(modules - {stage.module_name for stage in spec.stages.values()})),
         code_digest_version=CODE_DIGEST_VERSION,
@@ -72,14 +79,25 @@ class InstalledCode:
 def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Path]:
     """Return the files that `code_digest` covers, by names that are the same on every machine."""
     importlib.invalidate_caches()
+    follow_links = spec.code_digest_version >= 2
+    return _find_files(spec.stages, spec.imported_modules, spec.list_files(), directory, follow_links)
+
+
+def _find_files(
+    stages: Mapping[str, StageSpec],
+    module_names: Iterable[str],
+    file_names: Iterable[str],
+    directory: Path | None,
+    follow_links: bool = True,
+) -> dict[str, Path]:
     files: dict[str, Path] = {}
-    names, follow_links = list(spec.files), spec.code_digest_version >= 2
-    for key, stage in spec.stages.items():
+    names = list(file_names)
+    for key, stage in stages.items():
         if stage.command is None:
             files |= _find_module_files(key, stage.module_name, directory, follow_links)
         else:
             names += _list_command_files(stage)
-    for name in spec.imported_modules:
+    for name in module_names:
         files |= _find_imported_file(name, directory)
     for name in names:
         if directory is None:

@@ -25,13 +25,14 @@ from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
 
 
-def build_plan(config: CampaignConfig) -> Plan:
-    return plan_survey(load_survey(config.exposures, config.camera, config.shares), config)
+def build_plan(config: CampaignConfig, base: Shards | None = None) -> Plan:
+    """A successor keeps the shards `base` of its source, so that their blocks and packs correspond."""
+    return plan_survey(load_survey(config.exposures, config.camera, config.shares), config, base)
 
 
-def plan_survey(survey: Survey, config: CampaignConfig) -> Plan:
+def plan_survey(survey: Survey, config: CampaignConfig, base: Shards | None = None) -> Plan:
     _check_external_columns(resolve_pipeline(config.pipeline), survey.rows.names)
-    plan = assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline))
+    plan = assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline), base)
     return replace(
         plan,
         rows=survey.rows,
@@ -40,7 +41,9 @@ def plan_survey(survey: Survey, config: CampaignConfig) -> Plan:
     )
 
 
-def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec) -> Plan:
+def assemble_plan(
+    exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec, base: Shards | None = None
+) -> Plan:
     camera = replace(camera, margin=math.radians(sky.input_margin_arcsec / 3600))
     patches_per_image = estimate_patches_per_image(camera, sky.patch_order)
     limits.IMAGE_JOBS.check_count(len(exposures) * camera.detector_count)
@@ -49,7 +52,7 @@ def assemble_plan(exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline
     scan = scan_images(exposures, camera, sky.patch_order, extent_order)
     cells = sort_unique(scan.patches >> (2 * (sky.patch_order - extent_order)))
     job_counts = _estimate_job_counts(scan, cells, extent_order)
-    shards = choose_shards(sky, camera, cells, job_counts)
+    shards = choose_shards(sky, camera, cells, job_counts, base)
     limits.SHARDS.check_count(len(shards))
     first_cells = np.searchsorted(cells, shards.compute_cell_ranges(extent_order)[0])
     limits.SHARD_INPUTS.check_count(np.add.reduceat(job_counts, first_cells).max() * patches_per_image)

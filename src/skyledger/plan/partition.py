@@ -37,13 +37,13 @@ def assign_blocks(graph: BlockGraph, shares: Mapping[str, float]) -> list[str]:
     for site, shards in regions.items():
         for shard in shards:
             owners[shard] = site
-    owners += _assign_image_blocks(graph, owners, positive_shares)
+    owners += assign_image_blocks(graph, owners, positive_shares)
     if graph.site_sets:
         _balance_image_blocks(graph, owners, positive_shares)
     return owners
 
 
-def _assign_image_blocks(
+def assign_image_blocks(
     graph: BlockGraph, shard_owners: Sequence[str], shares: Mapping[str, float]
 ) -> list[str]:
     """Give each image block to a reader's owner if one can run it, loading all links evenly."""

@@ -3,10 +3,12 @@
 import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any
 
 import msgspec
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray
@@ -29,9 +31,13 @@ class ExposureRows:
             return {}
         row = exposure_index * self.rows_per_exposure + detector % self.rows_per_exposure
         chunk, index = divmod(row, _CHUNK_ROWS)
-        start, stop = self.chunk_offsets[chunk : chunk + 2]
-        columns = msgspec.msgpack.decode(zlib.decompress(self.data[start:stop].data))
-        return {name: column[index] for name, column in zip(self.names, columns, strict=True)}
+        return {name: column[index] for name, column in self._decode_chunk(chunk).items()}
+
+    def hash_rows(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
+        """Return a hash of each image's row, which does not depend on the order of the columns."""
+        if not self.names:
+            return np.zeros(len(detector), np.uint64)
+        return self._row_hashes[self._locate_rows(exposure_index, detector)]
 
     def select_rows(
         self, exposure_index: IntArray, detector: NDArray[np.int16]
@@ -39,11 +45,27 @@ class ExposureRows:
         """Return a table of the chunks that hold these images' rows, and their exposure indexes in it."""
         if not self.names:
             return self, exposure_index
-        rows = exposure_index.astype(np.int64) * self.rows_per_exposure + detector % self.rows_per_exposure
+        rows = self._locate_rows(exposure_index, detector)
         chunks, chunk_indexes = np.unique(rows // _CHUNK_ROWS, return_inverse=True)
         parts = [self.data[self.chunk_offsets[chunk] : self.chunk_offsets[chunk + 1]] for chunk in chunks]
         offsets, data = np.cumsum([0, *map(len, parts)]), np.concatenate([self.data[:0], *parts])
         return ExposureRows(self.names, 1, offsets, data), chunk_indexes * _CHUNK_ROWS + rows % _CHUNK_ROWS
+
+    def _locate_rows(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
+        return exposure_index.astype(np.int64) * self.rows_per_exposure + detector % self.rows_per_exposure
+
+    def _decode_chunk(self, chunk: int) -> dict[str, list[Any]]:
+        start, stop = self.chunk_offsets[chunk : chunk + 2]
+        columns = msgspec.msgpack.decode(zlib.decompress(self.data[start:stop].data))
+        return dict(zip(self.names, columns, strict=True))
+
+    @cached_property
+    def _row_hashes(self) -> IntArray:
+        names, encode = sorted(self.names), msgspec.msgpack.encode
+        seed = xxhash.xxh3_64_intdigest(encode(names))
+        chunks = map(self._decode_chunk, range(len(self.chunk_offsets) - 1))
+        rows = (row for columns in chunks for row in zip(*map(columns.__getitem__, names), strict=True))
+        return np.fromiter((xxhash.xxh3_64_intdigest(encode(row), seed) for row in rows), np.uint64)
 
 
 def compress_rows(columns: Mapping[str, Sequence[Any]], row_indexes: IntArray) -> ExposureRows:

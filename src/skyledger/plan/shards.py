@@ -45,13 +45,17 @@ class Shards:
         shifts = 2 * (order - self.orders)
         return self.cells << shifts, (self.cells + 1) << shifts
 
+    def find_shards(self, cells: IntArray, order: int) -> IntArray:
+        """Return the shard that contains each cell of `order`, or -1."""
+        starts, stops = self.compute_cell_ranges(order)
+        shard = np.searchsorted(starts, cells, side="right") - 1
+        return np.where(cells < stops[shard], shard, -1)
+
     def find_readers(self, extents: Sequence[Extent], order: int) -> list[tuple[int, ...]]:
         """Return the ascending shards that each extent, given in cells of `order`, intersects."""
         extent_index, cells = list_extent_cells(extents, order)
-        starts, stops = self.compute_cell_ranges(order)
-        shard = np.searchsorted(starts, cells, side="right") - 1
-        is_in_shard = (shard >= 0) & (cells < stops[shard])
-        pairs = sort_unique((extent_index * len(self) + shard)[is_in_shard])
+        shard = self.find_shards(cells, order)
+        pairs = sort_unique((extent_index * len(self) + shard)[shard >= 0])
         offsets = np.searchsorted(pairs, np.arange(len(extents) + 1) * len(self)).tolist()
         readers = tuple((pairs % len(self)).tolist())
         return [readers[start:stop] for start, stop in itertools.pairwise(offsets)]
@@ -61,7 +65,9 @@ def choose_max_shard_order(sky: SkyConfig, camera: Camera) -> int:
     return _find_finest_order(sky, _MIN_DEEP_SIDE * 2 * camera.detector_radius)
 
 
-def choose_shards(sky: SkyConfig, camera: Camera, cells: IntArray, job_counts: FloatArray) -> Shards:
+def choose_shards(
+    sky: SkyConfig, camera: Camera, cells: IntArray, job_counts: FloatArray, base: Shards | None = None
+) -> Shards:
     """Cover `cells`: the ascending observed cells of the maximum shard order, with their image jobs."""
     max_order = choose_max_shard_order(sky, camera)
     max_shallow_order = _find_finest_order(sky, _MIN_SHALLOW_SIDE * 2 * camera.detector_radius)
@@ -76,9 +82,21 @@ def choose_shards(sky: SkyConfig, camera: Camera, cells: IntArray, job_counts: F
         # A split divides by four, so this threshold keeps shards within a factor of two of the target.
         is_small_enough = np.bincount(parent, job_counts)[parent] <= 2 * target
         orders[is_small_enough & (orders > order)] = order
+    if base is not None and base.max_order <= max_order and base.orders.min() >= _get_min_order(sky):
+        orders = _keep_shards(base, cells, orders, max_order)
     shifts = 2 * (max_order - orders)
     _, first = np.unique(cells >> shifts << shifts, return_index=True)
     return Shards((cells >> shifts)[first], orders[first])
+
+
+def _keep_shards(base: Shards, cells: IntArray, orders: IntArray, max_order: int) -> IntArray:
+    """Return each cell's order in `base`. Elsewhere, split the shards of `orders` that overlap `base`."""
+    starts, _ = base.compute_cell_ranges(max_order)
+    for order in range(max_order):
+        shift = 2 * (max_order - order)
+        orders = orders + ((orders == order) & np.isin(cells >> shift, starts >> shift))
+    shards = base.find_shards(cells, max_order)
+    return np.where(shards >= 0, base.orders[shards], orders)
 
 
 def _get_min_order(sky: SkyConfig) -> int:

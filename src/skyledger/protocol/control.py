@@ -23,6 +23,10 @@ class Cancel(Message, frozen=True, tag="cancel"):
     """Revokes every block, so that the campaign can never be published and its files are deleted (R8)."""
 
 
+class Prune(Message, frozen=True, tag="prune"):
+    """Lets stores delete the files of a closed campaign that no release or successor needs (R17.8)."""
+
+
 class ExcludeJobs(Message, frozen=True, tag="exclude"):
     """Holds in all later epochs, and never changes a job that is done."""
 
@@ -61,14 +65,18 @@ class Rejoined(Message, frozen=True, tag="rejoin"):
     """A site that was fenced for its silence has caught up with the ledger."""
 
 
+class Superseded(Message, frozen=True, tag="supersede"):
+    successor: str
+
+
 class Published(Message, frozen=True, tag="publish"):
     root_digest: bytes
 
 
 SiteAction = DrainSite | FenceSite | ResumeSite
-Action = Pause | Resume | Cancel | ExcludeJobs | RetryJobs | UpdatePipeline | SiteAction
+Action = Pause | Resume | Cancel | Prune | ExcludeJobs | RetryJobs | UpdatePipeline | SiteAction
 # The ledger writes these records itself, when it applies the corresponding command.
-LedgerEvent = Submitted | Rejoined | Published
+LedgerEvent = Submitted | Rejoined | Superseded | Published
 
 
 class AuditRecord(Message, frozen=True):

@@ -58,6 +58,12 @@ class DroppedRows(Message, frozen=True):
     is_complete: bool = False  # False if a job's rows have version 1, so that the counts omit it.
 
 
+class VersionCount(Message, frozen=True):
+    reused_from: str | None  # The campaign that ran the jobs, unless it is the block's own.
+    version: str
+    job_count: int
+
+
 class Seal(Message, frozen=True):
     """A block's manifest, with the totals that the control plane needs without reading it."""
 
@@ -71,6 +77,13 @@ class Seal(Message, frozen=True):
     dropped_rows: Annotated[DroppedRows, AddedIn(2)] = DroppedRows()
     # A serialized `BitMap` of the jobs whose outcome is an operator's exclusion. None in version 1.
     operator_exclusions: Annotated[bytes | None, AddedIn(2)] = None
+    version_counts: Annotated[tuple[VersionCount, ...], AddedIn(2)] = ()  # Empty in version 1.
+    # The earlier campaigns' blocks of which the manifest names a pack (R17.8).
+    reused_blocks: Annotated[tuple[tuple[str, int], ...], AddedIn(2)] = ()
+
+    @property
+    def reused_job_count(self) -> int:
+        return sum(item.job_count for item in self.version_counts if item.reused_from)
 
 
 def hash_manifests(manifests: Iterable[FileRef]) -> bytes:

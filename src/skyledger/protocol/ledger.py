@@ -1,5 +1,7 @@
 """Commands that a site's registry leader proposes to the ledger, and the changes that result."""
 
+from typing import Annotated
+
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.control import AuditRecord, CommitAction
@@ -12,6 +14,7 @@ from skyledger.protocol.records import (
     OwnershipEvent,
     Release,
 )
+from skyledger.specs.stored import AddedIn
 
 
 class Receipt(Message, frozen=True, tag="receipt"):
@@ -22,9 +25,19 @@ class Receipt(Message, frozen=True, tag="receipt"):
     has_inputs: bool
 
 
+class Succession(Message, frozen=True):
+    supersedes: str | None = None  # The open campaign that the entry closes (R17.1).
+    exclusions: list[
+        AuditRecord
+    ] = []  # Operators' earlier ones, with the new campaign's job numbers (R17.3).
+    exclusion_counts: dict[str, int] = {}  # By campaign: how many such actions the submitter has read.
+    inherits_schema: bool = False  # From the nearest source that has a catalog schema.
+
+
 class CreateCampaign(Message, frozen=True, tag="create"):
     spec: CampaignSpec
     owners: list[str]
+    succession: Annotated[Succession, AddedIn(2)] = Succession()
 
 
 class CheckpointBlock(Message, frozen=True):
@@ -111,7 +124,7 @@ class CampaignHeader(Message, frozen=True):
     refused_checkpoint_count: int = 0
     release: Release | None = None
     published_at: float | None = None
-    cancelled_job_counts: dict[str, int] = {}  # Each site's accepted jobs when the campaign was cancelled.
+    cancelled_job_counts: dict[str, int] = {}  # Each site's accepted jobs before they were discarded.
 
 
 class CampaignDelta(Message, frozen=True):

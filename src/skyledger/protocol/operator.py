@@ -6,18 +6,24 @@ import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
-from skyledger.protocol.control import AuditRecord, FenceSite, SitePause
+from skyledger.protocol.control import AuditRecord, FenceSite, SitePause, UpdatePipeline
 from skyledger.protocol.files import FileRef, Message
+from skyledger.protocol.ledger import Succession
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.reuse import Origin
 
 # "blocked": nothing more can run, and `Status.problems` prevent the release.
-CampaignState = Literal["none", "running", "paused", "blocked", "complete", "published", "cancelled"]
+CampaignState = Literal[
+    "none", "running", "paused", "blocked", "complete", "published", "cancelled", "superseded"
+]
+CLOSED_STATES = ("published", "cancelled", "superseded")
 
 
 class SubmitRequest(Message, frozen=True):
     spec: CampaignSpec  # Its plan is already in this site's stores.
     owners: list[str]  # The first owner of each block.
+    succession: Succession = Succession()
 
 
 class CampaignQuery(Message, frozen=True):
@@ -98,6 +104,7 @@ class Status(msgspec.Struct, kw_only=True):
     output_row_count: int
     catalog_row_count: int
     excluded_job_count: int = 0  # Of the done jobs.
+    reused_job_count: int = 0  # Of the accepted jobs.
     dropped_row_count: int | None = 0  # Of the accepted jobs, as outside their patch. None if unknown.
     ledger_write_count: int
     refused_checkpoint_count: int
@@ -139,6 +146,22 @@ class CampaignOutline(Message, frozen=True):
     pipelines: list[PipelineSpec]
     root_digest: bytes | None
     published_campaigns: list[str] = []  # Of the whole cluster, oldest first.
+    origins: list[Origin] = []
+
+
+class CampaignListing(msgspec.Struct, kw_only=True):
+    """`campaign list --json` prints it unchanged."""
+
+    name: str
+    state: CampaignState
+    is_pruned: bool
+    total_job_count: int
+    accepted_job_count: int
+    reused_job_count: int
+    release: str | None
+    sources: list[str]  # Nearest first, starting with `reuse_from`.
+    superseded_by: str | None
+    reuse_refusal: str | None  # Why it cannot be a source.
 
 
 class CampaignRecords(Message, frozen=True):
@@ -150,6 +173,11 @@ class CampaignRecords(Message, frozen=True):
     actions: list[AuditRecord] = []  # Those before the publication, so a release's audit log never changes.
     later_actions: list[AuditRecord] = []  # The publication, and what followed it.
     site_pauses: list[SitePause] = []  # The latest of the answering site. They are not ledger facts.
+
+    def list_pipelines(self) -> list[PipelineSpec]:
+        """Return the plan's version, then the others in the order of their first use."""
+        updates = (item.action.pipeline for item in self.actions if isinstance(item.action, UpdatePipeline))
+        return list({pipeline.version: pipeline for pipeline in (self.spec.pipeline, *updates)}.values())
 
 
 class PublishRequest(Message, frozen=True):
@@ -175,6 +203,7 @@ GET_OUTLINE = Method(
 GET_RECORDS = Method(
     "campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR, allows_readers=True
 )
+LIST_CAMPAIGNS = Method("campaign.list", type(None), list[CampaignListing], _OPERATOR, allows_readers=True)
 PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERATOR)
 PREVIEW_FENCE = Method("site.preview_fence", FenceSite, FenceCost, _OPERATOR)
 # Every registry node answers this one, leader or not.

@@ -7,6 +7,7 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.policy import PolicySpec
+from skyledger.specs.reuse import Origin, ReuseSpec
 from skyledger.specs.stored import AddedIn
 
 MAX_CATALOG_SCHEMA_BYTES = 2 << 20
@@ -22,6 +23,13 @@ class CampaignSpec(Message, frozen=True):
     policy: PolicySpec
     shares: dict[str, float]
     submitted_by: str = ""
+    reuse: Annotated[ReuseSpec | None, AddedIn(2)] = None
+
+    def list_sources(self) -> list[str]:
+        return [source.campaign for source in self.reuse.sources] if self.reuse else []
+
+    def list_origins(self) -> list[Origin]:
+        return list(self.reuse.origins) if self.reuse else []
 
 
 class CatalogSchema(Message, frozen=True):

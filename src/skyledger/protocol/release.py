@@ -62,7 +62,8 @@ class ShardAudit(Message, frozen=True):
     plan_digest: bytes
     shard: int
     blocks: dict[int, ExpectedBlock]  # The shard's patch block and its inputs.
-    pipeline_versions: list[str]
+    # For the image stage and the patch stage: each valid `reused_from` and `pipeline_version`.
+    pipeline_versions: list[list[tuple[str | None, str]]]
     collection_settings: bytes  # `CollectionSettings`, as JSON.
     schemas: dict[str, bytes]  # The contents of each table's _common_metadata.
 
@@ -84,6 +85,7 @@ class AuditResult(msgspec.Struct, array_like=True):
     patch_job_count: int = 0
     patch_input_count: int = 0
     excluded_job_count: int = 0
+    reused_job_count: int = 0
     output_row_count: int = 0
     catalog_row_count: int = 0
     dropped_row_count: int = 0

@@ -112,23 +112,28 @@ class StoreHeartbeat(Message, frozen=True):
     storage: StorageStatus | None = None
 
 
+RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.
+
+
 class Retention(Message, frozen=True):
     """Committed ledger facts about one block (R8)."""
 
     campaign: str
     block: int
     epoch: int  # Files of lower epochs are refused and deleted.
-    accepted_manifest: FileRef | None  # If set, files that it does not name can never be registered.
+    # Set once the block is accepted or pruned. No other pack of it can ever be needed again.
+    retained_files: list[RetainedFiles] | None
     drops_intermediates: bool  # INPUT and INTERMEDIATE packs are no longer needed.
 
 
 class CampaignRetention(Message, frozen=True):
-    """Replaces every `Retention` of a superseded campaign: one before the latest, whose facts are final."""
+    """Replaces every `Retention` of a campaign that is pruned or not the latest."""
 
     campaign: str
     blocks_by_epoch: dict[int, bytes]  # Roaring bitmaps.
-    is_accepted: bool  # Otherwise it is cancelled.
+    needs_sweeps: bool  # Otherwise it is cancelled, and the epochs revoke all its files.
     drops_intermediates: bool
+    is_pruned: bool = False
 
 
 class RetentionUpdate(Message, frozen=True):

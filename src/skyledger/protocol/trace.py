@@ -52,6 +52,7 @@ class JobRecord(Message, frozen=True):
     duration_s: float | None = None  # None if it was not measured, like the next.
     peak_memory_mib: int | None = None
     external_inputs: dict[str, ExternalFile] | None = None
+    reused_from: str | None = None  # The campaign that ran the job, unless it is this one.
 
 
 class SelectedRows(Message, frozen=True):

@@ -113,6 +113,19 @@ class FrontEndReply(Message, frozen=True):
     reply: PollReply | None
 
 
+class PackCopy(Message, frozen=True):
+    pack: FileRef
+    ranges: list[tuple[int, int]]  # The ascending offsets and sizes in the original that it concatenates.
+
+
+class ReusedRows(Message, frozen=True):
+    """Rows of an earlier campaign's accepted manifest, which sealing copies (R17)."""
+
+    manifest: FileRef
+    source_jobs: bytes  # A little-endian uint32 for each job of the completion.
+    copies: dict[int, PackCopy]  # Of partly reused packs, by their index in the manifest.
+
+
 class Completion(Message, frozen=True, tag="completion"):
     """Outcomes of jobs of one block. It is also the registry's log entry for them."""
 
@@ -127,6 +140,7 @@ class Completion(Message, frozen=True, tag="completion"):
     catalog_schema_ids: tuple[int, ...] = ()  # The distinct ids of its leaves, if the catalog is published.
     candidate_schema: CatalogSchema | None = None  # One of them, in case the block has no schema yet.
     excluded_jobs: Annotated[tuple[int, ...], AddedIn(2)] = ()  # Saves the registry from decoding `rows`.
+    reused: Annotated[ReusedRows | None, AddedIn(2)] = None  # If set, `rows` has no records.
 
 
 class Failure(Message, frozen=True, tag="failure"):

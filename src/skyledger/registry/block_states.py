@@ -12,7 +12,7 @@ class BlockState(enum.Enum):
     SEALED = enum.auto()
     MOVING = enum.auto()  # This site refuses its outcomes until the ledger reassigns it.
     ACCEPTED = enum.auto()
-    CANCELLED = enum.auto()
+    CANCELLED = enum.auto()  # Revoked by a cancellation, a supersession or pruning.
 
 
 # Tuples, because hashing an enum member is slower than comparing it.
@@ -37,9 +37,7 @@ TRANSITIONS = {
     "reassignment": Transition(
         UNACCEPTED_STATES, (BlockState.PENDING, BlockState.REMOTE, BlockState.ACCEPTED), raises_epoch=True
     ),
-    "cancellation": Transition(
-        (*UNACCEPTED_STATES, BlockState.ACCEPTED), (BlockState.CANCELLED,), raises_epoch=True
-    ),
+    "cancellation": Transition(tuple(BlockState), (BlockState.CANCELLED,), raises_epoch=True),
 }
 
 

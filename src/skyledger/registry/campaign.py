@@ -19,6 +19,7 @@ from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
 from skyledger.registry.schemas import ProvisionalSchemas
+from skyledger.specs.reuse import STAGE_NAMES
 from skyledger.specs.stored import AddedIn, StoredArray
 
 MAX_SITE_PAUSES = 1000
@@ -39,6 +40,8 @@ class SiteCampaignState(StoredArray):
     site_pauses: list[SitePause] = []  # The latest, for the audit log.
     schemas: ProvisionalSchemas = msgspec.field(default_factory=ProvisionalSchemas)
     store_bytes: Annotated[StoreBytes, AddedIn(2)] = msgspec.field(default_factory=StoreBytes)
+    # The blocks with a `BlockMatched` entry for their current epoch.
+    matched_blocks: Annotated[BitMap, AddedIn(2)] = msgspec.field(default_factory=BitMap)
 
 
 class SiteCampaign:
@@ -51,13 +54,17 @@ class SiteCampaign:
         self.policy = ledger.spec.policy
         self.progress = state.progress
         self._undeclared_blocks = BitMap(state.receipts)  # A superset, which each listing prunes.
+        reuse, pipeline = ledger.spec.reuse, ledger.spec.pipeline
+        self._is_reusable = [
+            bool(reuse and reuse.list_reusable_versions(pipeline, stage)) for stage in STAGE_NAMES
+        ]
 
     def get_block_state(self, block: int) -> BlockState:
         """The state is derived from the ledger's record and the site's progress, so no format stores it."""
         record = self.ledger.records[block]
         if record.seal is not None:
             return BlockState.ACCEPTED
-        if self.ledger.is_cancelled:
+        if self.ledger.is_abandoned:
             return BlockState.CANCELLED
         if record.owner != self.site:
             return BlockState.REMOTE
@@ -68,6 +75,17 @@ class SiteCampaign:
         """Return whether this site is to produce `block`, under `epoch` if that is given."""
         has_epoch = epoch is None or epoch == self.ledger.records[block].epoch
         return has_epoch and self.get_block_state(block) in ASSIGNED_STATES
+
+    def is_reusable(self, block: int) -> bool:
+        """Return whether an ancestor ran the block's stage with the submitted fingerprint."""
+        return self._is_reusable[self.graph.is_patch_block(block)]
+
+    def awaits_reuse(self, block: int) -> bool:
+        """Return whether a store must match an assigned block with the sources before its jobs may run."""
+        return self.is_reusable(block) and block not in self.state.matched_blocks
+
+    def can_match(self, block: int) -> bool:
+        return self.awaits_reuse(block) and self.is_assigned(block) and self.get_inputs(block) is not None
 
     def has_assigned_reader(self, block: int) -> bool:
         return any(map(self.is_assigned, self.graph.readers[block]))
@@ -231,6 +249,10 @@ class SiteCampaign:
         if pause not in (pauses := self.state.site_pauses):
             self.state.site_pauses = [*pauses, pause][-MAX_SITE_PAUSES:]
 
+    def record_match(self, block: int, epoch: int) -> None:
+        if self.is_assigned(block, epoch):
+            self.state.matched_blocks.add(block)
+
     def record_seal(self, seal: Seal) -> None:
         block = seal.manifest.block
         if self.is_assigned(block, seal.manifest.epoch):
@@ -263,6 +285,7 @@ class SiteCampaign:
     def close_block(self, record: BlockRecord) -> None:
         """Forget a block's progress just before `record`, which accepts or revokes it, enters the copy."""
         if record.epoch > self.ledger.records[record.block].epoch:
+            self.state.matched_blocks.discard(record.block)
             if progress := self.progress.pop(record.block, None):
                 self.state.refused_job_count += len(progress.done)
                 self.state.slot_seconds.useful -= progress.slot_seconds

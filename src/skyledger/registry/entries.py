@@ -16,6 +16,14 @@ class BlockSealed(Message, frozen=True, tag="sealed"):
     seal: Seal
 
 
+class BlockMatched(Message, frozen=True, tag="matched"):
+    """The block's reusable results are committed, so its other jobs may be leased (R17)."""
+
+    campaign: str
+    block: int
+    epoch: int
+
+
 class PlanHeld(Message, frozen=True, tag="plan"):
     campaign: str
 
@@ -84,6 +92,7 @@ Entry = (
     Completion
     | Failure
     | BlockSealed
+    | BlockMatched
     | Receipt
     | LedgerDelta
     | PlanHeld

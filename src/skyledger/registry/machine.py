@@ -62,11 +62,15 @@ class RegistryMachine:
                 )
                 if read_version(data) > 1:
                     store_bytes = self.campaigns[entry.campaign].state.store_bytes
-                    store_bytes.written += sum(pack.size for pack in entry.packs)
+                    store_bytes.written += sum(
+                        pack.size for pack in entry.packs if pack.campaign == entry.campaign
+                    )
             case Failure():
                 self.campaigns[entry.campaign].record_failure(entry)
             case entries.BlockSealed(seal):
                 self.campaigns[seal.manifest.campaign].record_seal(seal)
+            case entries.BlockMatched(campaign, block, epoch):
+                self.campaigns[campaign].record_match(block, epoch)
             case Receipt():
                 self.campaigns[entry.seal.manifest.campaign].record_receipt(entry)
             case LedgerDelta() if self.ledger.can_apply(entry):

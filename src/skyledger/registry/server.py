@@ -9,7 +9,18 @@ import msgspec
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
-from skyledger.protocol import control, frontend, jobs, monitoring, operator, sites, storage, trace, work
+from skyledger.protocol import (
+    control,
+    frontend,
+    jobs,
+    monitoring,
+    operator,
+    reuse,
+    sites,
+    storage,
+    trace,
+    work,
+)
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
@@ -58,12 +69,14 @@ class RegistryServer:
         self._route_to_leader(sites.OFFER_BLOCK, lambda services: services.controller.receive_offer)
         self._route_to_leader(sites.PREFETCH_PACKS, lambda services: services.receiver.prefetch_packs)
         self._route_to_leader(sites.CONFIRM_FILES, lambda services: services.publisher.confirm_files)
+        self._route_to_leader(reuse.READ_SOURCE_BLOCKS, lambda services: services.reuser.read_source_blocks)
         self._route_to_leader(trace.QUERY_ROWS, lambda services: services.row_router.query_rows)
         self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda services: services.publisher.submit_campaign)
         self._route_to_leader(operator.PUBLISH_RELEASE, lambda services: services.publisher.publish_release)
         self._route_to_leader(control.COMMIT_ACTION, lambda services: services.controller.commit_action)
         self._route_to_leader(operator.PREVIEW_FENCE, lambda services: services.queries.preview_fence)
         self._route_to_leader(operator.GET_STATUS, lambda services: services.queries.get_status)
+        self._route_to_leader(operator.LIST_CAMPAIGNS, lambda services: services.queries.list_campaigns)
         self._route_to_leader(operator.GET_OUTLINE, lambda services: services.queries.get_outline)
         self._route_to_leader(operator.GET_RECORDS, lambda services: services.queries.get_records)
         self._route_to_leader(monitoring.GET_LEDGER_DELTA, lambda services: services.queries.get_ledger_delta)

@@ -70,7 +70,7 @@ def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary
         excluded_job_count=results.excluded_job_count,
         output_row_count=results.output_row_count,
         catalog_row_count=results.catalog_row_count,
-    ).with_dropped_row_count(results.dropped_row_count)
+    ).with_version_2_counts(results.dropped_row_count, results.reused_job_count)
 
 
 async def read_manifests(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[bytes]:

@@ -41,6 +41,7 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
     output_row_count: int
     catalog_row_count: int
     dropped_row_count: int | msgspec.UnsetType | None = msgspec.UNSET  # None if unknown. Absent in version 1.
+    reused_job_count: int | msgspec.UnsetType = msgspec.UNSET  # Absent in version 1.
 
     @property
     def is_candidate(self) -> bool:
@@ -51,9 +52,11 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
         """The name in URLs and in the catalog's properties."""
         return format_candidate_name(self.campaign) if self.is_candidate else self.campaign
 
-    def with_dropped_row_count(self, row_count: int | None) -> Self:
-        value = msgspec.UNSET if self.format == FORMATS[1] else row_count
-        return msgspec.structs.replace(self, dropped_row_count=value)
+    def with_version_2_counts(self, dropped_row_count: int | None, reused_job_count: int) -> Self:
+        counts = {"dropped_row_count": dropped_row_count, "reused_job_count": reused_job_count}
+        return msgspec.structs.replace(
+            self, **(dict.fromkeys(counts, msgspec.UNSET) if self.format == FORMATS[1] else counts)
+        )
 
 
 class CandidateExtent(msgspec.Struct, frozen=True):

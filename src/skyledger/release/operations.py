@@ -1,4 +1,4 @@
-"""operations.json: every pipeline version, and the audit log up to publication."""
+"""operations.json: every pipeline version, the terms of reuse, and the audit log up to publication."""
 
 from collections.abc import Mapping
 
@@ -9,9 +9,10 @@ from skyledger.ledger.audit_log import describe_record
 from skyledger.ledger.exclusions import ActionEffect, iterate_effects
 from skyledger.plan.plan import Plan
 from skyledger.protocol.codec import serialize_jobs
-from skyledger.protocol.control import AuditRecord, UpdatePipeline
+from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.reuse import ReuseSpec, StageName
 
 
 class LogEntry(msgspec.Struct, omit_defaults=True):
@@ -29,17 +30,24 @@ class LogEntry(msgspec.Struct, omit_defaults=True):
     unaffected_jobs: list[tuple[int, bytes]] = []  # Named by an exclusion, but with another outcome.
 
 
-class Operations(msgspec.Struct, frozen=True):
+class Operations(msgspec.Struct, frozen=True, omit_defaults=True):
     pipelines: list[PipelineSpec]  # The plan's, then the others in the order of their first use.
     audit_log: list[LogEntry]
+    reuse: ReuseSpec | None = None
 
 
 def build_operations(records: CampaignRecords) -> Operations:
-    pipelines = {records.spec.pipeline.version: records.spec.pipeline}
-    for record in records.actions:
-        if isinstance(record.action, UpdatePipeline):
-            pipelines.setdefault(record.action.pipeline.version, record.action.pipeline)
-    return Operations(list(pipelines.values()), [_build_entry(*item) for item in iterate_effects(records)])
+    audit_log = [_build_entry(*item) for item in iterate_effects(records)]
+    return Operations(records.list_pipelines(), audit_log, records.spec.reuse)
+
+
+def list_valid_versions(operations: Operations, stage: StageName) -> list[tuple[str | None, str]]:
+    """Return each `reused_from` and `pipeline_version` that a job of `stage` may have."""
+    versions: list[tuple[str | None, str]] = [(None, pipeline.version) for pipeline in operations.pipelines]
+    if operations.reuse:
+        for pipeline in operations.pipelines:
+            versions += operations.reuse.list_reusable_versions(pipeline, stage)
+    return list(dict.fromkeys(versions))
 
 
 def check_operations(operations: Operations, plan: Plan) -> list[str]:

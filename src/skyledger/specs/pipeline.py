@@ -13,6 +13,7 @@ from skyledger.specs.stored import AddedIn, StoredMap
 
 AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
 
+SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
 REFERENCE_COLUMN = "catalog_row"  # In one of `tables`, the index of a row of the same job's catalog.
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
@@ -52,6 +53,11 @@ class StageSpec(StoredMap, frozen=True):
     tables: Annotated[tuple[str, ...], AddedIn(2)] = ()  # Published outputs that become HATS catalogs too.
     table_columns: Annotated[dict[str, tuple[str, ...]], AddedIn(2)] = {}  # Their `catalog_columns`.
     external_inputs: Annotated[dict[str, ExternalInputSpec], AddedIn(2)] = {}
+    parameters: Annotated[dict[str, Any], AddedIn(2)] = {}  # They extend and override the pipeline's.
+    files: Annotated[tuple[str, ...], AddedIn(2)] = ()  # Like the pipeline's, but only this stage reads them.
+    # The two parts of the pipeline's `code_digest` that this stage depends on (R17.4).
+    code_digest: Annotated[str, AddedIn(2)] = ""
+    files_digest: Annotated[str, AddedIn(2)] = ""
 
     @property
     def is_batch(self) -> bool:
@@ -127,7 +133,7 @@ class PipelineSpec(StoredMap, frozen=True):
     version: str
     image: StageSpec
     patch: StageSpec
-    parameters: dict[str, Any] = {}  # Passed to jobs as `job.parameters`.
+    parameters: dict[str, Any] = {}
     files: tuple[str, ...] = ()  # More files or directories that `code_digest` covers.
     code_digest: str = ""  # SHA-256 in hexadecimal, from `pipeline.versions.pin_pipeline`.
     # Version 1 covers neither `imported_modules` nor the files under a symbolic link to a directory.
@@ -135,13 +141,20 @@ class PipelineSpec(StoredMap, frozen=True):
     imported_modules: Annotated[tuple[str, ...], AddedIn(2)] = ()  # More modules that `code_digest` covers.
 
     def __post_init__(self) -> None:
-        for path in map(PurePosixPath, self.files):
+        for path in map(PurePosixPath, self.list_files()):
             if path.is_absolute() or ".." in path.parts:
                 raise ValueError(f"files: {str(path)!r} must be a relative path without '..'")
 
     @property
     def stages(self) -> dict[str, StageSpec]:
         return {"image": self.image, "patch": self.patch}
+
+    def list_files(self) -> list[str]:
+        return [*self.files, *self.image.files, *self.patch.files]
+
+    def get_parameters(self, stage_name: str) -> dict[str, Any]:
+        """Return the stage's `job.parameters`."""
+        return self.parameters | self.stages[stage_name].parameters
 
     def list_permissions(self) -> tuple[AllowedPipeline, ...]:
         """Return the entries that a site's `allowed_pipelines` needs for this pipeline."""

@@ -26,6 +26,7 @@ LISTING_PAUSE_S = 0.2  # After each block.
 SWEEP_INTERVAL_S = 10.0
 SWEEP_PAUSE_S = 0.02  # After each manifest.
 FAILED_SWEEP_PAUSE_S = 1.0  # A search for an absent manifest involves every store of the site.
+_PERMANENT_KINDS = (FileKind.MANIFEST, FileKind.PUBLISHED)
 
 
 class Cleaner:
@@ -80,7 +81,7 @@ class Cleaner:
                     await asyncio.sleep(LISTING_PAUSE_S)
 
     async def run_sweeps(self) -> None:
-        """Delete the packs of duplicate and unreported completions from accepted blocks."""
+        """Delete the packs of duplicate and unreported completions from accepted blocks, and pruned files."""
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_S)
             with contextlib.suppress(OSError, SkyledgerError):
@@ -91,22 +92,28 @@ class Cleaner:
                     await self._sweep_block(block)
                 except (OSError, RpcError) as error:
                     logger.debug("cannot sweep block %s yet: %s", block, error)
+                    # A successor's manifest may have been deleted since the leader named it.
+                    self._inventory.retention.evict_if_superseded(block)
                     self._inventory.schedule_sweeps([block])
                     await asyncio.sleep(FAILED_SWEEP_PAUSE_S)
                 else:
                     self._inventory.retention.evict_if_superseded(block)
 
     async def _sweep_block(self, block: BlockKey) -> None:
-        files = await self._inventory.list_files(block)
-        manifest = self._inventory.retention.get_accepted_manifest(block)
-        self._inventory.retention.request_if_evicted(block)  # It may have been evicted while it was queued.
-        if manifest is None:
+        files, retention = await self._inventory.list_files(block), self._inventory.retention
+        retained_files = retention.get_retained_files(block)
+        retention.request_if_evicted(block)  # It may have been evicted while it was queued.
+        if retained_files is None:
             return
-        permanent_files = {manifest}
-        if packs := [file for file in files if file.kind in PACK_KINDS]:
-            named_packs = set(await self._pack_lists.list_packs(manifest, at_any_site=True))
-            permanent_files.update(pack for pack in named_packs if pack.kind == FileKind.PUBLISHED)
-            self._inventory.retention.refuse_unnamed_packs(pack for pack in packs if pack not in named_packs)
-            await self._inventory.delete_refused(packs)
+        named_files = {manifest for manifest, _ in retained_files}
+        if swept_files := [
+            file for file in files if file.kind in PACK_KINDS or retention.is_pruned(block[0])
+        ]:
+            for manifest, kinds in retained_files:
+                packs = await self._pack_lists.list_packs(manifest, at_any_site=True)
+                named_files.update(pack for pack in packs if pack.kind in kinds)
+            retention.refuse_unnamed_packs(file for file in swept_files if file not in named_files)
+            await self._inventory.delete_refused(swept_files)
             await asyncio.sleep(SWEEP_PAUSE_S)
-        self._inventory.record_permanent_files(block, len(permanent_files.intersection(files)))
+        permanent_files = (file for file in named_files.intersection(files) if file.kind in _PERMANENT_KINDS)
+        self._inventory.record_permanent_files(block, len(list(permanent_files)))

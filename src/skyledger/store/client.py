@@ -12,6 +12,7 @@ from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, 
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import BUILD_RELEASE, BuildRequest
+from skyledger.protocol.reuse import MATCH_BLOCK, MatchRequest
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, SealRequest
 from skyledger.protocol.store import (
     CACHE_DOCUMENT,
@@ -28,6 +29,7 @@ from skyledger.protocol.store import (
     StorageAddress,
 )
 from skyledger.protocol.trace import RowExtraction, SelectedRows
+from skyledger.protocol.work import Completion
 from skyledger.store.concurrency import split_batches
 from skyledger.store.connections import maintain_connections
 from skyledger.store.direct import DirectAccess
@@ -245,6 +247,11 @@ class StoreClient:
         """Have a store build the block's manifest and store `pack_copies` copies of it."""
         key = get_block_key(request.campaign, request.block) if request.home is None else request.home
         return await self._call_first_store(key, SEAL_BLOCK, request, SEAL_TIMEOUT_S, CONTROL_LANE)
+
+    async def match_block(self, request: MatchRequest, shard: int) -> list[Completion]:
+        """Have a store find the block's reusable results. One store expands all blocks of `shard`."""
+        key = get_block_key(request.plan.campaign, shard)
+        return await self._call_first_store(key, MATCH_BLOCK, request, BUILD_TIMEOUT_S, FIRST_BULK_LANE)
 
     async def build_release(self, request: BuildRequest) -> PublishReply:
         """Have a store that holds the plan build the release's documents and root digest."""

@@ -91,7 +91,7 @@ class Inventory(abc.ABC):
         for block in blocks:
             if not self.maintains_block(block):
                 self.retention.evict_if_superseded(block)
-            elif self.retention.get_accepted_manifest(block):
+            elif self.retention.get_retained_files(block) is not None:
                 self.unswept_blocks[block] = None
             else:
                 self.retention.request_if_evicted(block)  # The reply schedules it again.

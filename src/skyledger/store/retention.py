@@ -14,6 +14,7 @@ from skyledger.protocol.storage import (
     MAX_REQUESTED_BLOCKS,
     BlockKey,
     CampaignRetention,
+    RetainedFiles,
     Retention,
     RetentionUpdate,
 )
@@ -23,14 +24,15 @@ _DROPPED_KINDS = (FileKind.INPUT, FileKind.INTERMEDIATE)
 
 class _SupersededCampaign:
     def __init__(self, facts: CampaignRetention) -> None:
-        self.is_accepted = facts.is_accepted
+        self.needs_sweeps = facts.needs_sweeps
+        self.is_pruned = facts.is_pruned
         self._name = facts.campaign
         self._drops_intermediates = facts.drops_intermediates
         self._blocks = {epoch: BitMap.deserialize(data) for epoch, data in facts.blocks_by_epoch.items()}
         self._block_count = sum(map(len, self._blocks.values()))
 
     def describe_block(self, block: int) -> Retention | None:
-        """Return the facts of `block` without its accepted manifest."""
+        """Return the facts of `block` without its `retained_files`."""
         if not 0 <= block < self._block_count:
             return None
         epoch = next(epoch for epoch, blocks in self._blocks.items() if block in blocks)
@@ -68,22 +70,25 @@ class RetentionTable:
             self._unnamed_packs.pop(block, None)
 
     def request_if_evicted(self, block: BlockKey) -> None:
-        """Make a heartbeat ask for the accepted manifest of `block`, if only a summary covers it."""
+        """Make a heartbeat ask for the `retained_files` of `block`, if only a summary covers it."""
         campaign = self._superseded_campaigns.get(block[0])
-        if campaign and campaign.is_accepted and block not in self._blocks and self._get_facts(block):
+        if campaign and campaign.needs_sweeps and block not in self._blocks and self._get_facts(block):
             self._requested_blocks[block] = None
 
     def list_requested_blocks(self) -> tuple[BlockKey, ...]:
         return tuple(itertools.islice(self._requested_blocks, MAX_REQUESTED_BLOCKS))
 
     def refuse_unnamed_packs(self, packs: Iterable[FileRef]) -> None:
-        """Record packs of an accepted block that its manifest does not name."""
+        """Record packs that are not among their block's `retained_files`."""
         for pack in packs:
             self._unnamed_packs.setdefault((pack.campaign, pack.block), set()).add(pack)
 
-    def get_accepted_manifest(self, block: BlockKey) -> FileRef | None:
+    def get_retained_files(self, block: BlockKey) -> list[RetainedFiles] | None:
         facts = self._blocks.get(block)
-        return facts.accepted_manifest if facts else None
+        return facts.retained_files if facts else None
+
+    def is_pruned(self, campaign: str) -> bool:
+        return campaign in self._superseded_campaigns and self._superseded_campaigns[campaign].is_pruned
 
     def is_revoked(self, file: FileRef) -> bool:
         facts = self._get_facts((file.campaign, file.block))

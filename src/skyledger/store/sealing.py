@@ -5,9 +5,10 @@ from functools import partial
 
 import msgspec
 
-from skyledger.formats.manifest import build_manifest
+from skyledger.formats.manifest import build_manifest, read_source_rows
+from skyledger.formats.reused_rows import SourceRows
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.protocol.files import Seal
+from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.storage import READ_ROWS, RowsRequest, SealRequest
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.work import Completion
@@ -34,8 +35,13 @@ class BlockSealer:
     async def _store_manifest(self, request: SealRequest) -> Seal:
         async with self._seal_slots:
             entries = await self._read_entries(request)
-            async with self._build_slots:
-                seal, contents = await asyncio.to_thread(_build_manifest, request, entries)
+            try:
+                completions = await asyncio.to_thread(_decode_completions, entries)
+                sources = await read_sources(self._client, completions)
+                async with self._build_slots:
+                    seal, contents = await asyncio.to_thread(build_manifest, request, completions, sources)
+            except (ValueError, msgspec.DecodeError) as error:
+                raise RpcError(ErrorCode.INVALID, f"cannot seal block {request.block}: {error}") from error
             await self._client.put_files([(seal.manifest, contents)])
         return seal
 
@@ -59,8 +65,14 @@ class BlockSealer:
         )
 
 
-def _build_manifest(request: SealRequest, entries: list[bytes]) -> tuple[Seal, bytes]:
-    try:
-        return build_manifest(request, [msgspec.msgpack.decode(entry, type=Completion) for entry in entries])
-    except (ValueError, msgspec.DecodeError) as error:
-        raise RpcError(ErrorCode.INVALID, f"cannot seal block {request.block}: {error}") from error
+async def read_sources(client: StoreClient, completions: list[Completion]) -> dict[FileRef, SourceRows]:
+    """Read the manifests from which `completions` reuse rows."""
+    sites = list(client.cluster.sites)
+    return {
+        file: await asyncio.to_thread(read_source_rows, await client.read_file(file, sites))
+        for file in dict.fromkeys(item.reused.manifest for item in completions if item.reused)
+    }
+
+
+def _decode_completions(entries: list[bytes]) -> list[Completion]:
+    return [msgspec.msgpack.decode(entry, type=Completion) for entry in entries]

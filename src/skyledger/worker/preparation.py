@@ -74,7 +74,7 @@ class LeasePreparer:
             **vars(images),
             site=self._site,
             attempt=lease.grant.attempt,
-            parameters=lease.pipeline.parameters,
+            parameters=lease.pipeline.get_parameters("image"),
             row=RowColumn(self._plan.rows, exposure_index, detector),
             detector_names=self._plan.camera.names_by_number,
             external_input_specs=lease.pipeline.image.external_inputs,
@@ -110,7 +110,7 @@ class LeasePreparer:
             plan.patch_order,
             self._site,
             grant.attempt,
-            lease.pipeline.parameters,
+            lease.pipeline.get_parameters("patch"),
             lease.pipeline.patch.external_inputs,
         )
         return batch, LeaseInputs(locations, groups, columns, shard.block[images].astype(np.int64))

@@ -28,7 +28,8 @@ def check_exit_codes(history: History, _release: Release) -> Iterator[str]:
         writes = _list_writes(history, call)
         is_acknowledged = any(write.reply for write in writes)
         is_logged = any(write.request.data.get("reason") in log.entries for write in writes)
-        if reply["exit_code"] == 0 and not is_acknowledged and _reports_change(_parse_output(reply)):
+        needs_write = not (is_acknowledged or _is_repeated_submission(history, call))
+        if reply["exit_code"] == 0 and needs_write and _reports_change(_parse_output(reply)):
             yield f"{_describe_command(call)} succeeded without an acknowledged write"
         if reply["exit_code"] == 0 and _reports_omission(_parse_output(reply)):
             yield f"{_describe_command(call)} succeeded, but did less than it was asked"
@@ -62,6 +63,8 @@ def _derive_request(call: Call) -> dict[str, Any] | None:
             return {"action": action}
         case ["pipeline", "update", *_]:
             return {"action": "update_pipeline"}
+        case ["campaign", "prune", name, *_]:
+            return {"action": "prune", "campaign": name}
         case ["submit", *_]:
             return {"method": "campaign.submit"}
     return None
@@ -93,6 +96,12 @@ def _list_writes(history: History, command: Call) -> list[Call]:
     return [call for call in calls if call.request.data["method"] in WRITE_METHODS]
 
 
+def _is_repeated_submission(history: History, command: Call) -> bool:
+    name = _parse_output(command.reply.data).get("campaign")
+    replies = (call.reply.data for call in history.process_calls[command.request.process] if call.reply)
+    return any(name in reply.get("campaigns", ()) for reply in replies)
+
+
 def _parse_output(reply: dict[str, Any]) -> dict[str, Any]:
     try:
         return json.loads(reply["output"])
@@ -102,7 +111,7 @@ def _parse_output(reply: dict[str, Any]) -> dict[str, Any]:
 
 def _reports_change(output: dict[str, Any]) -> bool:
     match output:
-        case {"dry_run": True} | {"retried_job_count": 0} | {"excluded_job_count": 0}:
+        case {"entries": _} | {"dry_run": True} | {"retried_job_count": 0} | {"excluded_job_count": 0}:
             return False
         case {"previous_version": previous_version, "version": version}:
             return previous_version != version

@@ -88,7 +88,7 @@ class Fault:
 
 
 class History:
-    """`calls` are those of the released campaign. Those of an earlier one are `cancelled_calls`."""
+    """`calls` are those of the released campaign. Others are `cancelled_calls` or `superseded_calls`."""
 
     def __init__(self, events: list[Event]) -> None:
         """`events` are ordered by tick within each machine, and so are all lists here."""
@@ -105,12 +105,19 @@ class History:
         self.cancellations = [call for call in calls if call.request.data.get("action") == "cancel"]
         cancelled_campaigns = {call.campaign for call in self.cancellations}
         self.cancelled_calls: list[Call] = []
+        self.supersessions = [call for call in calls if call.request.data.get("supersedes")]
+        superseded_campaigns = {call.request.data["supersedes"] for call in self.supersessions}
+        self.superseded_calls: list[Call] = []
         self.process_calls: defaultdict[str, list[Call]] = defaultdict(list)
         for call in calls:
             self.process_calls[call.request.process].append(call)
-            is_cancelled = call.campaign in cancelled_campaigns
-            (self.cancelled_calls if is_cancelled else self.calls[call.request.data["method"]]).append(call)
-        self.completions = [item for call in self.calls["work.report"] for item in _list_completions(call)]
+            if call.campaign in cancelled_campaigns:
+                self.cancelled_calls.append(call)
+            elif call.campaign in superseded_campaigns:
+                self.superseded_calls.append(call)
+            else:
+                self.calls[call.request.data["method"]].append(call)
+        self.completions = [item for call in self.calls["work.report"] for item in list_completions(call)]
 
     def list_replies(self, method: str) -> list[tuple[Call, dict[str, Any]]]:
         return [(call, call.reply.data) for call in self.calls[method] if call.reply]
@@ -144,7 +151,7 @@ def _collect_calls(events: list[Event]) -> list[Call]:
     return sorted(calls.values(), key=lambda call: (call.request.machine, call.request.tick))
 
 
-def _list_completions(call: Call) -> list[Completion]:
+def list_completions(call: Call) -> list[Completion]:
     items = call.request.data["completions"]
     verdicts = call.reply.data["verdicts"] if call.reply else [None] * len(items)
     return [

@@ -16,6 +16,7 @@ from tests.history.checker import (
     limits,
     publication,
     replicas,
+    reuse,
     stalls,
     versions,
 )
@@ -88,6 +89,7 @@ CHECKS = {
         cancellation.check_campaign_order,
         cancellation.check_cancelled_files,
     ),
+    "R17": (reuse.check_reused_results, reuse.check_superseded_work, reuse.check_prune_order),
     "commands": (commands.check_command_outputs, commands.check_exit_codes, commands.check_command_requests),
     "stalls": (stalls.check_silent_stalls,),
     "limits": (limits.check_readable_sites, limits.check_link_caps),
@@ -143,6 +145,8 @@ def _measure_workload_coverage(history: History, release: Release) -> dict[str, 
         "blocked_publications": len(publication.list_blocked_publications(history, release)),
         "cancelled_campaigns": len({call.campaign for call in history.cancellations}),
         "cancelled_calls": len(history.cancelled_calls),
+        "superseded_calls": len(history.superseded_calls),
+        "reused_jobs": len(release.reused_from),
         "inventories": len(history.inventories),
         "restricted_block_moves": sum(
             readable_sites.get(item["block"], all_sites) != all_sites

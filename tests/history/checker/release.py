@@ -38,6 +38,7 @@ class Release:
     audit_log: list[dict[str, Any]]
     pipeline_parameters: dict[str, dict[str, Any]]  # By version, starting with the plan's.
     exclusion_reasons: dict[tuple[int, int], str] = field(default_factory=dict)  # By block and job.
+    reused_from: dict[tuple[int, int], str] = field(default_factory=dict)  # By block and job.
     sources_sizes: set[tuple[str, int]] = field(default_factory=set)  # With the pipeline version.
     blocks: dict[int, Block] = field(default_factory=dict)
     images: dict[ImageKey, bytes | None] = field(default_factory=dict)  # Digests of the "image" outputs.
@@ -104,6 +105,8 @@ def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
     for job, row in enumerate(rows):
         if "exposure_id" in row:
             release.image_keys[header["block"], job] = str(row["exposure_id"]), row["detector"]
+        if row.get("reused_from"):
+            release.reused_from[header["block"], job] = row["reused_from"]
         if row["outcome"] == "excluded":
             release.exclusion_reasons[header["block"], job] = row["exclusion_reason"]
         elif "sources_size" in row:

@@ -2,7 +2,7 @@
 
 from pyroaring import BitMap
 
-from skyledger.protocol.control import CommitAction, ExcludeJobs
+from skyledger.protocol.control import CommitAction, ExcludeJobs, Prune
 from skyledger.protocol.ledger import Reassign, SiteModes
 from skyledger.protocol.operator import Status
 from tests.simulation.invariants.files import FileIndex, is_at_two_sites
@@ -34,8 +34,12 @@ class ControlChecker:
     def check_acknowledgement(self, request: CommitAction) -> None:
         campaigns = self._ledger.facts
         count = sum(campaign.actions.count(request.record) for campaign in campaigns.values())
-        is_repeated_cancel = not count and request.campaign and campaigns[request.campaign].is_cancelled
-        check_rule("audit", count == 1 or is_repeated_cancel, "%s is recorded %d times", request, count)
+        campaign = campaigns.get(request.campaign)
+        if campaign and isinstance(request.record.action, ExcludeJobs):  # Successors may have a copy.
+            count = campaign.actions.count(request.record)
+        is_pruned = campaign and campaign.is_pruned and request.record.action == Prune()
+        is_repeated = not count and campaign and (campaign.is_cancelled or is_pruned)
+        check_rule("audit", count == 1 or is_repeated, "%s is recorded %d times", request, count)
 
     def check_status(self, status: Status, sequence: int) -> None:
         """A site that calls itself drained has no unaccepted result, and no copy that the others lack."""

@@ -116,6 +116,9 @@ class FileIndex:
         container = self.containers[file]
         return container[len(container) - file.size :]
 
+    def hash_range(self, file: FileRef, offset: int, size: int) -> bytes:
+        return hashlib.sha256(self.get_contents(file)[offset : offset + size]).digest()
+
     def get_manifest(self, file: FileRef) -> Manifest:
         if file not in self._manifests:
             self._manifests[file] = Manifest(self.get_contents(file))

@@ -3,11 +3,12 @@
 from typing import NamedTuple
 
 from skyledger.ledger.state import Ledger
-from skyledger.protocol.control import AuditRecord, Cancel, CommitAction, Pause, Resume
+from skyledger.protocol.control import AuditRecord, Cancel, CommitAction, Pause, Prune, Resume, Superseded
 from skyledger.protocol.files import FileKind, FileRef
-from skyledger.protocol.ledger import Checkpoint, Decision, Proposal, Reassign
+from skyledger.protocol.ledger import Checkpoint, CreateCampaign, Decision, Proposal, Reassign
 from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, Release
 from tests.simulation.invariants.files import FileIndex, is_at_two_sites
+from tests.simulation.invariants.reuse import ReuseChecker
 from tests.simulation.invariants.violations import check_rule
 
 
@@ -23,7 +24,10 @@ class CampaignFacts(NamedTuple):
         return seal.manifest if seal else None
 
     def has_unaccepted_reader(self, block: int) -> bool:
-        return not all(map(self.get_manifest, self.spec.graph.readers[block]))
+        return not (self.is_superseded or all(map(self.get_manifest, self.spec.graph.readers[block])))
+
+    def list_sources(self) -> list[str]:
+        return [source.campaign for source in self.spec.reuse.sources] if self.spec.reuse else []
 
     def count_accepted_jobs(self) -> int:
         return sum(self.spec.graph.job_counts[block] for block in filter(self.get_manifest, self.records))
@@ -35,6 +39,26 @@ class CampaignFacts(NamedTuple):
     @property
     def is_cancelled(self) -> bool:
         return any(isinstance(record.action, Cancel) for record in self.actions)
+
+    @property
+    def is_superseded(self) -> bool:
+        return any(isinstance(record.action, Superseded) for record in self.actions)
+
+    @property
+    def is_pruned(self) -> bool:
+        return any(isinstance(record.action, Prune) for record in self.actions)
+
+    @property
+    def is_closed(self) -> bool:
+        return self.is_cancelled or self.is_superseded or self.release is not None
+
+    @property
+    def is_discarded(self) -> bool:
+        return self.is_cancelled or (self.is_superseded and self.is_pruned)
+
+    @property
+    def can_be_source(self) -> bool:
+        return self.spec.policy.keep_intermediates and not (self.is_cancelled or self.is_pruned)
 
     @property
     def is_paused(self) -> bool:
@@ -64,6 +88,7 @@ class LedgerChecker:
         self.history: dict[int, LedgerFacts] = {0: {}}  # By sequence.
         self.decisions: list[tuple[Proposal, Decision]] = []
         self._files = files
+        self._reuse = ReuseChecker(files)
         files.on_deletion = self._check_deletion
 
     def list_needed_files(self, campaign: CampaignFacts, block: int) -> list[FileRef]:
@@ -81,6 +106,8 @@ class LedgerChecker:
         if file.kind == FileKind.DOCUMENT:
             return False
         campaign = self.facts[file.campaign]
+        if campaign.is_pruned:
+            return not any(self._retains_file(other, file) for other in self.facts.values())
         if file.epoch < campaign.records[file.block].epoch:
             return True
         manifest = campaign.get_manifest(file.block)
@@ -92,10 +119,20 @@ class LedgerChecker:
             or campaign.has_unaccepted_reader(file.block)
         )
 
+    def _retains_file(self, campaign: CampaignFacts, file: FileRef) -> bool:
+        """R17.8: pruning spares every release, and whatever an unpruned campaign has accepted."""
+        kinds = [FileKind.PUBLISHED] if campaign.is_pruned else tuple(FileKind)
+        manifests = filter(None, map(campaign.get_manifest, campaign.records))
+        return any(
+            file == manifest or file in self._files.list_packs(manifest, kinds) for manifest in manifests
+        )
+
     def check_transition(
         self, proposal: Proposal, decision: Decision, facts: LedgerFacts, attempt_start: float
     ) -> None:
         """`attempt_start` is when the publication attempt that may have made `proposal` began."""
+        if isinstance(proposal.command, Checkpoint) and not decision.refusal:
+            self._check_reused_packs(proposal.command)
         previous, self.facts = self.facts, facts
         self.history[decision.sequence] = facts
         self.decisions.append((proposal, decision))
@@ -104,6 +141,7 @@ class LedgerChecker:
             if (before := previous.get(name)) is None:
                 copies = self._files.count_synced_copies(after.spec.plan)
                 check_rule("R1", is_at_two_sites(copies), "the plan has only the copies %s", copies)
+                self._reuse.check_creation(facts, name)
                 continue
             check_rule("R1", before.spec == after.spec, "the specification of campaign %s changed", name)
             check_rule("R5", before == after or not decision.refusal, "refused %s had an effect", proposal)
@@ -111,8 +149,18 @@ class LedgerChecker:
             check_rule("audit", is_appended, "%s rewrote the audit log", proposal)
             is_schema_kept = before.catalog_schema in (None, after.catalog_schema)
             check_rule("R5", is_schema_kept, "%s replaced the catalog schema", proposal)
-            if after.is_cancelled:
+            if after.is_pruned and not before.is_pruned:
+                is_in_use = any(
+                    name in (other, *facts[other].list_sources())
+                    for other in facts
+                    if not facts[other].is_closed
+                )
+                check_rule("R17.8", not is_in_use, "%s is pruned while an open campaign needs it", name)
+            if after.is_discarded:
                 self._check_cancellation(proposal, before, after)
+                continue
+            if after.is_superseded:
+                self._check_supersession(proposal, before, after)
                 continue
             for block, record in after.records.items():
                 if record != before.records[block]:
@@ -125,17 +173,39 @@ class LedgerChecker:
                 check_rule("R5", record.seal == item.seal, "an applied checkpoint left %s", record)
 
     def _check_cancellation(self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts) -> None:
-        """An operator's cancellation revokes every block once, and no block changes after it."""
+        """Cancelling, or pruning a superseded campaign, revokes every block once. None changes later."""
         check_rule(
             "P4", before.release is after.release is None, "%s is cancelled and published", after.spec.name
         )
         expected = before.records
-        if not before.is_cancelled:
+        if not before.is_discarded:
             check_rule("P2", isinstance(proposal.command, CommitAction), "%s cancelled a campaign", proposal)
             expected = {
                 block: BlockRecord(block, old.owner, old.epoch + 1) for block, old in expected.items()
             }
         check_rule("R7", after.records == expected, "a cancelled campaign has the records %s", after.records)
+
+    def _check_supersession(self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts) -> None:
+        """R17.1: the successor's entry revokes the unaccepted blocks. Later entries only add holders."""
+        check_rule("R17.1", after.release is None, "%s is superseded and published", after.spec.name)
+        is_new = not before.is_superseded
+        check_rule(
+            "R17.1", not is_new or isinstance(proposal.command, CreateCampaign), "%s superseded", proposal
+        )
+        for block, old in before.records.items():
+            new, expected_epoch = after.records[block], old.epoch + (is_new and old.seal is None)
+            is_expected = (new.owner, new.epoch, new.seal) == (old.owner, expected_epoch, old.seal)
+            check_rule("R17.1", is_expected, "superseded %s became %s", old, new)
+
+    def _check_reused_packs(self, command: Checkpoint) -> None:
+        """R17.8: a file that was once deletable never becomes needed again."""
+        campaign = self.facts[command.campaign]
+        for manifest in (item.seal.manifest for item in command.blocks):
+            if campaign.spec.reuse and not campaign.get_manifest(manifest.block):
+                for pack in self._files.list_packs(manifest):
+                    check_rule(
+                        "R17.8", not self.is_deletable(pack), "%s names the deletable %s", manifest, pack
+                    )
 
     def _check_record(
         self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts, block: int
@@ -154,6 +224,7 @@ class LedgerChecker:
         header = self._files.get_manifest(manifest).header
         claims = {(site, manifest.epoch), (header.site, header.epoch), (new.owner, new.epoch)}
         check_rule("R5", claims == {(old.owner, old.epoch)}, "%s of %s replaced %s", manifest, site, old)
+        self._reuse.check_manifest(self._files.get_manifest(manifest))
         inputs = [after.get_manifest(source) for source in after.spec.graph.inputs[old.block]]
         check_rule(
             "R5", header.inputs == inputs, "%s read %s; accepted are %s", manifest, header.inputs, inputs

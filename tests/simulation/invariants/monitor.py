@@ -81,7 +81,7 @@ class Monitor:
         """A lease is judged when it is granted, since its reply may then wait for the front end."""
         view = self.ledger.history[machine.ledger.sequence][campaign]
         self.registry.check_inputs(machine.site, view, lease.block, lease.inputs)
-        check_rule("pause", not (view.is_paused or view.is_cancelled), "%s was granted", lease)
+        check_rule("pause", not (view.is_paused or view.is_closed), "%s was granted", lease)
 
     def observe_network_event(self, event: NetworkEvent) -> None:
         if event.method is PUBLISH_RELEASE:

@@ -56,10 +56,17 @@ def iterate_pending_repairs(
             if not is_at_two_sites(copies := files.count_intact_copies(file)):
                 yield f"{file} has only the copies {dict(copies)}"
         for record in campaign.records.values():
-            if record.seal and campaign.spec.policy.keep_intermediates and record.owner not in lost_sites:
+            if record.seal and campaign.can_be_source and record.owner not in lost_sites:
                 for pack in files.list_packs(record.seal.manifest):
-                    if files.count_intact_copies(pack)[record.owner] < 2:
+                    # A reused result's INTERMEDIATE packs stay at the site that ran the job.
+                    is_remote = (
+                        pack.kind == FileKind.INTERMEDIATE
+                        and not files.count_synced_copies(pack)[record.owner]
+                    )
+                    is_reused = pack.campaign != campaign.spec.name
+                    if files.count_intact_copies(pack)[record.owner] < 2 and not (is_reused and is_remote):
                         yield f"kept {pack} of {record.owner} is only on {files.list_intact_stores(pack)}"
     for file in files.containers:
-        if file.kind != FileKind.MANIFEST and ledger.is_deletable(file) and files.list_intact_stores(file):
+        is_swept = file.kind != FileKind.MANIFEST or ledger.facts[file.campaign].is_pruned
+        if is_swept and ledger.is_deletable(file) and files.list_intact_stores(file):
             yield f"obsolete {file} is still on {files.list_intact_stores(file)}"

@@ -121,7 +121,11 @@ class RegistryChecker:
             return
         for pack in completion.packs:
             self._check_copies(site, pack)
-        outcomes = _decode_outcomes(completion, view.spec)
+        outcomes = (
+            self._read_reused_outcomes(view, completion)
+            if completion.reused
+            else _decode_outcomes(completion, view.spec)
+        )
         duplicates, expected = (
             set(BitMap.deserialize(verdict.duplicate_jobs)),
             outcomes.keys() & self.outcomes[key],
@@ -131,6 +135,16 @@ class RegistryChecker:
         )
         self.entry_counts["duplicate completion"] += bool(duplicates)
         self.outcomes[key] = outcomes | self.outcomes[key]
+
+    def _read_reused_outcomes(self, view: CampaignFacts, completion: Completion) -> dict[int, Outcome]:
+        file, source_jobs = completion.reused.manifest, np.frombuffer(completion.reused.source_jobs, "<u4")
+        check_rule("R17.2", file.campaign in view.list_sources(), "%s is not of a source", file)
+        self.entry_counts["reused completion"] += 1
+        self.entry_counts["copied pack"] += len(completion.reused.copies)
+        names = [f"{name}_sha256" for name in _list_outputs(view.spec, completion.block)]
+        rows = self._files.get_manifest(file).read_columns(names).to_pylist()
+        jobs = BitMap.deserialize(completion.jobs)
+        return {job: tuple(rows[index].values()) for job, index in zip(jobs, source_jobs, strict=True)}
 
     def _check_seal(self, site: str, view: CampaignFacts, key: VersionKey, file: FileRef | None) -> None:
         if key in self.manifests:

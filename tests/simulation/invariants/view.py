@@ -31,8 +31,10 @@ class ViewChecker:
         accepted, previous = status.accepted_job_count, self._accepted_counts[status.observer, name]
         check_rule("R9", accepted >= previous, "accepted_job_count fell from %d to %d", previous, accepted)
         self._accepted_counts[status.observer, name] = accepted
-        # A cancelled campaign shows the counts from just before its cancellation.
-        is_frozen = status.stale or status.state == "cancelled"
+        # A cancelled or pruned campaign shows the counts from just before that.
+        is_frozen = (
+            status.stale or status.state == "cancelled" or self._ledger.history[sequence][name].is_discarded
+        )
         is_justified = any(
             accepted == facts[name].count_accepted_jobs()
             and status.done_job_count <= self._registry.count_done_jobs(facts[name])

@@ -67,7 +67,7 @@ class JobExplainer:
         record, scheduler = campaign.ledger.records[block], self.dispatcher.scheduler
         match campaign.get_block_state(block):
             case BlockState.CANCELLED:
-                yield _Part(jobs, "cancelled", f"campaign {campaign.name} was cancelled")
+                yield _Part(jobs, "cancelled", f"campaign {campaign.name} was {campaign.ledger.closed_state}")
             case BlockState.ACCEPTED:
                 yield _Part(jobs, "accepted", f"held by {', '.join(record.holders)}")
             case BlockState.REMOTE:
@@ -119,6 +119,8 @@ class JobExplainer:
             return "waiting", f"needs {len(inputs)} of its {len(campaign.graph.inputs[block])} input blocks"
         if self.dispatcher.is_paused:
             return "paused", f"{'the campaign' if campaign.ledger.is_paused else f'site {site}'} is paused"
+        if campaign.awaits_reuse(block):
+            return "waiting", "a store has yet to find the reusable results of its block"
         detail = f"{scheduler.queue.count_jobs_before(block, job):,} job(s) come first"
         if not self.dispatcher.knows_all_leases:
             return "queued", f"{detail}, and a new leader waits for the workers to list their leases"

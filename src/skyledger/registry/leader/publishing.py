@@ -69,13 +69,15 @@ class Publisher:
             raise RpcError(
                 ErrorCode.UNAVAILABLE, f"the plan is at {holder_count} site(s); expected {REQUIRED_SITES}"
             )
-        decision = await self._link.commit_operator_command(CreateCampaign(request.spec, request.owners))
+        decision = await self._link.commit_operator_command(
+            CreateCampaign(request.spec, request.owners, request.succession)
+        )
         if decision.refusal:
             raise RpcError(ErrorCode.INVALID, decision.refusal)
 
     async def publish_release(self, _caller: Identity, request: PublishRequest) -> PublishReply:
         campaign = self._context.get_campaign(request.campaign)
-        if campaign.ledger.is_cancelled:
+        if campaign.ledger.is_abandoned:
             return PublishReply(list_unaccepted_work(campaign.ledger), is_permanent=True)
         if not campaign.ledger.is_complete:
             await attempt_step(self._link.confirm_copy)
@@ -109,7 +111,7 @@ class Publisher:
             return reply
         decision = await self._link.commit_operator_command(Publish(campaign.name, reply.release, operator))
         if decision.refusal:
-            return PublishReply([decision.refusal], is_permanent=campaign.ledger.is_cancelled)
+            return PublishReply([decision.refusal], is_permanent=campaign.ledger.is_abandoned)
         return reply
 
     async def _prepare_release(self, campaign: SiteCampaign, *, is_check_only: bool) -> PublishReply:

@@ -28,7 +28,7 @@ class BorderPusher:
             self._context.run_on_events(partial(self._announce_packs, site), packs_added)
 
     def _observe_entry(self, entry: Entry) -> None:
-        if isinstance(entry, Completion):
+        if isinstance(entry, Completion) and not entry.reused:  # Readers usually have a reused pack already.
             campaign = self._context.get_campaign(entry.campaign)
             if campaign.policy.push_borders_early and campaign.is_assigned(entry.block, entry.epoch):
                 for site in campaign.list_reader_sites(entry.block):

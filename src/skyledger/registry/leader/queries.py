@@ -9,10 +9,17 @@ from skyledger.ledger.outages import estimate_fence_cost
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.control import FenceSite, Published
 from skyledger.protocol.ledger import LedgerDelta
-from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, FenceCost, Status
+from skyledger.protocol.operator import (
+    CampaignListing,
+    CampaignOutline,
+    CampaignQuery,
+    CampaignRecords,
+    FenceCost,
+    Status,
+)
 from skyledger.protocol.sites import AgedReport
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.freezing import ViewFreezer
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.reporting import Reporter
@@ -48,13 +55,26 @@ class QueryHandler:
             context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
         )
 
+    async def list_campaigns(self, _caller: Identity, _request: None) -> list[CampaignListing]:
+        await self._context.group.confirm_leadership()
+        if self._link.is_fresh:  # A submission is about to rely on the list.
+            await attempt_step(self._link.confirm_copy)
+        ledger, reports = self._context.machine.ledger, self._reporter.collect_reports()
+        return [view.describe_campaign(ledger, campaign, reports) for campaign in ledger.campaigns.values()]
+
     async def get_outline(self, _caller: Identity, query: CampaignQuery) -> CampaignOutline:
         campaign = (await self._context.read_campaign(query.campaign)).ledger
         root_digest = campaign.header.release.root_digest if campaign.header.release else None
         campaigns = self._context.machine.ledger.campaigns.values()
         published = [each.name for each in campaigns if each.header.release]
         return CampaignOutline(
-            campaign.name, campaign.spec.plan, campaign.pipeline, campaign.pipelines, root_digest, published
+            campaign.name,
+            campaign.spec.plan,
+            campaign.pipeline,
+            campaign.pipelines,
+            root_digest,
+            published,
+            campaign.spec.list_origins(),
         )
 
     async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:

@@ -181,7 +181,7 @@ class Receiver:
             ]
             inputs = itertools.chain.from_iterable(map(campaign.graph.inputs.__getitem__, changed))
             for block in dict.fromkeys([*changed, *inputs, *(previous ^ current)]):
-                if (record := campaign.ledger.records[block]).seal or campaign.ledger.is_cancelled:
+                if (record := campaign.ledger.records[block]).seal or campaign.ledger.is_abandoned:
                     self._classify_block(campaign, record)
         self._scanned_sequence = self._context.machine.ledger.sequence
 

@@ -199,7 +199,11 @@ class Repairer:
             self._missing_blocks[campaign].discard(block)
         else:
             self._missing_blocks[campaign].add(block)
-        keeps_intermediates = campaign.policy.keep_intermediates and record.owner == campaign.site
+        keeps_intermediates = (
+            campaign.policy.keep_intermediates
+            and not campaign.ledger.is_pruned
+            and record.owner == campaign.site
+        )
         if keeps_intermediates and record.seal and await self._repair_packs(record.seal) not in SETTLED:
             return max(availability, Availability.DEGRADED)
         return availability

@@ -22,6 +22,7 @@ from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.replication import BlockReplicator
 from skyledger.registry.leader.reporting import Reporter
+from skyledger.registry.leader.reusing import Reuser
 from skyledger.registry.leader.schemas import SchemaProposer
 from skyledger.registry.leader.sealing import Sealer
 from skyledger.registry.leader.stores import StoreMonitor
@@ -41,6 +42,7 @@ class LeaderServices:
         self.recorder = OutcomeRecorder(context)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context)
+        self.reuser = Reuser(context)
         checkpointer = Checkpointer(context, link, peers, self.dispatcher)
         self.reporter = Reporter(
             context,
@@ -70,6 +72,7 @@ class LeaderServices:
         peers.start()
         repairer.start()
         sealer.start()
+        self.reuser.start()
         checkpointer.start()
         self.receiver.start(peers.reports_received)
         self.queries.start()

@@ -1,6 +1,5 @@
 """Follows the site's stores through their heartbeats, and tells them what they may delete (R8)."""
 
-import itertools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
@@ -8,7 +7,7 @@ from functools import lru_cache
 import msgspec
 
 from skyledger.config.cluster import Role
-from skyledger.ledger import rules
+from skyledger.ledger.retention import build_retention_update, describe_retention
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.storage import (
@@ -82,25 +81,10 @@ class StoreMonitor:
         for name, block in blocks:
             campaign = self._context.machine.ledger.campaigns.get(name)
             if campaign and block in campaign.records:
-                yield rules.describe_retention(campaign, campaign.records[block])
+                yield describe_retention(self._context.machine.ledger, campaign, block)
 
-    def _build_update(self, base_sequence: int, sequence: int) -> RetentionUpdate:
-        ledger = self._context.machine.ledger
-        superseded_campaigns = tuple(
-            rules.describe_campaign_retention(campaign)
-            for campaign, successor in itertools.pairwise(ledger.campaigns.values())
-            if successor.creation_sequence > base_sequence
-        )
-        retentions = []
-        if campaign := ledger.latest_campaign:
-            changed = campaign.list_changed_records(base_sequence)
-            blocks = {record.block for record in changed if record.seal or record.epoch > 1}
-            # Accepting a reader can release its inputs.
-            for block in sorted(blocks.union(*(campaign.graph.inputs[block] for block in blocks))):
-                retention = rules.describe_retention(campaign, campaign.records[block])
-                if block in blocks or retention.drops_intermediates:
-                    retentions.append(retention)
-        return RetentionUpdate(sequence, retentions, superseded_campaigns)
+    def _build_update(self, base_sequence: int, _sequence: int) -> RetentionUpdate:
+        return build_retention_update(self._context.machine.ledger, base_sequence)
 
     def list_down_stores(self) -> list[str]:
         """Return the stores that are silent, or whose disks have failed."""

@@ -249,7 +249,7 @@ class DispatchMachine:
     def follow_campaign(self) -> None:
         campaign = self._registry.latest_campaign
         if campaign and (
-            not campaign.state.has_plan or campaign.ledger.is_complete or campaign.ledger.is_cancelled
+            not campaign.state.has_plan or campaign.ledger.is_complete or campaign.ledger.is_abandoned
         ):
             campaign = None
         version = campaign.ledger.pipeline.version if campaign else None

@@ -82,7 +82,7 @@ class RunQueue:
 
     def is_unopened(self, block: int) -> bool:
         """Return whether `find_next_block` will refresh `block` later."""
-        if not self._unopened or self._graph.is_patch_block(block) or block in self._campaign.progress:
+        if not self._unopened or not self._is_opened_lazily(block):
             return False
         is_open = block in self.unleased or self._leases.is_leased(block)
         return not is_open and self.ranks.get(block, -1) >= self.ranks[self._unopened[0]]
@@ -222,7 +222,7 @@ class RunQueue:
             self._unopened_offsets.append(offset)
             if rank % BLOCKS_PER_REBUILD_STEP == 0:
                 yield
-            if self._graph.is_patch_block(block) or block in self._campaign.progress:
+            if not self._is_opened_lazily(block):
                 self.refresh_block(block)
             else:
                 self._unopened.append(block)
@@ -230,12 +230,19 @@ class RunQueue:
                 self.image_job_count += self._graph.job_counts[block]
         self.is_rebuilding = False
 
+    def _is_opened_lazily(self, block: int) -> bool:
+        campaign = self._campaign
+        return not (
+            self._graph.is_patch_block(block) or block in campaign.progress or campaign.is_reusable(block)
+        )
+
     def _is_runnable(self, block: int) -> bool:
         campaign = self._campaign
         return (
             block in self.ranks
             and block not in self._withheld_blocks
             and campaign.get_block_state(block) in (BlockState.PENDING, BlockState.PARTIAL)
+            and not campaign.awaits_reuse(block)
             and campaign.get_inputs(block) is not None
         )
 

@@ -186,6 +186,8 @@ class ReassignmentMachine:
         def is_unstarted(block: int) -> bool:
             if campaign.get_block_state(block) is not BlockState.PENDING or scheduler.is_started(block, now):
                 return False
+            if campaign.can_match(block):  # Its results may be at this site.
+                return False
             return block not in campaign.progress  # A move would reset its failed attempts.
 
         return balancer.plan_rebalance(recipient, list(scheduler.queue.ranks), is_unstarted)

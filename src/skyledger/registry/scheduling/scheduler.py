@@ -23,7 +23,7 @@ from skyledger.protocol.work import (
 )
 from skyledger.registry.block_states import STATES_WITH_RESULTS, BlockState
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.entries import BlockSealed, Entry, PendingReassignment
+from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PendingReassignment
 from skyledger.registry.scheduling.durations import DurationModel, Estimate
 from skyledger.registry.scheduling.grants import GrantBuilder
 from skyledger.registry.scheduling.health import StageHealth
@@ -72,6 +72,8 @@ class Scheduler:
                 self.health[campaign.graph.is_patch_block(entry.block)].record_failure(entry.worker)
             case BlockSealed(seal) | Receipt(seal) if seal.manifest.campaign == campaign.name:
                 self._refresh_blocks(campaign.graph.readers[seal.manifest.block])
+            case BlockMatched(name, block) if name == campaign.name:
+                self.queue.refresh_block(block)
             case PendingReassignment(name, moves) if name == campaign.name:
                 self._refresh_blocks(move.block for move in moves if move.block in self.queue.unleased)
             case LedgerDelta():

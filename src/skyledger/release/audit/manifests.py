@@ -4,11 +4,12 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from skyledger.formats.columns import convert_to_numpy, get_null_mask
+from skyledger.formats.columns import convert_to_numpy, decode_strings, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE, Digests, compute_input_digests
 from skyledger.formats.manifest import OUTCOMES, Manifest
+from skyledger.formats.reused_rows import count_versions, decode_origins
 from skyledger.formats.rows_header import get_output_kinds
-from skyledger.plan.arrays import IntArray
+from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.protocol.release import AuditResult, ShardAudit
 from skyledger.release.audit.comparison import check_column, check_value
@@ -72,14 +73,12 @@ class ManifestAuditor:
 
     def _check_outcomes(self, block: int, manifest: Manifest) -> None:
         header, table = manifest.header, manifest.read_all_columns()
-        check_value("column site", _list_strings(table["site"]), [header.site])
-        check_column("epoch", convert_to_numpy(table["epoch"], np.int32), header.epoch)
-        for version in _list_strings(table["pipeline_version"]):
-            if version not in self._audit.pipeline_versions:
-                raise ValueError(f"pipeline_version {version!r} is not in {self._audit.pipeline_versions}")
         is_excluded = ~get_null_mask(table["exclusion_reason"])
-        outcomes, codes = _decode_strings(table["outcome"])
-        outcome_indexes = np.array([OUTCOMES.index(name) if name in OUTCOMES else -1 for name in outcomes])
+        self._check_provenance(manifest, table, is_excluded)
+        outcomes, codes = decode_strings(table["outcome"])
+        outcome_indexes = np.array(
+            [OUTCOMES.index(name) if name in OUTCOMES else -1 for name in (*outcomes, "")]
+        )
         if (outcome_indexes.take(codes) != is_excluded).any():
             raise ValueError("column outcome disagrees with column exclusion_reason")
         for name in header.outputs:
@@ -89,6 +88,26 @@ class ManifestAuditor:
             self._result.blocks_with_exclusions.append(block)
         self._result.excluded_job_count += excluded_job_count
         self._result.output_row_count += (manifest.job_count - excluded_job_count) * len(header.outputs)
+
+    def _check_provenance(self, manifest: Manifest, table: pa.Table, is_excluded: BoolArray) -> None:
+        """A reused job keeps the site, epoch and version of the campaign that ran it (R17.7)."""
+        header = manifest.header
+        campaigns, codes = decode_origins(table)
+        is_reused = codes < len(campaigns)
+        if not is_reused.all():
+            check_value("column site", _list_strings(table["site"], ~is_reused), [header.site])
+        epochs = np.where(is_reused, header.epoch, convert_to_numpy(table["epoch"], np.int32))
+        check_column("epoch", epochs, header.epoch)
+        check_value("the null count of pipeline_version", table["pipeline_version"].null_count, 0)
+        valid_versions = self._audit.pipeline_versions[self._plan.graph.is_patch_block(header.block)]
+        for item in count_versions(table):
+            expected = [version for campaign, version in valid_versions if campaign == item.reused_from]
+            if item.version not in expected:
+                origin = f", reused from {item.reused_from!r}," if item.reused_from else ""
+                raise ValueError(f"pipeline_version {item.version!r}{origin} is not in {expected}")
+        if (is_reused & is_excluded).any():
+            raise ValueError("column reused_from is set for an excluded job")
+        self._result.reused_job_count += int(is_reused.sum())
 
     def _check_image_jobs(self, block: int, manifest: Manifest) -> None:
         graph, jobs = self._plan.graph, self._expander.expand_image_block(block)
@@ -131,13 +150,6 @@ def _hash_multiset(keys: IntArray) -> int:
     return int((hashes ^ (hashes >> 31)).sum())
 
 
-def _decode_strings(column: pa.ChunkedArray) -> tuple[list[str], NDArray[np.int32]]:
-    """Return the dictionary of a column without nulls, and each row's index into it."""
-    check_value("the null count of a string column", column.null_count, 0)
-    values = column.combine_chunks()
-    return values.dictionary.to_pylist(), convert_to_numpy(pa.chunked_array([values.indices]), np.int32)
-
-
-def _list_strings(column: pa.ChunkedArray) -> list[str]:
-    strings, codes = _decode_strings(column)
-    return [strings[code] for code in np.flatnonzero(np.bincount(codes))]
+def _list_strings(column: pa.ChunkedArray, rows: BoolArray) -> list[str | None]:
+    strings, codes = decode_strings(column)
+    return [[*strings, None][code] for code in np.flatnonzero(np.bincount(codes[rows]))]

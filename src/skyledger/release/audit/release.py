@@ -23,8 +23,9 @@ from skyledger.release.collection.model import (
 )
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.leaf_index import merge_leaf_records
-from skyledger.release.operations import Operations, check_operations
+from skyledger.release.operations import Operations, check_operations, list_valid_versions
 from skyledger.release.ownership import Ownership, check_history
+from skyledger.specs.reuse import STAGE_NAMES
 from skyledger.system.errors import InputError
 
 DocumentT = TypeVar("DocumentT")
@@ -65,6 +66,7 @@ class ReleaseAuditor:
         self.operations = decode_document(
             layout.OPERATIONS_PATH, documents[layout.OPERATIONS_PATH], Operations
         )
+        self._versions = [list_valid_versions(self.operations, stage) for stage in STAGE_NAMES]
         ownership = decode_document(layout.OWNERSHIP_PATH, documents[layout.OWNERSHIP_PATH], Ownership)
         self._assignments = {item.block: item for item in ownership.accepted}
         problems = {
@@ -81,11 +83,12 @@ class ReleaseAuditor:
             blocks[block] = ExpectedBlock(
                 accepted.owner, accepted.epoch, digest, next(readers, shard) == shard
             )
-        versions = [pipeline.version for pipeline in self.operations.pipelines]
         plan_digest = self._checksums[layout.PLAN_PATH]
         settings = msgspec.json.encode(self.collection.settings)
         schemas = {name: table.schema_file for name, table in self.collection.tables.items()}
-        return ShardAudit(self._summary.campaign, plan_digest, shard, blocks, versions, settings, schemas)
+        return ShardAudit(
+            self._summary.campaign, plan_digest, shard, blocks, self._versions, settings, schemas
+        )
 
     def add_result(self, result: AuditResult) -> None:
         for name, value in msgspec.structs.asdict(result).items():
@@ -115,7 +118,9 @@ class ReleaseAuditor:
             excluded_job_count=total.excluded_job_count,
             output_row_count=total.output_row_count,
             catalog_row_count=total.catalog_row_count,
-        ).with_dropped_row_count(None if total.uncounted_block_count else total.dropped_row_count)
+        ).with_version_2_counts(
+            None if total.uncounted_block_count else total.dropped_row_count, total.reused_job_count
+        )
         raise_problems(compare_summaries(self._summary, expected_summary) + self._compare_index_files())
 
     def _check_root_paths(self) -> None:

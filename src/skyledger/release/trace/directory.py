@@ -43,4 +43,5 @@ def open_tracer(directory: Path) -> Tracer:
         return list(map(read_selection, selections))
 
     root_digest = None if summary.is_candidate else summary.root_digest
-    return Tracer(summary.campaign, root_digest, operations.pipelines, PlanExpander(plan), read_rows)
+    origins = operations.reuse.origins if operations.reuse else ()
+    return Tracer(summary.campaign, root_digest, operations.pipelines, PlanExpander(plan), read_rows, origins)

@@ -15,6 +15,7 @@ from skyledger.formats.records import (
     read_records,
     select_rows,
 )
+from skyledger.formats.reused_rows import SourceRows
 from skyledger.formats.row_groups import RowGroups, get_footer_size
 from skyledger.formats.rows_header import decode_rows, encode_rows
 from skyledger.net.leader import LeaderClient
@@ -25,6 +26,7 @@ from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.trace import QUERY_TIMEOUT_S, JobRecord, RowExtraction, SelectedRows
 from skyledger.protocol.work import Completion
 from skyledger.store.client import StoreClient
+from skyledger.store.sealing import read_sources
 from skyledger.system.concurrency import gather_results
 
 FIRST_READ_BYTES = 256 << 10  # The whole of most patch manifests, and the footer of most others.
@@ -77,16 +79,19 @@ class RowExtractor:
             for entry in reply.completions:
                 completion = msgspec.msgpack.decode(entry, type=Completion)
                 if job in BitMap.deserialize(completion.jobs):
-                    return await asyncio.to_thread(_read_completion_row, request, completion, job)
+                    sources = await read_sources(self._stores, [completion])
+                    return await asyncio.to_thread(_read_completion_row, request, completion, sources, job)
         raise LookupError(f"no completion has job {job}")
 
 
-def _read_completion_row(request: SealRequest, completion: Completion, job: int) -> list[JobRecord]:
+def _read_completion_row(
+    request: SealRequest, completion: Completion, sources: dict[FileRef, SourceRows], job: int
+) -> list[JobRecord]:
     jobs, rows = BitMap.deserialize(completion.jobs), decode_rows(completion.rows)
     index = jobs.rank(job) - 1
     rows = replace(rows, exclusions={index: rows.exclusions[job]} if job in rows.exclusions else {})
     renumbered = replace(completion, jobs=BitMap(range(len(jobs))).serialize(), rows=encode_rows(rows))
-    _, contents = build_manifest(replace(request, job_count=len(jobs)), [renumbered])
+    _, contents = build_manifest(replace(request, job_count=len(jobs)), [renumbered], sources)
     return read_records(Manifest(contents), [index])
 
 

@@ -49,6 +49,7 @@ class Trace(msgspec.Struct, kw_only=True):
     campaign: str
     root_digest: str | None  # None until the campaign is published.
     code_digests: dict[str, str]  # By pipeline version.
+    reused_code_digests: dict[str, dict[str, str]] = {}  # By `reused_from`, then by pipeline version.
     object_id: int | None = None
     impact: Impact | None = None  # Set if the trace starts from an exposure.
     readers: FileReaders | None = None  # Set if it starts from a file. The jobs are then in block order.

@@ -34,7 +34,7 @@ def build_prov_document(trace: Trace, input_names: Sequence[str]) -> dict[str, A
 
 class _Document:
     def __init__(self, trace: Trace) -> None:
-        self._code_digests = trace.code_digests
+        self._code_digests = {"": trace.code_digests, **trace.reused_code_digests}
         self.sections: dict[str, dict[str, Any]] = defaultdict(dict)
         self.sections["prefix"] = {
             "skyledger": "urn:skyledger:term:",
@@ -69,10 +69,11 @@ class _Document:
         worker = self.add_element(
             "agent", _format_id("worker", result["site"], result["worker"]), {"site": result["site"]}
         )
+        origin = result.get("reused_from", "")
         pipeline = self.add_element(
             "entity",
-            _format_id("pipeline", version),
-            {"version": version, "code_digest": self._code_digests.get(version)},
+            _format_id("pipeline", origin, version) if origin else _format_id("pipeline", version),
+            {"version": version, "code_digest": self._code_digests.get(origin, {}).get(version)},
         )
         self.add_relation("wasAssociatedWith", activity=activity, agent=worker, plan=pipeline)
         for name, file in external_inputs.items():

@@ -31,6 +31,7 @@ from skyledger.release.trace.model import (
     describe_record,
 )
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.reuse import Origin
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import gather_pair, run_pipelined
 from skyledger.system.errors import InputError
@@ -63,6 +64,7 @@ class Tracer:
     pipelines: list[PipelineSpec]
     expander: PlanExpander
     read_rows: Callable[[list[RowSelection]], Coroutine[None, None, list[SelectedRows]]]
+    origins: Sequence[Origin] = ()
 
     async def trace_object(self, object_id: int, page: Page) -> Trace:
         patch, row = divmod(object_id, OBJECTS_PER_PATCH)
@@ -139,6 +141,10 @@ class Tracer:
             campaign=self.campaign,
             root_digest=self.root_digest,
             code_digests={pipeline.version: pipeline.code_digest for pipeline in self.pipelines},
+            reused_code_digests={
+                campaign: {origin.pipeline.version: origin.pipeline.code_digest for origin in origins}
+                for campaign, origins in itertools.groupby(self.origins, lambda origin: origin.campaign)
+            },
             patches=[],
             images=self._describe_images(images),
             next_offset=next_offset,
@@ -225,7 +231,7 @@ async def connect_tracer(client: OperatorClient, campaign: str | None = None) ->
 
     root_digest = outline.root_digest.hex() if outline.root_digest else None
     expander = PlanExpander(await load_plan(client, outline))
-    return Tracer(outline.name, root_digest, outline.pipelines, expander, read_rows)
+    return Tracer(outline.name, root_digest, outline.pipelines, expander, read_rows, outline.origins)
 
 
 def _select_page(items: Iterable[ItemT], page: Page) -> tuple[list[ItemT], int | None]:

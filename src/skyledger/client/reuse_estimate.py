@@ -1,0 +1,210 @@
+"""Estimates from the plans and the ledger which jobs a successor will reuse. It reads no manifest."""
+
+import enum
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from cachetools import LRUCache
+from pyroaring import BitMap
+
+from skyledger.client.succession import Ancestor, Ancestry
+from skyledger.formats.digests import hash_input_keys
+from skyledger.ledger.exclusions import get_operator_exclusions
+from skyledger.plan.arrays import IntArray
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.matching import JobPairs, PlanMatcher, encode_image_keys, select_exposure_jobs
+from skyledger.plan.plan import Plan
+from skyledger.protocol.control import ExcludeJobs
+from skyledger.protocol.operator import SubmitRequest
+from skyledger.protocol.records import BlockRecord
+from skyledger.specs.reuse import STAGE_NAMES, RerunRule, ReuseSpec, StageName, list_differences
+
+MAX_EXAMINED_JOBS = 16_000_000  # A larger plan is sampled by shard.
+MAX_CACHED_BLOCKS = 1024
+
+
+class _Verdict(enum.IntEnum):
+    """Among several sources, the lowest applies."""
+
+    REUSED = 0
+    RERUN = enum.auto()
+    FILES_ELSEWHERE = enum.auto()
+    INPUT_RUNS = enum.auto()
+    INPUTS_CHANGED = enum.auto()
+    EXPOSURE_CHANGED = enum.auto()
+    STAGE_CHANGED = enum.auto()
+    UNACCEPTED = enum.auto()
+    NEW = enum.auto()
+    EXCLUDED = enum.auto()
+
+
+_REASONS = {
+    _Verdict.RERUN: "a rerun selector matches",
+    _Verdict.FILES_ELSEWHERE: "the earlier result is not at the site that gets the job",
+    _Verdict.INPUT_RUNS: "an input image runs",
+    _Verdict.INPUTS_CHANGED: "an input image was added, removed, excluded or relabelled",
+    _Verdict.EXPOSURE_CHANGED: "the exposure row or the detector changed",
+    _Verdict.UNACCEPTED: "no source has an accepted result",
+    _Verdict.NEW: "no source has the job",
+}
+
+
+class StageEstimate(msgspec.Struct, frozen=True):
+    job_count: int
+    reused_job_count: int
+    excluded_job_count: int
+    run_job_count: int
+    reasons: dict[str, int]  # The number of jobs that run for each reason.
+
+
+class ReuseEstimate(msgspec.Struct, frozen=True):
+    """`submit --dry-run --json` prints it unchanged."""
+
+    campaign: str
+    sources: list[str]
+    supersedes: str | None
+    total_job_count: int
+    reused_job_count: int
+    sampled_fraction: float
+    stages: dict[StageName, StageEstimate]
+
+
+def estimate_reuse(ancestry: Ancestry, plan: Plan, request: SubmitRequest) -> ReuseEstimate:
+    shard_stride = math.ceil(plan.graph.image_job_count / MAX_EXAMINED_JOBS)
+    stages = _Estimator(ancestry, plan, request).estimate_stages(shard_stride)
+    return ReuseEstimate(
+        campaign=request.spec.name,
+        sources=request.spec.list_sources(),
+        supersedes=request.succession.supersedes,
+        total_job_count=sum(plan.graph.job_counts),
+        reused_job_count=sum(stage.reused_job_count for stage in stages.values()),
+        sampled_fraction=1 / shard_stride,
+        stages=stages,
+    )
+
+
+class _Estimator:
+    def __init__(self, ancestry: Ancestry, plan: Plan, request: SubmitRequest) -> None:
+        self._plan = plan
+        self._owners = request.owners
+        self._reuse = request.spec.reuse or ReuseSpec((), ())
+        self._expander = PlanExpander(plan)
+        self._sources = [(item, PlanMatcher(self._expander, item.expander)) for item in ancestry.sources]
+        self._verdicts: LRUCache[int, IntArray] = LRUCache(MAX_CACHED_BLOCKS)
+        self._differences = {
+            (origin.campaign, origin.pipeline.version, stage): list_differences(plan.pipeline, origin, stage)
+            for origin in self._reuse.origins
+            for stage in STAGE_NAMES
+        }
+        self._exclusions: defaultdict[int, BitMap] = defaultdict(BitMap)
+        for record in request.succession.exclusions:
+            assert isinstance(record.action, ExcludeJobs)
+            for job_set in record.action.jobs:
+                self._exclusions[job_set.block] |= BitMap.deserialize(job_set.jobs)
+
+    def estimate_stages(self, shard_stride: int) -> dict[StageName, StageEstimate]:
+        graph, counts = self._plan.graph, np.zeros((len(STAGE_NAMES), len(_Verdict)))
+        for shard in range(0, graph.shard_count, shard_stride):
+            for block in (shard, *graph.inputs[shard]):
+                block_counts = np.bincount(self._judge_block(block), minlength=len(_Verdict))
+                counts[int(block == shard)] += block_counts / max(1, len(graph.readers[block]))
+        totals = (graph.image_job_count, graph.patch_job_count)
+        return {
+            stage: self._summarize_stage(stage, counts[index], totals[index])
+            for index, stage in enumerate(STAGE_NAMES)
+        }
+
+    def _summarize_stage(self, stage: StageName, sample: IntArray, job_count: int) -> StageEstimate:
+        bounds = np.rint(sample.cumsum() * (job_count / sample.sum())).astype(np.int64)
+        counts = np.diff(bounds, prepend=0).tolist()
+        changes = (name for key, names in self._differences.items() if key[2] == stage for name in names)
+        descriptions = {_Verdict.STAGE_CHANGED: f"the stage differs in {', '.join(dict.fromkeys(changes))}"}
+        reasons = {
+            text: counts[verdict] for verdict, text in (descriptions | _REASONS).items() if counts[verdict]
+        }
+        return StageEstimate(
+            job_count, counts[_Verdict.REUSED], counts[_Verdict.EXCLUDED], sum(reasons.values()), reasons
+        )
+
+    def _judge_block(self, block: int) -> IntArray:
+        if block in self._verdicts:
+            return self._verdicts[block]
+        graph = self._plan.graph
+        stage = STAGE_NAMES[graph.is_patch_block(block)]
+        verdicts = np.full(graph.job_counts[block], _Verdict.NEW, np.int8)
+        for (ancestor, matcher), source in zip(self._sources, self._reuse.sources, strict=True):
+            for source_block, pairs in matcher.pair_jobs(block, np.flatnonzero(verdicts)).items():
+                if stage == "patch":
+                    found = self._judge_inputs(ancestor, matcher, block, source_block, pairs)
+                else:
+                    is_unchanged = matcher.find_unchanged_images(block)[pairs.jobs]
+                    found = np.where(is_unchanged, _Verdict.REUSED, _Verdict.EXPOSURE_CHANGED)
+                record = ancestor.records.blocks[source_block]
+                found = np.maximum(
+                    found, self._judge_results(ancestor, record, block, pairs, source.list_rules(stage))
+                )
+                verdicts[pairs.jobs] = np.minimum(verdicts[pairs.jobs], found)
+        verdicts[self._exclusions[block].to_array()] = _Verdict.EXCLUDED
+        self._verdicts[block] = verdicts
+        return verdicts
+
+    def _judge_results(
+        self, ancestor: Ancestor, record: BlockRecord, block: int, pairs: JobPairs, rules: Sequence[RerunRule]
+    ) -> IntArray:
+        """Assume that the block's owner ran all its jobs, with the block's most common version."""
+        verdicts = np.full(len(pairs.jobs), _Verdict.REUSED if record.seal else _Verdict.UNACCEPTED, np.int8)
+        if record.seal is None:
+            return verdicts
+        campaign, version = ancestor.name, ancestor.records.spec.pipeline.version
+        if common := max(record.seal.version_counts, key=lambda item: item.job_count, default=None):
+            campaign, version = common.reused_from or campaign, common.version
+        stage = STAGE_NAMES[self._plan.graph.is_patch_block(block)]
+        if self._owners[block] not in (record.holders if stage == "patch" else [record.owner]):
+            verdicts[:] = _Verdict.FILES_ELSEWHERE
+        for rule in rules:
+            if record.owner in (rule.sites or [record.owner]) and version in (rule.versions or [version]):
+                if rule.exposures:
+                    verdicts[select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]] = (
+                        _Verdict.RERUN
+                    )
+                else:
+                    verdicts[:] = _Verdict.RERUN
+        if self._differences[campaign, version, stage]:
+            verdicts[:] = _Verdict.STAGE_CHANGED
+        verdicts[np.isin(pairs.other_jobs, _list_excluded_jobs(record))] = _Verdict.UNACCEPTED
+        return verdicts
+
+    def _judge_inputs(
+        self, ancestor: Ancestor, matcher: PlanMatcher, shard: int, source_shard: int, pairs: JobPairs
+    ) -> IntArray:
+        inputs, earlier = self._expander.expand_shard(shard), matcher.other.expand_shard(source_shard)
+        image_verdicts, was_excluded = (
+            np.empty(len(inputs.job), np.int8),
+            np.zeros(len(earlier.job), np.bool_),
+        )
+        for block in self._plan.graph.inputs[shard]:
+            rows = inputs.block == block
+            image_verdicts[rows] = self._judge_block(block)[inputs.job[rows]]
+        for block in matcher.other.plan.graph.inputs[source_shard]:
+            if len(jobs := _list_excluded_jobs(ancestor.records.blocks[block])):
+                was_excluded |= (earlier.block == block) & np.isin(earlier.job, jobs)
+        is_excluded = image_verdicts == _Verdict.EXCLUDED
+        digests = hash_input_keys(
+            inputs, matcher.map_inputs(inputs.exposure_index, inputs.detector), is_excluded
+        )
+        earlier_keys = encode_image_keys(earlier.exposure_index, earlier.detector)
+        is_changed = (
+            digests[pairs.jobs] != hash_input_keys(earlier, earlier_keys, was_excluded)[pairs.other_jobs]
+        )
+        will_run = (image_verdicts != _Verdict.REUSED) & ~is_excluded
+        has_new_input = np.logical_or.reduceat(will_run[inputs.images], inputs.offsets[:-1])[pairs.jobs]
+        return np.select(
+            [is_changed, has_new_input], [_Verdict.INPUTS_CHANGED, _Verdict.INPUT_RUNS], _Verdict.REUSED
+        )
+
+
+def _list_excluded_jobs(record: BlockRecord) -> IntArray:
+    return np.array((get_operator_exclusions(record.seal) or BitMap()).to_array())

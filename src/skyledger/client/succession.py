@@ -1,0 +1,186 @@
+"""What a new campaign takes from earlier ones: sources, exclusions, owners and the catalog schema (R17)."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.config.campaign import CampaignConfig
+from skyledger.ledger.exclusions import list_operator_exclusions
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.matching import PlanMatcher, select_exposures
+from skyledger.plan.partition import assign_blocks, assign_image_blocks
+from skyledger.plan.plan import Plan
+from skyledger.plan.shards import Shards
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.control import AuditRecord, ExcludeJobs, JobSet
+from skyledger.protocol.ledger import Succession
+from skyledger.protocol.operator import CampaignRecords
+from skyledger.protocol.records import BlockRecord
+from skyledger.specs.reuse import (
+    STAGE_NAMES,
+    Origin,
+    RerunRule,
+    ReuseSource,
+    ReuseSpec,
+    StageName,
+    has_same_code,
+)
+from skyledger.system.errors import InputError
+
+
+class Ancestor(NamedTuple):
+    records: CampaignRecords
+    expander: PlanExpander
+
+    @property
+    def name(self) -> str:
+        return self.records.spec.name
+
+
+@dataclass(frozen=True)
+class Ancestry:
+    sources: Sequence[Ancestor] = ()  # Nearest first.
+    superseded: Ancestor | None = None
+
+    @property
+    def base_shards(self) -> Shards | None:
+        return self.sources[0].expander.plan.shards if self.sources else None
+
+    def build_reuse(self, config: CampaignConfig, plan: Plan) -> ReuseSpec | None:
+        if not self.sources:
+            return None
+        parent = self.sources[0]
+        inherited = parent.records.spec.reuse or ReuseSpec((), ())
+        origins = [Origin(parent.name, pipeline) for pipeline in parent.records.list_pipelines()]
+        origins += [Origin(origin.campaign, origin.pipeline) for origin in inherited.origins]
+        rules, reuse_versions = config.list_rerun_rules(), config.pipeline.get_reuse_versions()
+        for rule in rules:
+            _validate_rule(rule, plan, origins)
+        for stage, versions in reuse_versions.items():
+            origins = _waive_code(origins, stage, versions)
+        names = [source.name for source in self.sources]
+        sources = tuple(
+            ReuseSource(source.campaign, tuple(dict.fromkeys(source.rerun + rules)))
+            for source in (ReuseSource(parent.name), *inherited.sources)
+            if source.campaign in names
+        )
+        return ReuseSpec(sources, tuple(origins), reuse_versions)
+
+    def build_succession(self, config: CampaignConfig, plan: Plan, reuse: ReuseSpec | None) -> Succession:
+        ancestors = [*self.sources[:1], self.superseded] if config.keep_exclusions else []
+        predecessors = {ancestor.name: ancestor for ancestor in ancestors if ancestor}
+        return Succession(
+            supersedes=self.superseded.name if self.superseded else None,
+            exclusions=list(_carry_exclusions(list(predecessors.values()), plan)),
+            exclusion_counts={
+                name: len(list_operator_exclusions(item.records.actions))
+                for name, item in predecessors.items()
+            },
+            inherits_schema=reuse is not None
+            and _inherits_schema(reuse, plan, self.sources[0].expander.plan),
+        )
+
+    def assign_blocks(self, plan: Plan, shares: Mapping[str, float]) -> list[str]:
+        """Return the first owner of each block: a site that has its earlier results, if one has a share."""
+        graph, owners = plan.graph, assign_blocks(plan.graph, shares)
+        if not self.sources:
+            return owners
+        shares = {site: share for site, share in shares.items() if share > 0}
+        earlier: defaultdict[int, list[BlockRecord]] = defaultdict(list)
+        for source in self.sources:
+            for block, source_block in _pair_blocks(plan, source.expander.plan):
+                earlier[block].append(source.records.blocks[source_block])
+
+        def choose_owner(block: int, default: str) -> str:
+            sites = [site for record in earlier[block] for site in record.holders]
+            if not graph.is_patch_block(block):  # Another holder rarely has an image block's packs.
+                sites = [record.owner for record in earlier[block] if record.seal]
+            elif earlier[block]:
+                sites.append(earlier[block][0].owner)
+            return next((site for site in sites if site in shares and graph.can_run(block, site)), default)
+
+        owners = list(map(choose_owner, range(graph.shard_count), owners))
+        image_blocks = range(graph.shard_count, graph.block_count)
+        return owners + list(map(choose_owner, image_blocks, assign_image_blocks(graph, owners, shares)))
+
+
+def _pair_blocks(plan: Plan, source: Plan) -> Iterator[tuple[int, int]]:
+    """Yield each block with the source's block for the same part of the sky, if it has one."""
+
+    def get_sites(item: Plan, block: int) -> tuple[str, ...]:
+        is_restricted = plan.graph.site_sets and source.graph.site_sets
+        return item.graph.site_sets[item.graph.get_site_set_index(block)] if is_restricted else ()
+
+    order = max(plan.shards.max_order, source.shards.max_order)
+    shards = source.shards.find_shards(plan.shards.compute_cell_ranges(order)[0], order).tolist()
+    yield from ((shard, source_shard) for shard, source_shard in enumerate(shards) if source_shard >= 0)
+    common_shards = frozenset(shard for shard in shards if shard >= 0)
+    source_blocks = {
+        (common_shards.intersection(source.graph.readers[block]), get_sites(source, block)): block
+        for block in range(source.graph.shard_count, source.graph.block_count)
+    }
+    for block in range(plan.graph.shard_count, plan.graph.block_count):
+        readers = common_shards.intersection(shards[reader] for reader in plan.graph.readers[block])
+        if readers and (key := (readers, get_sites(plan, block))) in source_blocks:
+            yield block, source_blocks[key]
+
+
+def _find_origin(origins: Sequence[Origin], key: str, version: str) -> Origin:
+    """Successors may repeat a label for other code, so it names that of the nearest ancestor."""
+    for origin in origins:
+        if origin.pipeline.version == version:
+            return origin
+    versions = list(dict.fromkeys(origin.pipeline.version for origin in origins))
+    raise InputError(f"{key}: {version!r} is not a pipeline version of an ancestor; they have {versions}")
+
+
+def _waive_code(origins: Sequence[Origin], stage: StageName, versions: Sequence[str]) -> list[Origin]:
+    """R17.6: resolve `reuse_versions` to code."""
+    waived = [_find_origin(origins, f"pipeline.{stage}.reuse_versions", item).pipeline for item in versions]
+    return [
+        replace(origin, waived_stages=(*origin.waived_stages, stage))
+        if any(item == origin.pipeline or has_same_code(item, origin.pipeline, stage) for item in waived)
+        else origin
+        for origin in origins
+    ]
+
+
+def _validate_rule(rule: RerunRule, plan: Plan, origins: Sequence[Origin]) -> None:
+    """A misspelled value would match nothing, and so reuse the results that the rule is to reject."""
+    for version in rule.versions:
+        _find_origin(origins, "rerun.version", version)
+    known_ids = set(plan.exposures.ids[select_exposures(plan, rule.exposures)].astype(str).tolist())
+    for exposure_id in rule.exposures:
+        if exposure_id not in known_ids:
+            raise InputError(f"rerun.exposure: {exposure_id!r} is not in the exposure table")
+
+
+def _inherits_schema(reuse: ReuseSpec, plan: Plan, base_plan: Plan) -> bool:
+    """R17.5: a schema that no leaf is expected to bring along must not constrain the successor."""
+    pipeline = plan.pipeline
+    return (
+        not pipeline.patch.catalog_columns
+        and plan.patch_order == base_plan.patch_order
+        and all(reuse.list_reusable_versions(pipeline, stage) for stage in STAGE_NAMES)
+    )
+
+
+def _carry_exclusions(predecessors: Sequence[Ancestor], plan: Plan) -> Iterator[AuditRecord]:
+    """R17.3: yield the operators' exclusions, with their jobs renumbered for `plan`."""
+    excluded_jobs: defaultdict[int, BitMap] = defaultdict(BitMap)
+    for predecessor in predecessors:
+        matcher = PlanMatcher(predecessor.expander, PlanExpander(plan))
+        for record, action in list_operator_exclusions(predecessor.records.actions):
+            carried: defaultdict[int, BitMap] = defaultdict(BitMap)
+            for job_set in action.jobs:
+                jobs = np.array(BitMap.deserialize(job_set.jobs).to_array(), np.int64)
+                for block, pairs in matcher.pair_jobs(job_set.block, jobs).items():
+                    carried[block] |= BitMap(pairs.other_jobs) - excluded_jobs[block]
+                    excluded_jobs[block] |= carried[block]
+            if job_sets := [JobSet(block, serialize_jobs(jobs)) for block, jobs in carried.items() if jobs]:
+                yield replace(record, action=ExcludeJobs(job_sets))

@@ -1,0 +1,69 @@
+"""Which files the stores may delete (R8, R17.8). A file that is deletable once remains so."""
+
+import itertools
+from collections import defaultdict
+
+from pyroaring import BitMap
+
+from skyledger.ledger.state import Campaign, Ledger
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.storage import CampaignRetention, RetainedFiles, Retention, RetentionUpdate
+from skyledger.protocol.store import PACK_KINDS
+
+
+def build_retention_update(ledger: Ledger, base_sequence: int) -> RetentionUpdate:
+    campaigns = list(ledger.campaigns.values())
+    # Pruning one campaign can release packs of those that were pruned before it.
+    has_new_prune = any(campaign.prune_sequence > base_sequence for campaign in campaigns)
+    summaries = tuple(
+        describe_campaign_retention(campaign)
+        for campaign, successor in itertools.zip_longest(campaigns, campaigns[1:])
+        if (has_new_prune and campaign.is_pruned)
+        or (successor and successor.creation_sequence > base_sequence)
+    )
+    retentions = []
+    if (campaign := ledger.latest_campaign) and not campaign.is_pruned:
+        changed = campaign.list_changed_records(base_sequence)
+        blocks = {record.block for record in changed if record.seal or record.epoch > 1}
+        # Accepting a reader can release its inputs.
+        for block in sorted(blocks.union(*(campaign.graph.inputs[block] for block in blocks))):
+            retention = describe_retention(ledger, campaign, block)
+            if block in blocks or retention.drops_intermediates:
+                retentions.append(retention)
+    return RetentionUpdate(ledger.sequence, retentions, summaries)
+
+
+def describe_retention(ledger: Ledger, campaign: Campaign, block: int) -> Retention:
+    record = campaign.records[block]
+    drops_intermediates = (
+        not campaign.spec.policy.keep_intermediates
+        and record.seal is not None
+        and not campaign.list_unaccepted_readers(block)
+    )
+    retained_files = _list_retained_files(campaign, block)
+    if campaign.is_pruned:  # Until then, its own manifest names every pack that a successor can reuse.
+        for successor in ledger.campaigns.values():
+            for reusing_block in sorted(successor.reusing_blocks.get((campaign.name, block), ())):
+                retained_files += _list_retained_files(successor, reusing_block)
+    is_final = record.seal is not None or campaign.is_pruned
+    return Retention(
+        campaign.name, block, record.epoch, retained_files if is_final else None, drops_intermediates
+    )
+
+
+def describe_campaign_retention(campaign: Campaign) -> CampaignRetention:
+    """Summarize a closed campaign, in which each block is either accepted or revoked."""
+    # Pruning a superseded campaign raises its epochs too, which must not revoke the reused packs.
+    prune_increment = campaign.is_pruned and campaign.is_discarded
+    blocks: defaultdict[int, list[int]] = defaultdict(list)
+    for record in campaign.records.values():
+        blocks[record.epoch - prune_increment].append(record.block)
+    bitmaps = {epoch: BitMap(members, optimize=True).serialize() for epoch, members in blocks.items()}
+    needs_sweeps = not campaign.is_cancelled
+    drops_intermediates = needs_sweeps and not campaign.spec.policy.keep_intermediates
+    return CampaignRetention(campaign.name, bitmaps, needs_sweeps, drops_intermediates, campaign.is_pruned)
+
+
+def _list_retained_files(campaign: Campaign, block: int) -> list[RetainedFiles]:
+    seal = campaign.records[block].seal
+    return [(seal.manifest, (FileKind.PUBLISHED,) if campaign.is_pruned else PACK_KINDS)] if seal else []

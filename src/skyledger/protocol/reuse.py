@@ -1,0 +1,40 @@
+"""Between a registry leader and the store that finds a block's reusable results (R17)."""
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import FileRef, Message, Seal
+from skyledger.protocol.work import Completion
+from skyledger.specs.reuse import RerunRule
+
+
+class MatchSource(Message, frozen=True):
+    plan: FileRef
+    rerun: list[RerunRule]
+
+
+class MatchRequest(Message, frozen=True):
+    plan: FileRef
+    block: int
+    epoch: int
+    inputs: list[FileRef]
+    jobs: bytes  # A serialized `BitMap` of those that are neither done nor excluded.
+    sources: list[MatchSource]  # Nearest first.
+    versions: list[tuple[str, str]]  # The campaigns and pipeline versions with an equal fingerprint.
+    skips_unreachable: bool  # Treat a file that is on no reachable store as absent, instead of failing.
+
+
+class SourceQuery(Message, frozen=True):
+    campaign: str
+    blocks: list[int]
+
+
+class SourceBlock(Message, frozen=True):
+    seal: Seal
+    holders: tuple[str, ...]
+    is_owned: bool  # By the answering site. No other has its INTERMEDIATE packs.
+    is_held: bool  # The answering site has stored its other files.
+
+
+MATCH_BLOCK = Method("reuse.match_block", MatchRequest, list[Completion], (Role.REGISTRY,))
+# The reply has only the accepted blocks.
+READ_SOURCE_BLOCKS = Method("reuse.read_source_blocks", SourceQuery, dict[int, SourceBlock], (Role.STORE,))

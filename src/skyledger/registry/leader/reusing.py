@@ -1,0 +1,168 @@
+"""Has a store match each block of a successor with its sources, before any job of it is leased (R17)."""
+
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.net.rpc import Identity, RpcError
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.control import SitePause
+from skyledger.protocol.ledger import LedgerDelta, Receipt
+from skyledger.protocol.problems import Problem
+from skyledger.protocol.reuse import MatchRequest, MatchSource, SourceBlock, SourceQuery
+from skyledger.protocol.work import Completion
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHeld
+from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
+from skyledger.specs.reuse import STAGE_NAMES
+from skyledger.system.backoff import Backoff
+from skyledger.system.clock import get_time
+from skyledger.system.events import EventSource
+
+MATCHES_PER_STORE = 4
+MAX_RETRY_DELAY_S = 8.0
+# A store that restarts within this time, or within `fence_after_s` if that is less, costs no recomputation.
+MAX_UNREACHABLE_S = 60.0
+
+
+class _Failure(NamedTuple):
+    cause: str
+    first_failed_at: float
+    retry_at: float
+    backoff: Backoff
+
+
+class Reuser:
+    def __init__(self, context: LeaderContext) -> None:
+        self._context = context
+        self._max_match_count = MATCHES_PER_STORE * len(context.cluster.sites[context.site].stores)
+        self._campaign: SiteCampaign | None = None
+        self._candidates: dict[int, None] = {}  # Blocks that may have become ready, oldest first.
+        self._running: set[tuple[str, int, int]] = set()  # Campaign, block and epoch.
+        self._failures: dict[int, _Failure] = {}
+        self._changed: EventSource[()] = EventSource()
+        context.problem_sources.append(self._find_problems)
+
+    def start(self) -> None:
+        context = self._context
+        context.observe_entries(self._observe_entry)
+        context.run_on_events(self._start_matches, self._changed, context.watch_entries(PlanHeld, SitePause))
+
+    async def read_source_blocks(self, _caller: Identity, query: SourceQuery) -> dict[int, SourceBlock]:
+        source = self._context.get_campaign(query.campaign)
+        return {
+            record.block: SourceBlock(
+                record.seal,
+                record.holders,
+                is_owned=record.owner == source.site,
+                is_held=source.holds_accepted_block(
+                    record, with_inputs=bool(source.graph.readers[record.block])
+                ),
+            )
+            for record in map(source.ledger.records.get, query.blocks)
+            if record and record.seal
+        }
+
+    def _observe_entry(self, entry: Entry) -> None:
+        if (campaign := self._campaign) is None or campaign.ledger.spec.reuse is None:
+            return
+        match entry:
+            case BlockSealed(seal) | Receipt(seal) if seal.manifest.campaign == campaign.name:
+                self._add_candidates(campaign.graph.readers[seal.manifest.block])
+            case LedgerDelta():
+                blocks = [
+                    record.block for record in campaign.ledger.list_changed_records(entry.base_sequence)
+                ]
+                self._add_candidates(
+                    itertools.chain(blocks, *map(campaign.graph.readers.__getitem__, blocks))
+                )
+
+    def _add_candidates(self, blocks: Iterable[int]) -> None:
+        self._candidates.update(dict.fromkeys(blocks))
+        self._changed.emit()
+
+    async def _start_matches(self) -> float | None:
+        machine = self._context.machine
+        if (campaign := machine.latest_campaign) is not self._campaign:
+            blocks = campaign.ledger.list_unaccepted_blocks(machine.site) if campaign else []
+            self._campaign, self._candidates, self._failures = campaign, dict.fromkeys(blocks), {}
+        if campaign is None or campaign.ledger.spec.reuse is None or not campaign.state.has_plan:
+            return None
+        if machine.is_paused or campaign.ledger.is_paused or machine.site in machine.ledger.site_modes.fenced:
+            return None
+        for block, failure in list(self._failures.items()):
+            if not campaign.can_match(block):
+                del self._failures[block]
+            elif failure.retry_at <= get_time():
+                self._candidates[block] = None
+        while self._candidates and len(self._running) < self._max_match_count:
+            del self._candidates[block := next(iter(self._candidates))]
+            key = campaign.name, block, campaign.ledger.records[block].epoch
+            if campaign.can_match(block) and key not in self._running:
+                self._context.start_task(self._match_block, campaign, self._build_request(campaign, block))
+                self._running.add(key)
+        return RETRY_INTERVAL_S if self._failures else None
+
+    async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
+        context, block, failures = self._context, request.block, self._failures
+        try:
+            if request.sources and request.versions:
+                shard = min(campaign.graph.readers[block], default=block)
+                for completion in await context.stores.match_block(request, shard):
+                    await context.commit_entry(self._declare_schema(campaign, completion))
+            await context.commit_entry(BlockMatched(campaign.name, block, request.epoch))
+            failures.pop(block, None)
+        except RpcError as error:
+            log_failed_step(error)
+            failure = failures.get(block) or _Failure(
+                "", get_time(), 0.0, Backoff(RETRY_INTERVAL_S, MAX_RETRY_DELAY_S)
+            )
+            failures[block] = failure._replace(
+                cause=str(error), retry_at=get_time() + failure.backoff.record_failure()
+            )
+        finally:
+            self._running.discard((campaign.name, block, request.epoch))
+            self._changed.emit()
+
+    def _build_request(self, campaign: SiteCampaign, block: int) -> MatchRequest:
+        ledger, stage = campaign.ledger, STAGE_NAMES[campaign.graph.is_patch_block(block)]
+        assert ledger.spec.reuse is not None
+        sources = []
+        for source in ledger.spec.reuse.sources:
+            ancestor = self._context.machine.ledger.campaigns[source.campaign]
+            digests = {schema.digest for schema in (ledger.catalog_schema, ancestor.catalog_schema) if schema}
+            if stage == "image" or len(digests) <= 1:
+                sources.append(MatchSource(ancestor.spec.plan, source.list_rules(stage)))
+        failed_s = get_time() - self._failures[block].first_failed_at if block in self._failures else 0.0
+        jobs = campaign.select_runnable_jobs(block, BitMap(range(campaign.graph.job_counts[block])))
+        return MatchRequest(
+            plan=ledger.spec.plan,
+            block=block,
+            epoch=ledger.records[block].epoch,
+            inputs=campaign.get_inputs(block) or [],
+            jobs=serialize_jobs(jobs),
+            sources=sources,
+            versions=ledger.spec.reuse.list_reusable_versions(ledger.pipeline, stage),
+            skips_unreachable=failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s),
+        )
+
+    def _declare_schema(self, campaign: SiteCampaign, completion: Completion) -> Completion:
+        """A source's leaves all have its schema (R5). If the registry refuses that, their jobs run."""
+        assert completion.reused is not None
+        schema = self._context.machine.ledger.campaigns[completion.reused.manifest.campaign].catalog_schema
+        if schema is None or not completion.catalog_schema_ids:
+            return replace(completion, catalog_schema_ids=())
+        if (final := campaign.ledger.catalog_schema) and final.digest == schema.digest:
+            return replace(completion, catalog_schema_ids=(final.schema_id,))
+        return replace(completion, catalog_schema_ids=(schema.schema_id,), candidate_schema=schema)
+
+    def _find_problems(self) -> Iterator[Problem]:
+        for block, failure in itertools.islice(self._failures.items(), 1):
+            if failure.retry_at - failure.first_failed_at > 2 * MAX_UNREACHABLE_S:
+                yield Problem(
+                    f"{self._context.site} cannot find reusable results for block {block}: {failure.cause}",
+                    "start, replace or free space on its stores",
+                )

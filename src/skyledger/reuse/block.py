@@ -1,0 +1,92 @@
+"""Matches one block of a successor with the accepted blocks of its sources (R17.5)."""
+
+import asyncio
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+from pyroaring import BitMap
+
+from skyledger.formats.manifest import Manifest, read_source_rows
+from skyledger.formats.reused_rows import SourceRows
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import RpcError
+from skyledger.plan.matching import JobPairs, PlanMatcher
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.reuse import READ_SOURCE_BLOCKS, MatchRequest, MatchSource, SourceBlock, SourceQuery
+from skyledger.protocol.work import Completion
+from skyledger.reuse import rows
+from skyledger.reuse.packs import PackAdopter, hold_files
+from skyledger.store.client import StoreClient
+
+LEADER_TIMEOUT_S = 10.0
+
+
+class BlockMatcher:
+    def __init__(self, stores: StoreClient, leader: LeaderClient, request: MatchRequest) -> None:
+        self._stores = stores
+        self._leader = leader
+        self._request = request
+        self.unmatched_jobs = BitMap.deserialize(request.jobs)
+        self.completions: list[Completion] = []
+
+    async def match_source(self, source: MatchSource, matcher: PlanMatcher) -> None:
+        request = self._request
+        pairs_by_block = await asyncio.to_thread(self._pair_jobs, matcher)
+        for index, block in (await self._read_blocks(source.plan.campaign, list(pairs_by_block))).items():
+            manifest = block.seal.manifest
+            if not (block.is_held and (await hold_files(self._stores, request, [manifest])).all()):
+                continue
+            source_rows = await asyncio.to_thread(read_source_rows, await self._stores.read_file(manifest))
+            pairs = pairs_by_block[index]
+            pairs = pairs.select_pairs(
+                rows.select_valid_rows(source_rows, request.versions)[pairs.other_jobs]
+            )
+            pairs = await asyncio.to_thread(
+                rows.apply_rerun_rules, matcher.expander, request.block, source_rows, pairs, source.rerun
+            )
+            if len(pairs.jobs) and matcher.expander.plan.graph.is_patch_block(request.block):
+                pairs = await self._compare_inputs(matcher, index, source_rows, pairs)
+            for completion in await PackAdopter(self._stores, request, block, source_rows).adopt_rows(pairs):
+                self.completions.append(completion)
+                self.unmatched_jobs -= BitMap.deserialize(completion.jobs)
+
+    def _pair_jobs(self, matcher: PlanMatcher) -> dict[int, JobPairs]:
+        block, jobs = self._request.block, np.array(self.unmatched_jobs.to_array(), np.int64)
+        if not matcher.expander.plan.graph.is_patch_block(block):
+            jobs = jobs[matcher.find_unchanged_images(block)[jobs]]
+        return matcher.pair_jobs(block, jobs)
+
+    async def _compare_inputs(
+        self, matcher: PlanMatcher, source_shard: int, source: SourceRows, pairs: JobPairs
+    ) -> JobPairs:
+        """Return the patch jobs whose current inputs are those that they read."""
+        request, names = self._request, matcher.expander.plan.pipeline.patch.inputs
+        tables = {file.block: await self._read_digests(file, names, ()) for file in request.inputs}
+        blocks = await self._read_blocks(source.campaign, matcher.other.plan.graph.inputs[source_shard])
+        try:
+            source_tables = {
+                index: await self._read_digests(block.seal.manifest, names[:1], block.holders)
+                for index, block in blocks.items()
+                if block.seal.excluded_job_count
+            }
+        except RpcError:
+            if not request.skips_unreachable:
+                raise
+            return pairs.select_pairs(slice(0))
+        current = await asyncio.to_thread(rows.fingerprint_current_inputs, matcher, request.block, tables)
+        earlier = await asyncio.to_thread(
+            rows.fingerprint_source_inputs, matcher.other, source_shard, source, source_tables
+        )
+        for digests, earlier_digests in zip(current, earlier, strict=True):
+            pairs = pairs.select_pairs(digests[pairs.jobs] == earlier_digests[pairs.other_jobs])
+        return pairs
+
+    async def _read_digests(self, file: FileRef, names: Sequence[str], sites: Sequence[str]) -> pa.Table:
+        manifest = await asyncio.to_thread(Manifest, await self._stores.read_file(file, sites))
+        return await asyncio.to_thread(manifest.read_columns, [f"{name}_sha256" for name in names])
+
+    async def _read_blocks(self, campaign: str, blocks: list[int]) -> dict[int, SourceBlock]:
+        return await self._leader.call(
+            READ_SOURCE_BLOCKS, SourceQuery(campaign, blocks), timeout_s=LEADER_TIMEOUT_S
+        )

@@ -1,0 +1,138 @@
+"""Makes the packs of reusable rows durable at this site, and builds their completions (R2, R17.8)."""
+
+import asyncio
+import hashlib
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.merge import NO_PACK
+from skyledger.formats.reused_rows import SourceRows
+from skyledger.formats.rows import encode_completion_jobs
+from skyledger.formats.rows_header import Rows, encode_rows
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.plan.arrays import BoolArray, IntArray, sort_unique
+from skyledger.plan.matching import JobPairs
+from skyledger.protocol.files import FileKind, FileRef, hash_manifests
+from skyledger.protocol.reuse import MatchRequest, SourceBlock
+from skyledger.protocol.storage import Availability, FetchOptions, Purpose
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion, PackCopy, ReusedRows
+from skyledger.store.client import StoreClient
+
+
+async def hold_files(stores: StoreClient, request: MatchRequest, files: Sequence[FileRef]) -> BoolArray:
+    """Give `files` all their copies from this site's own, and return which of them the site has."""
+    results = await stores.ensure_replicas(files, FetchOptions((), Purpose.REPAIR))
+    for file, result in zip(files, results, strict=True):
+        is_awaited = result == Availability.UNREACHABLE and not request.skips_unreachable
+        if is_awaited or result == Availability.DEGRADED:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{file} of {file.campaign} is {result.name.lower()}")
+    return np.equal(results, Availability.HELD)
+
+
+class PackAdopter:
+    """Arrays by pack have one more item than the source has packs, which `NO_PACK` selects."""
+
+    def __init__(
+        self, stores: StoreClient, request: MatchRequest, block: SourceBlock, source: SourceRows
+    ) -> None:
+        self._stores = stores
+        self._request = request
+        self._block = block
+        self._source = source
+        # By pack column and job.
+        self._pack_indexes = np.array(
+            [convert_to_numpy(source.table[name], np.int32) for name in source.pack_columns]
+        )
+        self._is_present = np.zeros(len(source.packs) + 1, np.bool_)
+        self._copies: dict[int, PackCopy] = {}
+
+    async def adopt_rows(self, pairs: JobPairs) -> list[Completion]:
+        """Return completions for those of `pairs` whose INPUT and PUBLISHED packs are at this site."""
+        packs = self._source.packs
+        is_required = np.array([*(pack.kind != FileKind.INTERMEDIATE for pack in packs), False])
+        indexes = self._list_packs(pairs.other_jobs)
+        indexes = indexes[is_required[indexes] | self._block.is_owned]
+        self._is_present[indexes] = await hold_files(
+            self._stores, self._request, [packs[index] for index in indexes]
+        )
+        is_missing = is_required & ~self._is_present
+        pairs = pairs.select_pairs(~is_missing[self._pack_indexes[:, pairs.other_jobs]].any(axis=0))
+
+        is_reused = np.zeros(len(self._source.table), np.bool_)
+        is_reused[pairs.other_jobs] = True
+        partial_indexes = np.intersect1d(self._list_packs(is_reused), self._list_packs(~is_reused))
+        for index in partial_indexes[self._is_present[partial_indexes]].tolist():
+            contents = await self._stores.read_file(packs[index])
+            copy, contents = await asyncio.to_thread(self._copy_values, index, contents, is_reused)
+            await self._stores.put_files([(copy.pack, contents)])
+            self._copies[index] = copy
+        return [
+            self._build_completion(pairs.select_pairs(slice(start, start + MAX_COMPLETION_JOBS)))
+            for start in range(0, len(pairs.jobs), MAX_COMPLETION_JOBS)
+        ]
+
+    def _list_packs(self, jobs: IntArray | BoolArray) -> IntArray:
+        indexes = sort_unique(self._pack_indexes[:, jobs].ravel())
+        return np.asarray(indexes[indexes != NO_PACK])
+
+    def _copy_values(self, index: int, contents: bytes, is_reused: BoolArray) -> tuple[PackCopy, bytes]:
+        source, request = self._source, self._request
+        columns, jobs = np.nonzero((self._pack_indexes == index) & is_reused)
+        names = list(source.pack_columns.values())[columns[0]]
+        offsets, sizes = (
+            np.concatenate(
+                [convert_to_numpy(source.table[f"{name}_{key}"], np.int64)[jobs] for name in names]
+            )
+            for key in ("offset", "size")
+        )
+        ranges = _merge_ranges(offsets[sizes > 0], sizes[sizes > 0])
+        contents = b"".join([contents[offset : offset + size] for offset, size in ranges])
+        original, digest = source.packs[index], hashlib.sha256(contents).digest()
+        pack = FileRef(
+            request.plan.campaign,
+            request.block,
+            request.epoch,
+            original.kind,
+            digest,
+            len(contents),
+            original.home,
+        )
+        return PackCopy(pack, ranges), contents
+
+    def _build_completion(self, pairs: JobPairs) -> Completion:
+        request, table, manifest = self._request, self._source.table, self._block.seal.manifest
+        indexes = self._list_packs(pairs.other_jobs)
+        present = indexes[self._is_present[indexes]].tolist()
+        copies = {index: self._copies[index] for index in present if index in self._copies}
+        packs = [copies[index].pack if index in copies else self._source.packs[index] for index in present]
+        schema_ids, string_ids = [], []
+        if "patch" in table.column_names:
+            has_leaf = convert_to_numpy(table["catalog_row_count"], np.int64)[pairs.other_jobs] > 0
+            ids = convert_to_numpy(table["catalog_schema_id"], np.int64)[pairs.other_jobs[has_leaf]]
+            schema_ids = sort_unique(ids).tolist()
+        elif not pa.types.is_integer(table["exposure_id"].type):
+            string_ids = [""]  # Gives the placeholder rows the source's column type.
+        return Completion(
+            campaign=request.plan.campaign,
+            block=request.block,
+            epoch=request.epoch,
+            jobs=encode_completion_jobs(pairs.jobs.astype(np.uint32)),
+            inputs_digest=hash_manifests(request.inputs),
+            slot_seconds=0.0,
+            packs=[*packs, manifest],  # A repair must preserve the manifest too, since sealing reads it.
+            rows=encode_rows(Rows("", "", string_ids, {}, memoryview(b""))),
+            catalog_schema_ids=tuple(schema_ids),
+            reused=ReusedRows(manifest, pairs.other_jobs.astype("<u4").tobytes(), copies),
+        )
+
+
+def _merge_ranges(offsets: IntArray, sizes: IntArray) -> list[tuple[int, int]]:
+    """Return the union as ascending offsets and sizes. Completions with equal bytes share their ranges."""
+    order = offsets.argsort()
+    starts, stops = offsets[order], np.maximum.accumulate((offsets + sizes)[order])
+    has_gap = starts[1:] > stops[:-1]
+    starts, stops = starts[np.append(True, has_gap)], stops[np.append(has_gap, True)]
+    return list(zip(starts.tolist(), (stops - starts).tolist(), strict=True))

@@ -1,0 +1,82 @@
+"""Which rows of a source's manifest may be reused, if their packs are present (R17.3 to R17.6)."""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from skyledger.formats.columns import convert_to_numpy, decode_strings, get_null_mask
+from skyledger.formats.digests import DIGEST_DTYPE, Digests, compute_input_digests, hash_input_keys
+from skyledger.formats.reused_rows import SourceRows, factorize_versions
+from skyledger.plan.arrays import BoolArray
+from skyledger.plan.expansion import PlanExpander, ShardInputs
+from skyledger.plan.matching import JobPairs, PlanMatcher, encode_image_keys, select_exposure_jobs
+from skyledger.specs.reuse import RerunRule
+
+DigestTables = Mapping[int, pa.Table]  # By image block: the `NAME_sha256` columns of the patch inputs.
+
+
+class PatchFingerprints(NamedTuple):
+    """For each patch job of a shard, two digests over the images that are not excluded."""
+
+    keys: Digests  # Of their keys in the source's plan.
+    contents: Digests  # The manifest's `input_digest`.
+
+
+def select_valid_rows(source: SourceRows, versions: Collection[tuple[str, str]]) -> BoolArray:
+    """Return which jobs succeeded under one of `versions`."""
+    pairs, codes = factorize_versions(source.table)
+    is_allowed = np.array([(campaign or source.campaign, version) in versions for campaign, version in pairs])
+    return np.asarray(is_allowed[codes] & get_null_mask(source.table["exclusion_reason"]))
+
+
+def apply_rerun_rules(
+    expander: PlanExpander, block: int, source: SourceRows, pairs: JobPairs, rules: Sequence[RerunRule]
+) -> JobPairs:
+    for rule in rules:
+        is_match = np.ones(len(pairs.jobs), np.bool_)
+        for column, values in (("site", rule.sites), ("pipeline_version", rule.versions)):
+            if values:
+                strings, codes = decode_strings(source.table[column])
+                is_match &= np.isin(strings, values)[codes[pairs.other_jobs]]
+        if rule.exposures:
+            is_match &= select_exposure_jobs(expander, block, rule.exposures)[pairs.jobs]
+        pairs = pairs.select_pairs(~is_match)
+    return pairs
+
+
+def fingerprint_current_inputs(matcher: PlanMatcher, shard: int, tables: DigestTables) -> PatchFingerprints:
+    inputs = matcher.expander.expand_shard(shard)
+    is_excluded = _find_excluded_images(inputs, tables)
+    digests = {
+        name: np.empty(len(inputs.job), DIGEST_DTYPE) for name in matcher.expander.plan.pipeline.patch.inputs
+    }
+    for block, table in tables.items():
+        rows = np.flatnonzero(inputs.block == block)
+        for name, column in digests.items():
+            column[rows] = convert_to_numpy(table[f"{name}_sha256"], DIGEST_DTYPE)[inputs.job[rows]]
+    return PatchFingerprints(
+        hash_input_keys(inputs, matcher.map_inputs(inputs.exposure_index, inputs.detector), is_excluded),
+        compute_input_digests(digests, is_excluded, inputs.offsets, inputs.images)[1],
+    )
+
+
+def fingerprint_source_inputs(
+    expander: PlanExpander, shard: int, source: SourceRows, tables: DigestTables
+) -> PatchFingerprints:
+    """`tables` must have the input blocks that have an excluded job."""
+    inputs = expander.expand_shard(shard)
+    keys = encode_image_keys(inputs.exposure_index, inputs.detector)
+    return PatchFingerprints(
+        hash_input_keys(inputs, keys, _find_excluded_images(inputs, tables)),
+        convert_to_numpy(source.table["input_digest"], DIGEST_DTYPE),
+    )
+
+
+def _find_excluded_images(inputs: ShardInputs, tables: DigestTables) -> BoolArray:
+    is_excluded = np.zeros(len(inputs.job), np.bool_)
+    for block, table in tables.items():
+        rows = np.flatnonzero(inputs.block == block)
+        is_excluded[rows] = get_null_mask(table[0])[inputs.job[rows]]
+    return is_excluded

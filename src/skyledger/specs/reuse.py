@@ -1,0 +1,97 @@
+"""What a successor may reuse, as the ledger and a release store it (R17)."""
+
+from typing import Any, Literal
+
+import msgspec
+from msgspec.structs import asdict
+
+from skyledger.specs.pipeline import SYNTHETIC_MODULE, PipelineSpec
+from skyledger.specs.stored import StoredMap
+
+StageName = Literal["image", "patch"]
+STAGE_NAMES: tuple[StageName, StageName] = ("image", "patch")  # Indexed by `is_patch_block`.
+
+# A fingerprint has every field of `PipelineSpec` and `StageSpec` but these, so a new field forbids reuse
+# until it is listed here.
+_LIMIT_FIELDS = ("timeout_s", "max_file_bytes", "cores", "memory_gb", "max_memory_gb")
+_DIGEST_FIELDS = ("code_digest", "code_digest_version", "imported_modules", "files", "files_digest")
+_IGNORED_FIELDS = frozenset(("version", *STAGE_NAMES, *_LIMIT_FIELDS, *_DIGEST_FIELDS))
+# `[pipeline.synthetic]` is one table for both stages.
+_SYNTHETIC_PATCH_PARAMETERS = ("patch_seconds", "rows_per_patch")
+
+
+class RerunRule(StoredMap, frozen=True):
+    """Forbids the reuse of the results that match every field that is set."""
+
+    stage: StageName | None = None
+    exposures: tuple[str, ...] = ()  # A patch job matches if it reads one of them.
+    sites: tuple[str, ...] = ()
+    versions: tuple[str, ...] = ()
+
+
+class ReuseSource(StoredMap, frozen=True):
+    campaign: str
+    rerun: tuple[RerunRule, ...] = ()  # Of all its descendants, so that a rejected result never returns.
+
+    def list_rules(self, stage: StageName) -> list[RerunRule]:
+        return [rule for rule in self.rerun if rule.stage in (None, stage)]
+
+
+class Origin(StoredMap, frozen=True):
+    """A pipeline version under which an ancestor ran jobs."""
+
+    campaign: str
+    pipeline: PipelineSpec
+    waived_stages: tuple[StageName, ...] = ()  # `reuse_versions` accepts their code.
+
+
+class ReuseSpec(StoredMap, frozen=True):
+    sources: tuple[ReuseSource, ...]  # Nearest first, starting with `reuse_from`.
+    origins: tuple[Origin, ...]  # Nearest first. A source may hold results of a pruned ancestor.
+    reuse_versions: dict[StageName, tuple[str, ...]] = {}  # As the campaign file has them.
+
+    def list_reusable_versions(self, pipeline: PipelineSpec, stage: StageName) -> list[tuple[str, str]]:
+        """Return the campaign and version of each origin whose results `pipeline` would reproduce."""
+        return [
+            (origin.campaign, origin.pipeline.version)
+            for origin in self.origins
+            if not list_differences(pipeline, origin, stage)
+        ]
+
+
+def list_differences(pipeline: PipelineSpec, origin: Origin, stage: StageName) -> list[str]:
+    """R17.4: name the parts of the stage's fingerprint that differ."""
+    earlier = origin.pipeline
+    settings, earlier_settings = _encode_settings(pipeline, stage), _encode_settings(earlier, stage)
+    differences = [name for name in settings if settings[name] != earlier_settings[name]]
+    if pipeline.code_digest and pipeline.code_digest == earlier.code_digest and not _is_split(earlier):
+        return differences
+    if not (stage in origin.waived_stages or has_same_code(pipeline, earlier, stage)):
+        differences.append("code")
+    if _is_split(earlier) and pipeline.stages[stage].files_digest != earlier.stages[stage].files_digest:
+        differences.append("files")
+    return differences
+
+
+def has_same_code(first: PipelineSpec, second: PipelineSpec, stage: StageName) -> bool:
+    return _is_split(first) and first.stages[stage].code_digest == second.stages[stage].code_digest
+
+
+def _is_split(pipeline: PipelineSpec) -> bool:
+    """A pipeline of cluster version 1 has one digest for the code and the files of both stages."""
+    return bool(pipeline.image.code_digest)
+
+
+def _encode_settings(pipeline: PipelineSpec, stage: StageName) -> dict[str, bytes]:
+    """Encoding distinguishes 1 from 1.0 and true, and makes NaN equal to itself."""
+    spec, parameters = pipeline.stages[stage], pipeline.get_parameters(stage)
+    settings: dict[str, Any] = asdict(pipeline) | asdict(spec) | {"parameters": parameters}
+    if stage == "image":
+        settings["patch.inputs"] = sorted(pipeline.patch.inputs)  # They decide each output's pack.
+        if spec.module_name == SYNTHETIC_MODULE:
+            settings["parameters"] = parameters | dict.fromkeys(_SYNTHETIC_PATCH_PARAMETERS)
+    return {
+        name: msgspec.msgpack.encode(value, order="deterministic")
+        for name, value in settings.items()
+        if name not in _IGNORED_FIELDS
+    }

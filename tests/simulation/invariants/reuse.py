@@ -1,0 +1,69 @@
+"""R17: what a successor's accepted manifest may take from earlier campaigns."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from pyroaring import BitMap
+
+from skyledger.formats.manifest import Manifest
+from skyledger.protocol.control import ExcludeJobs
+from tests.simulation.invariants.files import FileIndex
+from tests.simulation.invariants.violations import check_rule
+
+Row = dict[str, Any]
+
+
+def get_job_key(row: Row) -> tuple[int, ...]:
+    return (row["patch"],) if "patch" in row else (row["exposure_id"], row["detector"])
+
+
+def read_accepted_rows(files: FileIndex, campaign: Any) -> dict[tuple[int, ...], Row]:
+    manifests = map(files.get_manifest, filter(None, map(campaign.get_manifest, campaign.records)))
+    return {get_job_key(row): row for item in manifests for row in item.read_all_columns().to_pylist()}
+
+
+def _select_provenance(row: Row) -> Row:
+    return {name: value for name, value in row.items() if not name.endswith(("_pack", "_offset"))}
+
+
+class ReuseChecker:
+    def __init__(self, files: FileIndex) -> None:
+        self._files = files
+        self._source_rows: dict[str, dict[tuple[int, ...], list[Row]]] = {}  # By successor and job key.
+        self._carried_exclusions: dict[str, set[tuple[int, int]]] = {}  # By successor: blocks and jobs.
+
+    def check_creation(self, facts: Mapping[str, Any], name: str) -> None:
+        campaign = facts[name]
+        open_names = [other for other in facts if not facts[other].is_closed]
+        check_rule("R17.1", open_names == [name], "the campaigns %s are open", open_names)
+        rows = self._source_rows[name] = {}
+        for source in campaign.list_sources():
+            ancestor = facts[source]
+            check_rule("R17.2", ancestor.can_be_source, "%s is a source", source)
+            for key, row in read_accepted_rows(self._files, ancestor).items():
+                origin = row["reused_from"] or source
+                rows.setdefault(key, []).append(_select_provenance(row) | {"reused_from": origin})
+        self._carried_exclusions[name] = {
+            (item.block, job)
+            for record in campaign.actions
+            if isinstance(record.action, ExcludeJobs)
+            for item in record.action.jobs
+            for job in BitMap.deserialize(item.jobs)
+        }
+
+    def check_manifest(self, manifest: Manifest) -> None:
+        name, block = manifest.header.campaign, manifest.header.block
+        if not any(manifest.read_columns(["reused_from"])[0].to_pylist()):
+            return
+        locations = manifest.read_locations(list(manifest.header.outputs))
+        for job, row in enumerate(manifest.read_all_columns().to_pylist()):
+            if row["reused_from"] is None:
+                continue
+            is_excluded = row["outcome"] != "succeeded" or (block, job) in self._carried_exclusions[name]
+            check_rule("R17.3", not is_excluded, "%s reused the excluded job %s", name, row)
+            originals = self._source_rows[name].get(get_job_key(row), [])
+            check_rule("R17.7", _select_provenance(row) in originals, "%s is none of %s", row, originals)
+            for output in manifest.header.outputs:
+                if row[f"{output}_size"]:
+                    digest = self._files.hash_range(*locations.get_range(output, job))
+                    check_rule("R2", digest == row[f"{output}_sha256"], "%s locates other bytes", row)

@@ -1,0 +1,110 @@
+"""Submits successors of a simulated campaign, by script or at random."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Collection
+from random import Random
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.client.ancestors import read_ancestry
+from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
+from skyledger.net.rpc import RpcError
+from skyledger.plan.builder import assemble_plan
+from skyledger.plan.plan import Plan
+from skyledger.protocol import control
+from skyledger.system.errors import InputError
+from tests.simulation.cluster import CAMPAIGN, POLL_INTERVAL_S, SimulatedCluster
+from tests.simulation.settings import LYRA, SKY, build_small_plan
+
+logger = logging.getLogger(__name__)
+
+
+def build_variant_plan(
+    cluster: SimulatedCluster, omitted: Collection[int] = (), image_code: str = "a", patch_code: str = "a"
+) -> Plan:
+    """Return the plan without the exposures at the indexes `omitted`, and with these stage digests."""
+    base = build_small_plan(cluster.settings.plan_seed)
+    pipeline = replace(
+        base.pipeline,
+        image=replace(base.pipeline.image, code_digest=image_code),
+        patch=replace(base.pipeline.patch, code_digest=patch_code),
+    )
+    exposures = base.exposures.select_rows(np.delete(np.arange(base.exposure_count), list(omitted)))
+    return assemble_plan(exposures, base.camera, SKY, pipeline, base.shards)
+
+
+async def submit_plan(
+    cluster: SimulatedCluster, name: str, plan: Plan, site: str = LYRA, **keys: Any
+) -> ReuseEstimate:
+    """Supersede the open campaign, if any. `keys` are those of the campaign file."""
+    client, config = cluster.operators[site], replace(cluster.settings.build_campaign_config(name), **keys)
+    ancestry = await read_ancestry(client, config, supersedes=True)
+    request, _ = await client.build_submission(config, plan, ancestry)
+    cluster.has_one_plan = False
+    await client.submit_campaign(config, plan, ancestry)
+    cluster.plan = plan
+    return estimate_reuse(ancestry, plan, request)
+
+
+class RandomSuccession:
+    """A chain of campaigns, each superseded, cancelled or published at a random time."""
+
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self._cluster = cluster
+        self._random = Random(f"succession-{cluster.settings.seed}")
+
+    async def submit_chain(self, window_s: float) -> None:
+        """Return once the last campaign, which is `CAMPAIGN`, is submitted."""
+        cluster, random = self._cluster, self._random
+        for generation in range(random.randint(1, 3)):
+            await self._submit_successor(f"ancestor{generation}", keeps_intermediates=random.random() < 0.9)
+            job_count = random.choice((0.1, 0.4, 0.7, 1.0)) * sum(cluster.plan.graph.job_counts)
+            blocks = random.sample(range(cluster.plan.graph.block_count), 2)
+            job_sets = [control.JobSet(block, BitMap([0]).serialize()) for block in blocks]
+            await asyncio.sleep(random.uniform(0, window_s / 4))
+            await self._attempt_action(cluster.campaign.spec.name, control.ExcludeJobs(job_sets))
+            await cluster.wait_until(
+                lambda count=job_count: cluster.campaign.count_accepted_jobs() >= count, "jobs are accepted"
+            )
+            if (draw := random.random()) < 0.2 and generation:
+                await self._attempt_action(cluster.campaign.spec.name, control.Cancel())
+            elif draw < 0.7 and cluster.campaign.is_complete:
+                await cluster.publish_release()
+            await self.prune_campaigns(0.15, 0.0)
+        await self._submit_successor(CAMPAIGN, keeps_intermediates=cluster.settings.policy.keep_intermediates)
+
+    async def prune_campaigns(self, probability: float, window_s: float) -> None:
+        names = list(self._cluster.monitor.ledger.facts)
+        for name in self._random.sample(names, len(names)):
+            if self._random.random() < probability:
+                await asyncio.sleep(self._random.uniform(0, window_s))
+                await self._attempt_action(name, control.Prune())
+
+    async def _submit_successor(self, name: str, *, keeps_intermediates: bool) -> None:
+        cluster, random = self._cluster, self._random
+        omitted = random.sample(range(24), random.choice((0, 1, 1, 6)))
+        if len(omitted) > 1:  # Whole shards then disappear, which renumbers the blocks.
+            omitted = build_small_plan(cluster.settings.plan_seed).exposures.ra.argsort()[: len(omitted)]
+        plan = build_variant_plan(cluster, omitted, random.choice("aaaaaaab"), random.choice("aaab"))
+        policy = replace(cluster.settings.policy, keep_intermediates=keeps_intermediates)
+        while name not in (facts := cluster.monitor.ledger.facts):
+            sources = [other for other in facts if facts[other].can_be_source]
+            reuse_from = random.choice([*sources[-1:] * 4, *sources] or [None])
+            try:
+                site = random.choice(cluster.surviving_sites)
+                await submit_plan(cluster, name, plan, site, reuse_from=reuse_from, policy=policy)
+            except (RpcError, InputError) as error:  # The site's copy of the ledger may be outdated.
+                logger.info("submitting %s failed: %s", name, error)
+                await asyncio.sleep(POLL_INTERVAL_S)
+        cluster.plan = plan
+
+    async def _attempt_action(self, campaign: str, action: control.Action) -> None:
+        site = self._random.choice(self._cluster.surviving_sites)
+        logger.info("the operator of %s commits %s for %s", site, action, campaign)
+        with contextlib.suppress(RpcError, InputError):
+            await self._cluster.operators[site].commit_action(campaign, action, "random")
