@@ -48,7 +48,7 @@ def test_changed_section_is_refused_by_name(tmp_path, monkeypatch, capsys, old, 
     for name, text in FILES.items():
         (tmp_path / name).write_text(text)
     config, client = load_campaign(tmp_path / "campaign.toml"), AsyncMock()
-    spec = SimpleNamespace(plan=None, shares=config.shares, policy=config.policy.build_spec())
+    spec = SimpleNamespace(plan=None, reuse=None, shares=config.shares, policy=config.policy.build_spec())
     client.get_records.return_value.spec = spec
     client.stores.read_file.return_value = encode_plan(build_plan(config))
     monkeypatch.setattr(common, "open_operator", lambda *_: contextlib.nullcontext(client))
