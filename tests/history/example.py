@@ -1,7 +1,8 @@
 """A small valid history. Lyra is cut off and fenced, and westhaven redoes its image block 1.
 
 Westhaven's operator pauses, fences, updates the pipeline and excludes the patch job, which finishes first.
-It also retries an exhausted job. An earlier campaign is cancelled.
+It also retries an exhausted job.
+An earlier campaign is cancelled, and another is superseded, reused and pruned.
 """
 
 import contextlib
@@ -65,10 +66,12 @@ class Example:
             readable_sites={"7": ["lyra", "westhaven"]},
             link_caps=[["lyra", "westhaven", 8]],
         ).data
+        self._record_supersession()
         self._record_cancellation()
         self._record_outage()
         self._record_commands()
         self._record_publication()
+        self.add_call("prune", "lyra", "campaign.commit_action", {"campaign": "source", "action": "prune"})
 
     def list_failed_checks(self) -> set[str]:
         violations = find_violations(History(self.events), self.release)
@@ -136,6 +139,19 @@ class Example:
         self.requests[line] = request.data
         self.replies[line] = self.add_event(site, "reply", request=request.tick, **reply).data
         self._process = None
+
+    def _record_supersession(self) -> None:
+        source = {"campaign": "source"}
+        self.add_report("source report", "lyra", 1, 1, {1: "new-1"})
+        self.requests["source report"].update(source)
+        self.add_call(
+            "supersession", "lyra", "campaign.submit", {"campaign": "first", "supersedes": "source"}
+        )
+        self.add_call(
+            "source records", "lyra", "campaign.records", source, changes=[[1, "lyra", 1, "33" * 32]]
+        )
+        self.add_call("superseded poll", "lyra", "work.poll", source, leases=[])
+        self.release.reused_from[1, 1] = "source"
 
     def _record_cancellation(self) -> None:
         first = {"campaign": "first"}

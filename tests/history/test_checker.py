@@ -254,6 +254,23 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "publication succeeds": edit_reply("cancelled publication", reasons=[]),
         "release in status": edit_reply("cancelled status", release="root"),
     },
+    "check_reused_results": {
+        "unaccepted": lambda example: example.replies["source records"].update(
+            changes=[[1, "lyra", 1, None]]
+        ),
+        "refused": lambda example: example.replies["source report"]["verdicts"][0].update(is_revoked=True),
+        "unmarked": lambda example: example.release.reused_from.clear(),
+        "invented": lambda example: example.release.reused_from.update({(1, 0): "source"}),
+    },
+    "check_superseded_work": {
+        "lease": lambda example: example.replies["superseded poll"].update(leases=[build_lease(1, 1)]),
+        "release": lambda example: example.replies["source records"].update(release="root"),
+    },
+    "check_prune_order": {
+        "open successor": lambda example: example.requests["supersession"].update(
+            campaign="source", action="prune"
+        ),
+    },
     "check_campaign_order": {"two running campaigns": edit_request("first submission", campaign="second")},
     "check_cancelled_files": {
         "file remains": lambda example: example.inventory["file_counts"].update(first=1)
