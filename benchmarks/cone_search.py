@@ -98,6 +98,10 @@ async def start_server(arguments: list[str]) -> AsyncIterator[tuple[str, list[ps
         await process.wait()
 
 
+def read_peak_memory(process: psutil.Process) -> int:
+    return 1024 * int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
+
+
 def sum_cpu_seconds(processes: list[psutil.Process]) -> float:
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
@@ -114,21 +118,21 @@ def pause_nodes(nodes: list[LocalNode], delay_s: float) -> Iterator[None]:
 
 
 async def measure_case(
-    name: str, arguments: list[str], plan: Plan, options: argparse.Namespace
+    name: str, arguments: list[str], plan: Plan, options: argparse.Namespace, query: str = ""
 ) -> list[Reply]:
     started_at = time.monotonic()
     sizes = [f"--cache-mib={options.cache_mib}", f"--processes={options.processes}"]
     async with start_server([*arguments, *sizes]) as (url, processes):
         start_s, initial_cpu_s = time.monotonic() - started_at, sum_cpu_seconds(processes)
-        replies = await run_readers(url, plan, options)
+        replies = await run_readers(url + query, plan, options)
         cpu_s = sum_cpu_seconds(processes) - initial_cpu_s
-        rss_bytes = max(process.memory_info().rss for process in processes)
+        rss_bytes = max(map(read_peak_memory, processes))
     rate = len(replies) / (time.monotonic() - started_at - start_s)
     median, p99, maximum = np.percentile([reply.latency_s for reply in replies], [50, 99, 100])
     print(
         f"{name}: start {start_s:.1f} s, {rate:.0f} cones/s, "
         f"median {median:.2f} s, p99 {p99:.2f} s, max {maximum:.2f} s, "
-        f"{1000 * cpu_s / len(replies):.1f} ms of CPU each, {rss_bytes / 1e6:.0f} MB per process",
+        f"{1000 * cpu_s / len(replies):.1f} ms of CPU each, {rss_bytes / 1e6:.0f} MB per process at the peak",
         flush=True,
     )
     return replies
@@ -162,17 +166,22 @@ async def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
             await asyncio.to_thread(check_replies, replies, release_directory, options.arcseconds / 3600)
 
 
+def add_reader_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--readers", type=int, default=200, help="concurrent readers")
+    add("--cones", type=int, default=30_000, help="requests in each case")
+    add("--arcseconds", type=float, default=10, help="radius of the cones")
+    add("--processes", type=int, default=4, help="the server's processes")
+    add("--cache-mib", type=int, default=128, help="the server's cache; a whole decoded leaf takes 0.9 MiB")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
     add("--scenario", type=Path, default=REPOSITORY / "scenarios/cones.toml", help="scenario file")
-    add("--readers", type=int, default=200, help="concurrent readers")
-    add("--cones", type=int, default=30_000, help="requests in each case")
-    add("--arcseconds", type=float, default=10, help="radius of the cones")
-    add("--processes", type=int, default=4, help="the server's processes")
-    add("--cache-mib", type=int, default=128, help="the server's cache; a whole decoded leaf takes 0.9 MiB")
+    add_reader_options(parser)
     with tempfile.TemporaryDirectory(prefix="benchmark-") as directory:
         uvloop.run(run_benchmark(parser.parse_args(), Path(directory)))
 

@@ -28,6 +28,7 @@ from skyledger.release.serve import cone, leaves, responses, server, votable
 from skyledger.release.serve.cache import ByteSemaphore
 from skyledger.release.serve.catalog import Catalog, CatalogFile
 from skyledger.release.serve.exported import ExportedRelease
+from skyledger.release.serve.row_cache import RowCache
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import SkyledgerError
 from tests.end_to_end.commands import run_command
@@ -126,7 +127,7 @@ def test_pyvo_matches_brute_force(url, campaign):
     assert len(service.search((180, 0), 1)) == 0
 
 
-def search_leaf(contents, query, read_sizes):
+def search_leaf(contents, query, read_sizes, row_cache=None):
     """Search a catalog whose only leaf is that of patch 77,777."""
 
     async def read_range(offset, size):
@@ -138,21 +139,21 @@ def search_leaf(contents, query, read_sizes):
 
     async def search_cone():
         tables = {"catalog": SimpleNamespace(schema=read_leaf_schema(contents))}
-        files = SimpleNamespace(campaign="dr1", open_leaf=open_leaf)
+        files = SimpleNamespace(campaign="dr1", root_digest="0", open_leaf=open_leaf)
         catalog = Catalog(files, Collection(CollectionSettings("dr1", 9), tables))
         async with asyncio.TaskGroup() as tasks:
-            return await cone.ConeSearcher(tasks, 0).search_cone(catalog, query)
+            return await cone.ConeSearcher(tasks, 0, row_cache).search_cone(catalog, query)
 
     result = asyncio.run(search_cone())
     return b"".join(votable.encode_table(result.header, result.batches))
 
 
-def test_wide_catalog_is_read_by_column():
+def test_wide_catalog_is_read_by_column(tmp_path):
     generator = np.random.default_rng(0)
     ra, dec = compute_positions(np.full(2000, 77_777), 9, *generator.random((2, 2000)))
     values = generator.integers(0, 2**24, (600, 2000))
     columns = {f"c{index}": row.astype(["i4", "f4", "i8"][index % 3]) for index, row in enumerate(values)}
-    table = pa.table({"shape": [{"a": 1, "b": 2}] * 2000, **columns, "dec": dec, "ra": ra})
+    table = pa.table({"shape": [{"a": 1, "b": 2}, None] * 1000, **columns, "dec": dec, "ra": ra})
     contents = encode_leaf(table, 77_777, 9).contents
     rows = np.flatnonzero(search.compute_separations(ra, dec, ra[0], dec[0]) <= 0.01)
     for indexes in (list(range(600)), [5, 500]):
@@ -161,6 +162,19 @@ def test_wide_catalog_is_read_by_column():
         found = parse_single_table(io.BytesIO(body)).array[["ra", *names]].data.tolist()
         assert sorted(found) == sorted((ra[row], *values[indexes, row]) for row in rows)
     assert sum(read_sizes) < len(contents) / 20
+
+    query, cache = cone.ConeQuery(ra[0], dec[0], 0.01), RowCache(tmp_path, 10 << 20)
+    expected, read_sizes = search_leaf(contents, query, []), []
+    assert (
+        search_leaf(contents, query, [], cache) == search_leaf(contents, query, read_sizes, cache) == expected
+    )
+    assert sum(read_sizes) < len(contents) / 20
+    for other in (query._replace(verbosity=3), query._replace(columns=("c300", "c4"))):
+        assert search_leaf(contents, other, [], cache) == search_leaf(contents, other, [])
+    cache.record_file("another leaf", 10 << 20)
+    assert not list(tmp_path.iterdir())
+    tmp_path.rmdir()
+    assert search_leaf(contents, query, [], cache) == expected
 
 
 @pytest.mark.parametrize("tail_bytes", [100, leaves.TAIL_BYTES])

@@ -3,8 +3,11 @@
 import asyncio
 import contextlib
 import re
+import shutil
 import socket
+import tempfile
 from collections.abc import AsyncIterator, Mapping
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -80,6 +83,9 @@ def serve_releases(
     cache_mib: Annotated[
         int, typer.Option(min=0, max=1 << 24, help="Cone searches' cache, over all processes.")
     ] = 512,
+    row_cache_gib: Annotated[
+        int, typer.Option(min=0, max=1 << 20, help="Space in $TMPDIR for the decoded rows of wide catalogs.")
+    ] = 8,
     campaign: CampaignOption = None,
     is_candidate: CandidateOption = False,
     cone: ConeOption = None,
@@ -101,6 +107,7 @@ def serve_releases(
     @contextlib.asynccontextmanager
     async def open_server(listener: socket.socket, tasks: asyncio.TaskGroup) -> AsyncIterator[ServerUrls]:
         # Deferred until after the fork, because pyarrow starts threads.
+        from skyledger.release.serve.row_cache import RowCache
         from skyledger.release.serve.server import build_application, describe_urls
 
         async with _open_releases(
@@ -108,8 +115,11 @@ def serve_releases(
         ) as releases:
             default_origins = [] if is_loopback(listener) else ["*"]
             cache_bytes = (cache_mib << 20) // server_count
+            row_cache = (
+                RowCache(Path(directory), row_cache_gib << 30, server_count) if row_cache_gib else None
+            )
             application = build_application(
-                releases, tasks, cache_bytes, origins or default_origins, public_url
+                releases, tasks, cache_bytes, origins or default_origins, public_url, row_cache
             )
             async with open_http_server(application, listener, allowed_hosts or ()) as url:
                 yield ServerUrls(
@@ -117,9 +127,15 @@ def serve_releases(
                 )
 
     tune_process()
-    with contextlib.suppress(KeyboardInterrupt):
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        tempfile.TemporaryDirectory(prefix="skyledger-rows-", ignore_cleanup_errors=True) as directory,
+    ):
         run_processes(
-            create_listeners(host, port, server_count), open_server, print_json if as_json else _print_urls
+            create_listeners(host, port, server_count),
+            open_server,
+            print_json if as_json else _print_urls,
+            partial(shutil.rmtree, directory, ignore_errors=True),
         )
 
 

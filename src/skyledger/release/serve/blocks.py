@@ -11,7 +11,7 @@ from skyledger.plan.arrays import IntArray
 
 
 class ColumnBlock(NamedTuple):
-    columns: IntArray  # Indexes into the result's fields.
+    columns: IntArray  # Indexes into the catalog's schema.
     values: pa.Array  # All rows of the first column, then all rows of the second, and so on.
 
     @property
@@ -24,7 +24,7 @@ class ColumnBlock(NamedTuple):
 
 
 def build_blocks(table: pa.Table, columns: Sequence[int]) -> list[ColumnBlock]:
-    """`columns` has the index of each column of `table` in the result."""
+    """`columns` has the index of each column of `table` in the catalog's schema."""
     groups: dict[int, tuple[list[int], list[pa.Array]]] = {}
     for index, column in zip(columns, table.columns, strict=True):
         is_plain = type(column.type) is pa.DataType  # Its id identifies it.

@@ -5,33 +5,32 @@ import contextlib
 import functools
 import math
 from collections.abc import Iterable, Sequence
-from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from skyledger.formats.catalog import INDEX_COLUMN
+from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.healpix import compute_cell_side
 from skyledger.plan.search import compute_separations, find_cone_cells
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.release.serve.blocks import ColumnBlock
-from skyledger.release.serve.catalog import Catalog, CatalogFile
-from skyledger.release.serve.leaves import ColumnWindow, LeafReader
-from skyledger.release.serve.votable import REQUIRED_FIELDS, encode_header
-from skyledger.store.concurrency import split_batches
-from skyledger.system.concurrency import run_pipelined
+from skyledger.release.serve.catalog import Catalog
+from skyledger.release.serve.leaves import ColumnWindow, LeafFile, LeafReader
+from skyledger.release.serve.projection import select_columns
+from skyledger.release.serve.row_cache import RowCache
+from skyledger.system.concurrency import process_items, run_pipelined
 from skyledger.system.errors import InputError
 
 MAX_RADIUS_PATCH_SIDES = 16  # Such a cone reads about 900 leaves.
 MAX_RESULT_VALUES = 800_000  # Rows times columns: about 20 MB of XML.
 MAX_SMALL_CONE_LEAVES = 4
 MAX_CONCURRENT_LARGE_CONES = 8
-MAX_NARROW_COLUMNS = 16  # Up to this many are read with the positions, which saves a round trip.
-MAX_WINDOW_COLUMNS = 256
 MAX_CACHED_PROJECTIONS = 32
 REFINEMENT_ORDERS = 3  # Cells this much finer than a patch select the row groups of a small cone.
+
+_ESTIMATED_BYTES_PER_VALUE = 8
 
 
 class ConeQuery(NamedTuple):
@@ -52,15 +51,8 @@ class TooManyRowsError(InputError):
     pass
 
 
-class _Projection(NamedTuple):
-    fields: list[pa.Field]
-    header: bytes
-    windows: list[ColumnWindow]  # The first has the positions.
-
-
 class _Match(NamedTuple):
-    patch: int
-    file: CatalogFile
+    leaf: LeafFile
     group: int
     rows: IntArray
     blocks: list[ColumnBlock]  # Those rows of the first window.
@@ -115,17 +107,14 @@ def parse_number(
     return number
 
 
-def list_default_columns(schema: pa.Schema) -> list[str]:
-    return [name for name in schema.names if name not in (INDEX_COLUMN, "patch")]
-
-
 class ConeSearcher:
     """Searches every catalog of one server, through one cache of row groups."""
 
-    def __init__(self, tasks: asyncio.TaskGroup, cache_bytes: int) -> None:
-        self._leaves = LeafReader(tasks, cache_bytes)
+    def __init__(self, tasks: asyncio.TaskGroup, cache_bytes: int, row_cache: RowCache | None = None) -> None:
+        self._leaves = LeafReader(tasks, cache_bytes, row_cache)
+        self._row_cache_bytes = row_cache.total_bytes if row_cache else 0
         self._large_cones = asyncio.Semaphore(MAX_CONCURRENT_LARGE_CONES)
-        self._select_columns = functools.lru_cache(MAX_CACHED_PROJECTIONS)(_select_columns)
+        self._select_columns = functools.lru_cache(MAX_CACHED_PROJECTIONS)(select_columns)
 
     async def search_cone(self, catalog: Catalog, query: ConeQuery, max_row_count: int = 0) -> ConeResult:
         """A radius of 0 requests only the columns' metadata."""
@@ -142,22 +131,37 @@ class ConeSearcher:
             self._large_cones if len(cover.patches) > MAX_SMALL_CONE_LEAVES else contextlib.nullcontext()
         ):
             matches = await self._find_rows(catalog, query, cover, projection.windows[0], max_row_count)
-            reads = (self._read_rows(catalog, match, projection.windows[1:]) for match in matches)
+            reads = (self._read_rows(match, projection.windows[1:]) for match in matches)
             await run_pipelined(reads, result.batches.append)
         return result
 
     async def read_object(self, catalog: Catalog, object_id: int) -> ConeResult:
         """Return the row of an object that the catalog has."""
         (patch, row), projection = divmod(object_id, OBJECTS_PER_PATCH), self._select_columns(catalog, 2, ())
-        file, group = await catalog.files.open_leaf(catalog.collection, patch), 0
-        assert file is not None
-        async with self._leaves.open_leaf(catalog, patch, file) as leaf:
-            while row >= (row_count := leaf.footer.metadata.row_group(group).num_rows):
-                row, group = row - row_count, group + 1
-        blocks = await self._read_rows(
-            catalog, _Match(patch, file, group, np.array([row]), []), projection.windows
-        )
+        leaf, group = await _open_leaf(catalog, patch), 0
+        assert leaf is not None
+        row_counts = (await self._leaves.list_row_groups(leaf))[:, 2].tolist()
+        while row >= row_counts[group]:
+            row, group = row - row_counts[group], group + 1
+        blocks = await self._read_rows(_Match(leaf, group, np.array([row]), []), projection.windows)
         return ConeResult(projection.fields, projection.header, [blocks])
+
+    async def fill_row_cache(self, catalog: Catalog) -> None:
+        """Decode every leaf of a wide catalog, if they all fit in the row cache."""
+        table, windows = (
+            catalog.collection.tables[CATALOG_OUTPUT],
+            self._select_columns(catalog, 2, ()).windows,
+        )
+        size = await catalog.count_rows() * len(table.schema) * _ESTIMATED_BYTES_PER_VALUE
+
+        async def read_leaf(patch: int) -> None:
+            if leaf := await _open_leaf(catalog, patch):
+                for group in range(len(await self._leaves.list_row_groups(leaf))):
+                    await self._read_rows(_Match(leaf, group, np.array([0]), []), windows)
+
+        if len(windows) > 1 and size <= self._row_cache_bytes:
+            # In random order, the server's processes mostly decode different leaves.
+            await process_items(read_leaf, np.random.default_rng().permutation(table.patches).tolist(), 1)
 
     async def _find_rows(
         self, catalog: Catalog, query: ConeQuery, cover: _Cover, window: ColumnWindow, max_row_count: int
@@ -166,38 +170,39 @@ class ConeSearcher:
 
         async def search_leaf(patch: int) -> list[_Match]:
             nonlocal row_count
-            if (file := await catalog.files.open_leaf(catalog.collection, patch)) is None:
+            if (leaf := await _open_leaf(catalog, patch)) is None:
                 return []
             matches = []
-            async with self._leaves.open_leaf(catalog, patch, file) as leaf:
-                for group in leaf.footer.find_row_groups(cover.cells, cover.cell_order):
-                    blocks, (ra, dec) = await self._leaves.read_window(leaf, group, window)
-                    rows = _select_rows(ra, dec, query)
-                    if (row_count := row_count + len(rows)) > max_row_count:
-                        raise TooManyRowsError(
-                            f"SR: the cone has over {max_row_count} rows; reduce SR or use HATS"
-                        )
-                    if len(rows):
-                        matches.append(
-                            _Match(patch, file, group, rows, [item.take_rows(rows) for item in blocks])
-                        )
+            for group in _select_row_groups(await self._leaves.list_row_groups(leaf), cover):
+                blocks, (ra, dec) = await self._leaves.read_window(leaf, group, window)
+                rows = _select_rows(ra, dec, query)
+                if (row_count := row_count + len(rows)) > max_row_count:
+                    raise TooManyRowsError(
+                        f"SR: the cone has over {max_row_count} rows; reduce SR or use HATS"
+                    )
+                if len(rows):
+                    matches.append(_Match(leaf, group, rows, [block.take_rows(rows) for block in blocks]))
             return matches
 
         all_matches: list[_Match] = []
         await run_pipelined(map(search_leaf, cover.patches), all_matches.extend)
         return all_matches
 
-    async def _read_rows(
-        self, catalog: Catalog, match: _Match, windows: list[ColumnWindow]
-    ) -> list[ColumnBlock]:
-        async def read_window(window: ColumnWindow) -> list[ColumnBlock]:
-            blocks, _ = await self._leaves.read_window(leaf, match.group, window)
-            return [block.take_rows(match.rows) for block in blocks]
-
-        if windows:
-            async with self._leaves.open_leaf(catalog, match.patch, match.file) as leaf:
-                await run_pipelined(map(read_window, windows), match.blocks.extend)
+    async def _read_rows(self, match: _Match, windows: list[ColumnWindow]) -> list[ColumnBlock]:
+        reads = (self._leaves.read_rows(match.leaf, match.group, window, match.rows) for window in windows)
+        await run_pipelined(reads, match.blocks.extend)
         return match.blocks
+
+
+async def _open_leaf(catalog: Catalog, patch: int) -> LeafFile | None:
+    file = await catalog.files.open_leaf(catalog.collection, patch)
+    return LeafFile((catalog.files.root_digest, patch), file, len(catalog.schema)) if file else None
+
+
+def _select_row_groups(groups: IntArray, cover: _Cover) -> list[int]:
+    first_cells, last_cells, _ = groups.T >> 2 * (INDEX_ORDER - cover.cell_order)
+    overlaps = cover.cells.searchsorted(first_cells) < cover.cells.searchsorted(last_cells, "right")
+    return list(map(int, np.flatnonzero(overlaps)))
 
 
 def _cover_cone(query: ConeQuery, patch_order: int) -> _Cover:
@@ -210,33 +215,3 @@ def _cover_cone(query: ConeQuery, patch_order: int) -> _Cover:
 def _select_rows(ra: FloatArray, dec: FloatArray, query: ConeQuery) -> IntArray:
     rows = np.flatnonzero(np.abs(dec - query.dec) <= query.radius)
     return rows[compute_separations(ra[rows], dec[rows], query.ra, query.dec) <= query.radius]
-
-
-def _select_columns(catalog: Catalog, verbosity: int, columns: tuple[str, ...]) -> _Projection:
-    schema = catalog.schema
-    if unknown := set(columns) - set(schema.names):
-        raise InputError(f"COLUMNS: the catalog has no column {min(unknown)!r}")
-    names = {
-        *REQUIRED_FIELDS,
-        *(columns or {1: (), 2: list_default_columns(schema), 3: schema.names}[verbosity]),
-    }
-    indexes = [index for index, name in enumerate(schema.names) if name in names]
-    fields = [schema.field(index) for index in indexes]
-    offsets = [0, *accumulate(map(_count_chunks, schema.types))]
-
-    def build_window(window: list[int]) -> ColumnWindow:
-        chunks = [
-            chunk for column in window for chunk in range(*offsets[indexes[column] : indexes[column] + 2])
-        ]
-        return ColumnWindow(np.array(chunks).tobytes(), window, chunks, has_positions=window is first)
-
-    is_narrow = len(fields) <= MAX_NARROW_COLUMNS
-    first = [column for column, field in enumerate(fields) if is_narrow or field.name in REQUIRED_FIELDS]
-    others = split_batches(sorted(set(range(len(fields))) - set(first)), MAX_WINDOW_COLUMNS)
-    header = encode_header(catalog.files.campaign, fields)
-    return _Projection(fields, header, list(map(build_window, [first, *others])))
-
-
-def _count_chunks(column_type: pa.DataType) -> int:
-    """Return the number of Parquet columns of a field."""
-    return sum(_count_chunks(column_type.field(index).type) for index in range(column_type.num_fields)) or 1

@@ -12,12 +12,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import INDEX_ORDER, read_degrees
+from skyledger.formats.catalog import read_degrees
 from skyledger.formats.row_groups import get_footer_size
 from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.release.serve.blocks import ColumnBlock, build_blocks
 from skyledger.release.serve.cache import ByteSemaphore, LoadingCache
-from skyledger.release.serve.catalog import Catalog, CatalogFile
+from skyledger.release.serve.catalog import CatalogFile
+from skyledger.release.serve.row_cache import RowCache
+from skyledger.store.concurrency import SingleFlight
 from skyledger.system.concurrency import gather_results
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import SkyledgerError
@@ -33,12 +35,14 @@ _TYPICAL_GROUP_COUNT = 4
 
 @dataclass(frozen=True, eq=False)
 class ColumnWindow:
-    """Columns that are read and cached together."""
+    """The requested columns of one of the fixed groups in which a catalog is read and cached."""
 
     key: Hashable  # Equal for equal columns.
-    columns: list[int]  # Indexes into the result's fields.
+    columns: list[int]  # Indexes into the catalog's schema.
     chunks: list[int]  # Ascending Parquet columns. A nested field has several.
     has_positions: bool
+    first_column: int  # Of the group.
+    is_complete: bool
 
 
 class WindowRows(NamedTuple):
@@ -53,60 +57,88 @@ class WindowRows(NamedTuple):
 class Footer(NamedTuple):
     metadata: pq.FileMetaData
     contents: bytes | None  # The whole leaf, if it is small.
-    cell_ranges: IntArray  # Each row group's first and last `_healpix_29`.
+    groups: IntArray  # Each row group's first and last `_healpix_29`, and its row count.
 
     def estimate_size(self) -> int:
-        chunk_count = self.metadata.num_columns * (len(self.cell_ranges) + 1)
+        chunk_count = self.metadata.num_columns * (len(self.groups) + 1)
         return int(len(self.contents or b"") + _CHUNK_METADATA_BYTES * chunk_count)
 
-    def find_row_groups(self, cells: IntArray, order: int) -> list[int]:
-        """Return the row groups that may have rows in the ascending `cells`."""
-        first_cells, last_cells = self.cell_ranges.T >> 2 * (INDEX_ORDER - order)
-        overlaps = cells.searchsorted(first_cells) < cells.searchsorted(last_cells, "right")
-        return list(map(int, np.flatnonzero(overlaps)))
 
-
-class OpenLeaf(NamedTuple):
+class LeafFile(NamedTuple):
     key: Hashable
     file: CatalogFile
-    footer: Footer
+    column_count: int
 
 
 class LeafReader:
     """Divides `memory_bytes` between its caches and the reads in progress."""
 
-    def __init__(self, tasks: asyncio.TaskGroup, memory_bytes: int) -> None:
-        self._footers = LoadingCache(tasks, memory_bytes // 4, Footer.estimate_size)
+    def __init__(self, tasks: asyncio.TaskGroup, memory_bytes: int, row_cache: RowCache | None) -> None:
+        self._row_cache = row_cache
+        self._row_cache_writes: SingleFlight[list[ColumnBlock]] = SingleFlight(tasks)
+        self._groups = LoadingCache[IntArray](tasks, memory_bytes // 16, lambda groups: 512 + groups.nbytes)
+        self._footers = LoadingCache(tasks, memory_bytes // 8, Footer.estimate_size)
         self._windows = LoadingCache(tasks, memory_bytes * 3 // 8, WindowRows.estimate_size)
         self._open_footers = ByteSemaphore(max(MIN_LOADING_BYTES, memory_bytes // 8))
-        # A read has up to four copies of its bytes.
-        self._loading = ByteSemaphore(max(MIN_LOADING_BYTES, memory_bytes // 16))
+        # A read that a thread decodes has up to four copies of its bytes.
+        self._loading = ByteSemaphore(max(MIN_LOADING_BYTES, memory_bytes // 12))
 
-    @contextlib.asynccontextmanager
-    async def open_leaf(self, catalog: Catalog, patch: int, file: CatalogFile) -> AsyncIterator[OpenLeaf]:
-        """A wide leaf's footer takes megabytes, even after the cache has evicted it."""
-        key = catalog.files.campaign, patch
-        async with self._open_footers.reserve_bytes(
-            _TYPICAL_GROUP_COUNT * _CHUNK_METADATA_BYTES * len(catalog.schema)
-        ):
-            yield OpenLeaf(key, file, await self._footers.get_value(key, partial(_read_footer, file)))
+    async def list_row_groups(self, leaf: LeafFile) -> IntArray:
+        """Return `Footer.groups`, which stay cached long after a wide leaf's footer is evicted."""
 
-    async def read_window(self, leaf: OpenLeaf, group: int, window: ColumnWindow) -> WindowRows:
-        load_window = partial(self._load_window, leaf.file, leaf.footer, group, window)
+        async def load_groups() -> IntArray:
+            async with self._open_footer(leaf) as footer:
+                return footer.groups
+
+        return await self._groups.get_value(leaf.key, load_groups)
+
+    async def read_window(self, leaf: LeafFile, group: int, window: ColumnWindow) -> WindowRows:
+        async def load_window() -> WindowRows:
+            async with self._open_window(leaf, group, window) as rows:
+                return rows
+
         return await self._windows.get_value((leaf.key, group, window.key), load_window)
 
-    async def _load_window(
-        self, file: CatalogFile, footer: Footer, group: int, window: ColumnWindow
-    ) -> WindowRows:
-        if footer.contents:
-            return _decode_window(footer, group, window, {0: footer.contents})
-        ranges, decoded_bytes = _locate_chunks(footer.metadata.row_group(group), window.chunks)
-        async with self._loading.reserve_bytes(decoded_bytes):
-            values = await gather_results(
-                file.read_range(start, stop - start) for start, stop in ranges.items()
-            )
-            decode = partial(_decode_window, footer, group, window, dict(zip(ranges, values, strict=True)))
-            return decode() if decoded_bytes <= MAX_INLINE_BYTES else await asyncio.to_thread(decode)
+    async def read_rows(
+        self, leaf: LeafFile, group: int, window: ColumnWindow, rows: IntArray
+    ) -> list[ColumnBlock]:
+        key, cache = (leaf.key, group, window.first_column), self._row_cache
+
+        async def fill_cache(cache: RowCache) -> list[ColumnBlock]:
+            async with self._open_window(leaf, group, window) as (blocks, _):
+                cache.record_file(key, await asyncio.to_thread(cache.write_file, key, blocks))
+                return blocks
+
+        if cache and (cached := cache.read_rows(key, rows, window.columns)):
+            return cached
+        if cache and window.is_complete and not window.has_positions:
+            blocks = await self._row_cache_writes.share_call(key, partial(fill_cache, cache))
+        else:
+            blocks, _ = await self.read_window(leaf, group, window)
+        return [block.take_rows(rows) for block in blocks]
+
+    @contextlib.asynccontextmanager
+    async def _open_footer(self, leaf: LeafFile) -> AsyncIterator[Footer]:
+        """A wide leaf's footer takes megabytes, even after the cache has evicted it."""
+        async with self._open_footers.reserve_bytes(
+            _TYPICAL_GROUP_COUNT * _CHUNK_METADATA_BYTES * leaf.column_count
+        ):
+            yield await self._footers.get_value(leaf.key, partial(_read_footer, leaf.file))
+
+    @contextlib.asynccontextmanager
+    async def _open_window(
+        self, leaf: LeafFile, group: int, window: ColumnWindow
+    ) -> AsyncIterator[WindowRows]:
+        async with self._open_footer(leaf) as footer:
+            if footer.contents:
+                yield _decode_window(footer, group, window, {0: footer.contents})
+                return
+            ranges, size = _locate_chunks(footer.metadata.row_group(group), window.chunks)
+            async with self._loading.reserve_bytes(size if size > MAX_INLINE_BYTES else size // 4):
+                reads = (leaf.file.read_range(start, stop - start) for start, stop in ranges.items())
+                parts = dict(zip(ranges, await gather_results(reads), strict=True))
+                decode = partial(_decode_window, footer, group, window, parts)
+                yield decode() if size <= MAX_INLINE_BYTES else await asyncio.to_thread(decode)
 
 
 async def _read_footer(file: CatalogFile) -> Footer:
@@ -118,9 +150,11 @@ async def _read_footer(file: CatalogFile) -> Footer:
         tail = await read_tail(footer_size)
     with _report_corruption():
         metadata = pq.read_metadata(pa.BufferReader(tail))
-    bounds = [metadata.row_group(index).column(0).statistics for index in range(metadata.num_row_groups)]
-    cell_ranges = np.array([(statistics.min_raw, statistics.max_raw) for statistics in bounds])
-    return Footer(metadata, tail if len(tail) == file.size else None, cell_ranges)
+    groups = []
+    for group in map(metadata.row_group, range(metadata.num_row_groups)):
+        statistics = group.column(0).statistics
+        groups.append((statistics.min_raw, statistics.max_raw, group.num_rows))
+    return Footer(metadata, tail if len(tail) == file.size else None, np.array(groups))
 
 
 def _locate_chunks(group: pq.RowGroupMetaData, chunks: list[int]) -> tuple[dict[int, int], int]:

@@ -1,4 +1,4 @@
-"""Runs one server process for each listening socket. They share nothing, and end together."""
+"""Runs one server process for each listening socket. They end together."""
 
 import asyncio
 import multiprocessing
@@ -21,14 +21,20 @@ def run_processes(
     listeners: Sequence[socket.socket],
     open_server: ServerOpener[ValueT],
     report_start: Callable[[ValueT], None],
+    clean_up: Callable[[], None],
 ) -> NoReturn:
-    """Call `report_start` with one server's value once all have started. Raise when one fails or exits."""
+    """Call `report_start` with one server's value once all have started. Raise when one fails or exits.
+
+    If this process is killed, each server calls `clean_up` before it ends.
+    """
     context = multiprocessing.get_context("fork")
     receivers = []
     for listener in listeners:
         receiver, sender = context.Pipe(duplex=False)
         with sender:
-            context.Process(target=_run_child, args=(listener, open_server, sender.send), daemon=True).start()
+            context.Process(
+                target=_run_child, args=(listener, open_server, sender.send, clean_up), daemon=True
+            ).start()
         receivers.append(receiver)
     started_count = 0
     while True:
@@ -44,12 +50,19 @@ def run_processes(
 
 
 def _run_child(
-    listener: socket.socket, open_server: ServerOpener[object], send_message: Callable[[object], None]
+    listener: socket.socket,
+    open_server: ServerOpener[object],
+    send_message: Callable[[object], None],
+    clean_up: Callable[[], None],
 ) -> None:
+    def end_process() -> None:
+        clean_up()
+        signal.raise_signal(signal.SIGKILL)
+
     async def serve_forever() -> None:
         parent = multiprocessing.parent_process()
         assert parent is not None
-        asyncio.get_running_loop().add_reader(parent.sentinel, signal.raise_signal, signal.SIGKILL)
+        asyncio.get_running_loop().add_reader(parent.sentinel, end_process)
         async with asyncio.TaskGroup() as tasks, open_server(listener, tasks) as value:
             send_message(value)
             await asyncio.Future()

@@ -1,6 +1,7 @@
 """The catalog server's routes. It is read-only and has no authentication."""
 
 import asyncio
+import contextlib
 import logging
 import re
 from collections.abc import Mapping, Sequence
@@ -18,6 +19,7 @@ from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import Catalog, ReleaseFiles, load_catalog
 from skyledger.release.serve.pages.handlers import PageHandlers, accepts_html, send_page
 from skyledger.release.serve.pages.release import render_index
+from skyledger.release.serve.row_cache import RowCache
 from skyledger.system.errors import InputError, SkyledgerError
 from skyledger.tables.arrow import get_column_metadata
 
@@ -25,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 MAX_CONCURRENT_REQUESTS = 500
 MAX_CACHED_CATALOGS = 100
+MAX_STARTUP_DELAY_S = 15.0  # After it, the row cache fills in the background.
 
 _PARQUET_CONTENT_TYPE = "application/vnd.apache.parquet"
 _CONTENT_TYPES = {  # No type that a browser would run, because a pipeline chooses its outputs' suffixes.
@@ -49,9 +52,10 @@ def build_application(
     cache_bytes: int,
     allowed_origins: Sequence[str] = (),
     public_url: str | None = None,
+    row_cache: RowCache | None = None,
 ) -> web.Application:
     """`releases` is by campaign name, and may grow. Web pages of `allowed_origins` may read the responses."""
-    handlers = _Handlers(releases, tasks, cache_bytes, public_url)
+    handlers = _Handlers(releases, tasks, cone.ConeSearcher(tasks, cache_bytes, row_cache), public_url)
     application = web.Application(middlewares=[handlers.guard_request])
     application.on_response_prepare.append(partial(_add_default_headers, allowed_origins))
     application.on_startup.append(handlers.load_catalogs)
@@ -86,19 +90,28 @@ class _Handlers:
         self,
         releases: Mapping[str, ReleaseFiles],
         tasks: asyncio.TaskGroup,
-        cache_bytes: int,
+        searcher: cone.ConeSearcher,
         public_url: str | None,
     ) -> None:
         self._public_url = public_url
         self._releases = releases
         self._catalogs = LoadingCache[Catalog](tasks, MAX_CACHED_CATALOGS, lambda _: 1)
-        self._searcher = cone.ConeSearcher(tasks, cache_bytes)
+        self._tasks = tasks
+        self._searcher = searcher
         self._pages = PageHandlers(self._searcher)
         self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
     async def load_catalogs(self, _application: web.Application) -> None:
-        """Save the first readers two remote reads. A request repeats a load that failed."""
-        await asyncio.gather(*map(self._get_catalog, self._releases), return_exceptions=True)
+        """Save the first readers the slow loads. A request repeats one that failed."""
+
+        async def prepare_catalogs() -> None:
+            for catalog in catalogs:
+                if isinstance(catalog, Catalog):
+                    with contextlib.suppress(SkyledgerError):
+                        await self._searcher.fill_row_cache(catalog)
+
+        catalogs = await asyncio.gather(*map(self._get_catalog, self._releases), return_exceptions=True)
+        await asyncio.wait([self._tasks.create_task(prepare_catalogs())], timeout=MAX_STARTUP_DELAY_S)
 
     @web.middleware
     async def guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:

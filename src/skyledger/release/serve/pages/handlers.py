@@ -14,6 +14,7 @@ from skyledger.release.serve.catalog import Catalog, ReleaseFiles
 from skyledger.release.serve.pages import objects
 from skyledger.release.serve.pages.markup import CONTENT_SECURITY_POLICY
 from skyledger.release.serve.pages.release import render_release
+from skyledger.release.serve.projection import list_default_columns
 from skyledger.release.serve.tracing import ObjectTracer
 from skyledger.system.errors import InputError
 
@@ -57,7 +58,7 @@ class PageHandlers:
         try:
             ra, dec = parse_number("ra", 0, 360), parse_number("dec", -90, 90)
             radius = parse_number("radius", 0, 3600 * cone.compute_max_radius(catalog), "arcseconds") / 3600
-            names = tuple(cone.list_default_columns(catalog.schema)[:MAX_LISTED_COLUMNS])
+            names = tuple(list_default_columns(catalog.schema)[:MAX_LISTED_COLUMNS])
             query = cone.ConeQuery(ra, dec, radius, columns=names)
             result = await self._searcher.search_cone(catalog, query, MAX_SEARCH_ROWS)
             contents, status = objects.build_results(query, result.fields, _list_rows(result)), 200
