@@ -193,6 +193,33 @@ test in `simulation/test_stale_commands.py` that fails without the fix.
 | Simulation, seeds 20,000 to 22,999, beside the histories at idle priority | All passed. 505 had a drain, 297 an operator's fence, 306 a pause, 187 a cancellation, 157 an exclusion, 170 a retry, 184 a pipeline update and 2,831 a frozen view |
 | Raft simulator, seeds 500,000 to 500,999 on each of three topologies | All passed. 82,078 restarts and 362,090 commits |
 
+## Check of the fixes since a5ad806
+
+A model that wrote none of the changes read the source of R13, R14, publication, replica tracking, stall detection and the
+front ends, and the changed tests. It also tried about 60 tables and campaign files, 20 catalogs and 30 operator commands through
+the command line. It found no violation of P1 to P4, and these defects, each now fixed with a test:
+
+| Defect | Fix |
+| --- | --- |
+| A failed report moved an unchanged poll to a second front end. The first one's timeout then removed the live worker for good | A new front end gets a new sequence |
+| A refusal made a front end forget a worker that the leader counted as live, so it never timed out | It forgets only workers whose timeout it has relayed |
+| Jobs that were done, revoked and redone for ever counted as progress | Three revocations without net progress are a problem |
+| A node that started on a hung disk was not in `status` | Every node that is silent for 30 s is named. The stall checks do not accept that problem as an explanation |
+| B1950 positions in ECSV, IPAC and Parquet files were read as ICRS | One frame check for all formats |
+| Credentials in JSON or header cells, in name-value pairs, and under names such as `token_lyra` entered the plan | They are refused. Scanning a million cells takes 0.17 to 0.29 s instead of 0.08 to 0.16 s, in one run |
+| The history checker had become weaker. Polls stay open, so it accepted any lease for a poll that preceded a pause, fence or cancellation | Registry nodes record each grant. Dating grants by heartbeats would be unsound, because a reply can wait at a paused leader |
+| History seeds that drew `churn_workers` raised `ValueError` | They draw its interval |
+
+| Run, on a loaded machine | Result |
+| --- | --- |
+| 24 reproductions of the faults of a5ad806, at `2e8c520` and `78d4c63` | All passed. That of the root digest calls a deleted method, so it was repeated with the raw requests, which are refused |
+| Histories 900 to 905, and simulation seeds 20,000 to 20,149, at `ab98b31` | All passed. The histories had 51 faults and no schema conflict |
+| 120 simulations with faults of workers, front ends and the leader, after the fixes | Each ended with the right worker count, and completed |
+| Ten link stalls of 3 s with one site destroyed | Both views were fresh after 2.0 to 4.6 s. A view that stayed frozen for 15 s, seen once before, did not recur |
+
+A table with only `visit`, `ra` and `dec` is still planned as `lsstcam`, with a warning. The stall checks accept any other
+problem, whether or not it names the stall's cause. A lease is dated at its grant only if its leader and worker share a machine.
+
 ## Not covered
 
 Random histories and whole-cluster simulation seeds include no schema conflict, crashing function or replaced machine.
