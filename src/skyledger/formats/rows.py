@@ -88,6 +88,7 @@ def build_completion(
         selection = convert_to_arrow(order, np.isin(jobs[order], list(outcomes.exclusions)))
 
     segments: dict[FileKind, list[memoryview]] = {}
+    value_digests: dict[tuple[FileKind, int], bytes] = {}  # By size. A pack of one value is not hashed again.
     for index, (name, kind) in enumerate(kinds.items()):
         values = outcomes.outputs[name]
         if not isinstance(values, pa.LargeBinaryArray) or len(values) != len(jobs):
@@ -100,11 +101,12 @@ def build_completion(
         records["sha256"][:, index] = hash_ranges(data, offsets)
         if data:
             segments.setdefault(kind, []).append(data)
+            value_digests[kind, sizes.item(0)] = records["sha256"][0, index].tobytes()
 
     packs: list[tuple[FileRef, Buffer]] = []
     for kind, pack_segments in segments.items():
         contents = pack_segments[0].cast("B") if len(pack_segments) == 1 else b"".join(pack_segments)
-        digest = hashlib.sha256(contents).digest()
+        digest = value_digests.get((kind, len(contents))) or hashlib.sha256(contents).digest()
         packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents), home), contents))
     exclusions = {
         int(job): truncate_text(reason, MAX_REASON_LENGTH) for job, reason in outcomes.exclusions.items()
