@@ -2,11 +2,9 @@
 
 import math
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from skyledger.config.campaign import Policy
 from skyledger.registry.scheduling.balancing import Balancer
-from skyledger.specs.policy import PolicySpec
 
 _SCHEDULING = "skyledger.registry.scheduling"
 _BALANCING = f"{_SCHEDULING}.balancing"
@@ -30,9 +28,5 @@ ABLATIONS: dict[str, dict[str, object]] = {
     "short-frontier": {"skyledger.registry.checkpoints.CONGESTION_TIMEOUT_S": 0.0},
     "speed-noise": {f"{_BALANCING}.SPEED_NOISE_RATIO": 1.0},
     "deep-fields-first": {"skyledger.plan.regions.DEEP_FIELD_FACTOR": math.inf},
-    "early-push": {
-        f"{Policy.__module__}.Policy.build_spec": lambda self: PolicySpec(
-            **asdict(self) | {"push_borders_early": False}
-        )
-    },
+    "early-push": {"benchmarks.policies.site.Site._push_packs": lambda *_: None},
 }
