@@ -9,7 +9,9 @@ from skyledger.plan.workload import LinkTraffic, SiteWorkload
 PAYLOAD_SHARE = 0.85  # Of a congested link's rate.
 # The frontier of a half-finished region, relative to its border images divided by the root of its shards.
 FRONTIER_FACTOR = 0.8
-LAG_FACTOR = 0.6  # Acceptance lags by this share of the time in which the exports and one frontier are sent.
+LAG_FACTOR = 0.4  # Acceptance lags by this share of the time in which the exports and one frontier are sent.
+CONGESTED_FRONTIER_S = 8.0  # Links that need longer for one frontier are congested,
+CONGESTED_BORDER_SHARE = 0.7  # and then only this share of the borders becomes a frontier.
 OPEN_SHARDS = 2.0  # Done and unaccepted, even on fast links.
 OPEN_JOBS_PER_SLOT = 4.0  # A slot finishes these while a shard waits for its slowest image job and patch job.
 
@@ -30,12 +32,14 @@ def add_forecast(
     keep_intermediates: bool,
 ) -> None:
     """Set the links' checkpoint traffic and the sites' `peak_storage_bytes`."""
-    capacity = PAYLOAD_SHARE * conditions.link_mbit_s * 125_000 * conditions.duration_s
+    bytes_per_s = PAYLOAD_SHARE * conditions.link_mbit_s * 125_000
+    capacity = bytes_per_s * conditions.duration_s
     job_count = sum(site.image_job_count for site in sites.values())
     for name, site in sites.items():
-        _add_checkpoint_traffic(
-            site, [links[f"{name}>{other}"] for other in sites if other != name], capacity
-        )
+        is_congested = _estimate_frontier_bytes(site) > CONGESTED_FRONTIER_S * bytes_per_s
+        frontier_bytes = site.border_bytes * (CONGESTED_BORDER_SHARE if is_congested else 1.0)
+        outbound = [links[f"{name}>{other}"] for other in sites if other != name]
+        _add_checkpoint_traffic(site, outbound, frontier_bytes, capacity)
     for name, site in sites.items():
         inbound = [links[f"{other}>{name}"] for other in sites if other != name]
         if keep_intermediates:
@@ -53,9 +57,10 @@ def add_forecast(
         site.peak_storage_bytes = round(size)
 
 
-def _add_checkpoint_traffic(site: SiteWorkload, outbound: list[LinkTraffic], capacity: float) -> None:
-    """Every border between the site's shards becomes a frontier once, as far as the links have room."""
-    frontier_bytes = site.border_bytes
+def _add_checkpoint_traffic(
+    site: SiteWorkload, outbound: list[LinkTraffic], frontier_bytes: float, capacity: float
+) -> None:
+    """Divide `frontier_bytes` evenly between the links, as far as they have room."""
     for index, link in enumerate(sorted(outbound, key=lambda link: -link.input_bytes)):
         link.replica_bytes = (site.manifest_bytes + site.published_bytes) // len(outbound)
         free_bytes = max(0.0, capacity - link.input_bytes - link.replica_bytes)

@@ -1,10 +1,8 @@
 """The block graph: all that the ledger and the schedulers know about a plan."""
 
 import itertools
+from array import array
 from functools import cached_property
-
-import numpy as np
-from numpy.typing import NDArray
 
 from skyledger.specs.stored import StoredMap
 
@@ -47,10 +45,10 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
         return inputs
 
     @cached_property
-    def reader_arrays(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    def reader_arrays(self) -> "tuple[array[int], array[int]]":
         """The concatenated readers of all image blocks, and the index at which each block's begin."""
-        counts = np.fromiter(map(len, self.readers[self.shard_count :]), np.intp)
-        return np.fromiter(itertools.chain.from_iterable(self.readers), np.intp), counts.cumsum() - counts
+        offsets = itertools.accumulate(map(len, self.readers[self.shard_count : -1]), initial=0)
+        return array("q", itertools.chain.from_iterable(self.readers)), array("q", offsets)
 
     @cached_property
     def patch_job_count(self) -> int:

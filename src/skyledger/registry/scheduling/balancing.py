@@ -210,7 +210,7 @@ class Balancer:
     def _measure_shard_work(self, blocks: Collection[int]) -> NDArray[np.float64]:
         """Return the work of each shard's patch jobs, and of its part of the image jobs in `blocks`."""
         graph, job_counts = self._graph, np.array(self._graph.job_counts, np.float64)
-        readers, offsets = graph.reader_arrays
+        readers, offsets = map(np.asarray, graph.reader_arrays)
         reader_counts = np.diff(offsets, append=len(readers))
         is_included = np.isin(np.arange(graph.shard_count, graph.block_count), list(blocks))
         parts = np.repeat(is_included * job_counts[graph.shard_count :] / reader_counts, reader_counts)

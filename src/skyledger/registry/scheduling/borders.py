@@ -70,7 +70,7 @@ class BorderModel:
         owners = self._shard_owners.copy()
         for site, shards in moves.items():
             owners[shards] = 1 << self._sites.index(site)
-        readers, offsets = self._graph.reader_arrays
+        readers, offsets = map(np.asarray, self._graph.reader_arrays)
         return np.append(np.zeros_like(owners), np.bitwise_or.reduceat(owners[readers], offsets))
 
 
