@@ -28,5 +28,4 @@ ABLATIONS: dict[str, dict[str, object]] = {
     "short-frontier": {"skyledger.registry.checkpoints.CONGESTION_TIMEOUT_S": 0.0},
     "speed-noise": {f"{_BALANCING}.SPEED_NOISE_RATIO": 1.0},
     "deep-fields-first": {"skyledger.plan.regions.DEEP_FIELD_FACTOR": math.inf},
-    "early-push": {"benchmarks.policies.site.Site._push_packs": lambda *_: None},
 }

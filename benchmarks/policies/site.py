@@ -54,8 +54,6 @@ class Site:
             self._apply_entry(Completion(campaign.name, block, epoch, jobs.serialize(), digest, 0, [], b""))
             if campaign.get_block_state(block) is BlockState.DONE:
                 model.schedule_call(SEAL_S, partial(self._seal_block, block, epoch, digest))
-            if campaign.policy.push_borders_early and self.is_connected:
-                self._push_packs(block, epoch)
         self.slots.scheduler.queue.update_throttle(can_checkpoint=self.is_connected)
         self.slots.start_jobs(model.now)
 
@@ -121,11 +119,6 @@ class Site:
             download.callbacks.append(on_end)
         else:
             on_end()
-
-    def _push_packs(self, block: int, epoch: int) -> None:
-        size = len(self.campaign.progress[block].done) * self._model.input_bytes
-        for site in map(self._model.sites.get, self.campaign.list_reader_sites(block)):
-            site.request_bytes((block, epoch, True), size, lambda: None)
 
     def _fetch_missing_inputs(self) -> None:
         campaign = self.campaign

@@ -24,8 +24,6 @@ from tests.simulation.scripting import list_move_reasons, simulate_cluster, star
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 from tests.simulation.test_outages import fence_northmoor
 
-NO_PREFETCH = Policy(push_borders_early=False)
-
 
 @simulate_cluster(policy=Policy(max_attempts=1), pipeline={"job_seconds": 0.1})
 async def test_refused_reads_leave_no_hole_in_a_stack_and_use_no_attempt(cluster: SimulatedCluster) -> None:
@@ -76,7 +74,7 @@ async def explain_missing_input(cluster: SimulatedCluster, reader: BlockRecord) 
     return missing_input
 
 
-@simulate_cluster(policy=NO_PREFETCH, pipeline={"job_seconds": 0.1})
+@simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_failing_transfer_is_shown_and_its_readers_start_when_it_ends(
     cluster: SimulatedCluster,
 ) -> None:
@@ -91,7 +89,7 @@ async def test_a_failing_transfer_is_shown_and_its_readers_start_when_it_ends(
     assert not (await cluster.operators[LYRA].get_status()).sites[reader.owner].slow_transfers
 
 
-@simulate_cluster(policy=NO_PREFETCH, pipeline={"job_seconds": 0.1})
+@simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_an_input_that_is_corrupt_at_every_source_is_reported(cluster: SimulatedCluster) -> None:
     source, reader = await accept_input_without_its_reader(cluster)
     pack = cluster.monitor.files.list_packs(source.seal.manifest, [FileKind.INPUT])[0]

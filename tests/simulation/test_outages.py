@@ -12,7 +12,7 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import PROPOSE_COMMAND, Checkpoint, CheckpointBlock, Proposal, Receipt
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.sites import CONFIRM_FILES, OFFER_BLOCK, PREFETCH_PACKS, Offer
+from skyledger.protocol.sites import CONFIRM_FILES, OFFER_BLOCK, Offer
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.store import PUT_PIECES, Piece
 from skyledger.store.client import StoreClient
@@ -48,11 +48,10 @@ async def test_a_fenced_site_that_has_not_read_the_ledger_is_refused(cluster: Si
     stale_registry = cluster.connect_client(NORTHMOOR, Role.REGISTRY)
     receiver = LeaderClient(stale_registry, cluster.config.list_nodes(LYRA, Role.REGISTRY))
     initial_count = await count_refused_files()
-    for method, request in ((OFFER_BLOCK, Offer(seal, with_inputs=True)), (PREFETCH_PACKS, [pack])):
-        with pytest.raises(RpcError) as refusal:
-            await receiver.call(method, request, timeout_s=5)
-        assert refusal.value.code == ErrorCode.REVOKED
-    assert await count_refused_files() == initial_count + 2
+    with pytest.raises(RpcError) as refusal:
+        await receiver.call(OFFER_BLOCK, Offer(seal, with_inputs=True), timeout_s=5)
+    assert refusal.value.code == ErrorCode.REVOKED
+    assert await count_refused_files() == initial_count + 1
 
     # Stores take no uploads from another site, and do not fetch a revoked file even if their registry asks.
     pieces = [Piece(pack, 0, cluster.monitor.files.get_contents(pack))]

@@ -116,5 +116,4 @@ _REGISTRY = (Role.REGISTRY,)
 # The reply also has the third site's report, so a site is silent only if neither other site hears it.
 GET_REPORTS = Method("site.reports", type(None), list[AgedReport], remote_roles=_REGISTRY)
 OFFER_BLOCK = Method("site.offer", Offer, OfferReply, remote_roles=_REGISTRY)
-PREFETCH_PACKS = Method("site.prefetch", list[FileRef], type(None), remote_roles=_REGISTRY)
 CONFIRM_FILES = Method("site.confirm", ConfirmRequest, list[Availability], remote_roles=_REGISTRY)

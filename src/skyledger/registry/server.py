@@ -67,7 +67,6 @@ class RegistryServer:
         self._route_to_leader(jobs.EXPLAIN_JOBS, lambda services: services.triage.explain_jobs)
         self._route_to_leader(sites.GET_REPORTS, lambda services: services.reporter.get_reports)
         self._route_to_leader(sites.OFFER_BLOCK, lambda services: services.controller.receive_offer)
-        self._route_to_leader(sites.PREFETCH_PACKS, lambda services: services.receiver.prefetch_packs)
         self._route_to_leader(sites.CONFIRM_FILES, lambda services: services.publisher.confirm_files)
         self._route_to_leader(reuse.READ_SOURCE_BLOCKS, lambda services: services.reuser.read_source_blocks)
         self._route_to_leader(trace.QUERY_ROWS, lambda services: services.row_router.query_rows)

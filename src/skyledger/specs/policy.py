@@ -18,6 +18,6 @@ class PolicySpec(StoredMap, frozen=True):
     keep_intermediates: bool = True
     max_unaccepted_jobs: Annotated[int, Meta(ge=1)] = 20_000_000
     checkpoint_interval_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.4
-    push_borders_early: bool = True
+    push_borders_early: bool = True  # Has no effect.
     on_exhausted: Annotated[Literal["block", "exclude"], AddedIn(2)] = "block"
     max_excluded_fraction: Annotated[float, Meta(ge=0, le=1), AddedIn(2)] = 1.0  # Of each stage's jobs.

@@ -15,7 +15,7 @@ from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.operator import Transfer
 from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.sites import OFFER_HOLD_S, Offer, OfferReply
-from skyledger.protocol.storage import Availability, FetchOptions, Purpose
+from skyledger.protocol.storage import Availability, Purpose
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext
 from skyledger.registry.leader.repair import Repairer
@@ -25,7 +25,6 @@ from skyledger.system.clock import get_time
 from skyledger.system.events import EventSource
 
 MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 32}
-MAX_PREFETCHES = 1024
 SLOW_TRANSFER_S = 2.0
 MAX_SLOW_TRANSFERS = 3
 
@@ -57,7 +56,6 @@ class Receiver:
         self._underreplicated: defaultdict[str, BitMap] = defaultdict(
             BitMap
         )  # By campaign, at the last scan.
-        self._prefetch_count = 0
         self.refused_file_count = 0
 
     def start(self, reports_received: EventSource[()]) -> None:
@@ -102,16 +100,6 @@ class Receiver:
                 return OfferReply(failure=transfer.result() or Availability.UNREACHABLE)
         return OfferReply(campaign.get_receipt(manifest, with_inputs=offer.with_inputs))
 
-    async def prefetch_packs(self, caller: Identity, packs: list[FileRef]) -> None:
-        """Start on packs of blocks that are not yet sealed. Any that are skipped come with the offer."""
-        for pack in packs:
-            self._admit_file(caller, pack)
-        for block, group in itertools.groupby(packs, key=lambda pack: pack.block):
-            if self._prefetch_count < MAX_PREFETCHES:
-                options = FetchOptions((caller.site,), Purpose.INPUT, self._get_priority(block))
-                self._prefetch_count += 1
-                self._context.start_task(self._replicate_packs, list(group), options)
-
     def _admit_file(self, caller: Identity, file: FileRef) -> SiteCampaign:
         campaign = self._context.get_campaign_of_block(file.campaign, file.block)
         record = campaign.ledger.records[file.block]
@@ -121,12 +109,6 @@ class Receiver:
         if file.epoch == record.epoch and caller.site != record.owner:
             raise RpcError(ErrorCode.FORBIDDEN, f"{file} belongs to site {record.owner}, not {caller.site}")
         return campaign
-
-    async def _replicate_packs(self, packs: list[FileRef], options: FetchOptions) -> None:
-        try:
-            await self._context.stores.ensure_replicas(packs, options)
-        finally:
-            self._prefetch_count -= 1
 
     def _start_transfer(
         self, campaign: SiteCampaign, offer: Offer, purpose: Purpose

@@ -15,7 +15,6 @@ from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.outcomes import OutcomeRecorder
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.publishing import Publisher
-from skyledger.registry.leader.pushing import BorderPusher
 from skyledger.registry.leader.queries import QueryHandler
 from skyledger.registry.leader.reassignment import Reassigner
 from skyledger.registry.leader.receiving import Receiver
@@ -80,6 +79,5 @@ class LeaderServices:
         NodeHealthMonitor(context, self.monitor).start()
         SchemaProposer(context, link).start()
         JobExcluder(context, self.dispatcher, self.reporter).start()
-        BorderPusher(context, peers).start()
         Reassigner(context, link, peers, self.dispatcher, self.reporter).start()
         relocation.start_relocation(context)
