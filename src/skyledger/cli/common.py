@@ -63,14 +63,14 @@ def create_duration_option(
     name: str, description: str, *, min_s: float = 0, max_s: float = MAX_DURATION_S
 ) -> Any:
     """Return an option in seconds. A range alone would accept NaN, for which every comparison is false."""
-    return typer.Option(name, min=min_s, max=max_s, callback=_reject_nan, help=description)
+    return typer.Option(name, min=min_s, max=max_s, callback=reject_nan, help=description)
 
 
 def create_memory_option(description: str) -> Any:
-    return typer.Option("--memory-gb", min=0.001, max=1e6, callback=_reject_nan, help=description)
+    return typer.Option("--memory-gb", min=0.001, max=1e6, callback=reject_nan, help=description)
 
 
-def _reject_nan(value: float | None) -> float | None:
+def reject_nan(value: float | None) -> float | None:
     if value is not None and math.isnan(value):
         raise typer.BadParameter("nan is not a number.")
     return value

@@ -10,7 +10,7 @@ from rich.console import Console
 from rich.filesize import decimal
 from rich.table import Column, Table
 
-from skyledger.cli.common import JsonOption, print_json
+from skyledger.cli.common import JsonOption, print_json, reject_nan
 from skyledger.config.campaign import CampaignConfig, OutputSizes, load_campaign
 from skyledger.config.loading import read_toml
 from skyledger.config.scenario import load_scenario
@@ -47,10 +47,17 @@ class PlanSummary(msgspec.Struct):
 
 def show_plan(
     campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml", help="A campaign or scenario.")],
-    slots: Annotated[int | None, typer.Option(min=1, help="Of all sites, for the storage forecast.")] = None,
-    duration_hours: Annotated[float | None, typer.Option(min=1e-4, help="Of the campaign.")] = None,
+    slots: Annotated[
+        int | None, typer.Option(min=1, max=10**9, help="Of all sites, for the storage forecast.")
+    ] = None,
+    duration_hours: Annotated[
+        float | None, typer.Option(min=1e-4, max=1e6, callback=reject_nan, help="Of the campaign.")
+    ] = None,
     link_mbit_s: Annotated[
-        float | None, typer.Option(min=1e-3, help="Of each link and direction. Needs --duration-hours.")
+        float | None,
+        typer.Option(
+            min=1e-3, max=1e9, callback=reject_nan, help="Of each link and direction. Needs --duration-hours."
+        ),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
