@@ -1,13 +1,19 @@
 """The order in which a site runs its blocks."""
 
 import itertools
-from collections.abc import Generator
+from collections.abc import Container, Generator, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from skyledger.plan.regions import order_for_sweep, sample_region
 from skyledger.registry.campaign import SiteCampaign
+
+# The greedy order has a quadratic cost. With more shards, any compact sweep's frontier is a small share.
+MAX_GREEDY_SHARDS = 512
+# These are added to the growth of the frontier, as a share of the shard's border images.
+DISTANCE_PENALTY = 0.5  # For the shard at which the sweep should end.
+IMPORT_PENALTY = 0.5  # For lacking another site's block. It falls to 0 over the first half of the sweep.
+ISOLATION_PENALTY = 2.0  # For not adjoining an earlier shard.
 
 
 def order_blocks(campaign: SiteCampaign) -> Generator[None, None, list[int]]:
@@ -25,9 +31,8 @@ def order_blocks(campaign: SiteCampaign) -> Generator[None, None, list[int]]:
     # Finish the shards whose interior has been started, since they can no longer move.
     started = {graph.readers[block][0] for block in campaign.progress if len(graph.readers[block]) == 1}
     shards.sort(key=lambda shard: shard not in started)
-    if shards:
-        order = _bisect_region(np.array(graph.shard_centers)[shards], list(range(len(shards))))
-        shards = sorted((shards[index] for index in order), key=lambda shard: shard not in started)
+    if len(shards) <= MAX_GREEDY_SHARDS:
+        shards = _shorten_frontier(campaign, shards, started)
     foreign_shards = (
         shard for region in other_regions for shard in region if ledger.records[shard].seal is None
     )
@@ -38,11 +43,32 @@ def order_blocks(campaign: SiteCampaign) -> Generator[None, None, list[int]]:
     return list(dict.fromkeys([*exports, *sweep, *assigned]))
 
 
-def _bisect_region(centers: NDArray[np.float64], indexes: list[int]) -> list[int]:
-    """Halve the region along its longest axis, recursively. The half with the lower indexes goes first."""
-    if len(indexes) == 1:
-        return indexes
-    offsets = centers[indexes] - centers[indexes].mean(axis=0)
-    heights = offsets @ np.linalg.eigh(offsets.T @ offsets)[1][:, -1]
-    halves = sorted(np.array_split(np.array(indexes)[heights.argsort()], 2), key=lambda half: half.mean())
-    return [index for half in halves for index in _bisect_region(centers, half.tolist())]
+def _shorten_frontier(campaign: SiteCampaign, shards: Sequence[int], started: Container[int]) -> list[int]:
+    """Reorder `shards`, which begin with the `started` ones, so that each adds least to the frontier."""
+    graph, count = campaign.graph, len(shards)
+    readers: dict[int, list[int]] = {}  # Of the blocks that only this site reads: indexes of later shards.
+    border_sizes, growth, has_imports = np.ones(count), np.zeros(count), np.zeros(count)
+    for index, shard in enumerate(shards):
+        for block in graph.inputs[shard]:
+            border_sizes[index] += graph.job_counts[block] * (len(graph.readers[block]) > 1)
+            if not campaign.is_assigned(block):
+                has_imports[index] = has_imports[index] or campaign.get_readable_manifest(block) is None
+            elif not campaign.list_reader_sites(block):
+                readers.setdefault(block, []).append(index)
+    for block, indexes in readers.items():
+        growth[indexes] += graph.job_counts[block] * (len(indexes) > 1)
+    penalties, is_isolated = DISTANCE_PENALTY * np.linspace(0, 1, count, endpoint=False), np.ones(count)
+    ordered, unread_blocks = [], set(readers)
+    for step in range(count):
+        scores = growth / border_sizes + penalties + ISOLATION_PENALTY * is_isolated
+        scores += IMPORT_PENALTY * max(0.0, 1 - 2 * step / count) * has_imports
+        index = step if shards[step] in started else int(scores.argmin())
+        ordered.append(shards[index])
+        penalties[index] = np.inf
+        for block in filter(readers.__contains__, graph.inputs[shards[index]]):
+            (indexes := readers[block]).remove(index)
+            # Its first reader puts a block on the frontier, and its last one removes it.
+            growth[indexes] -= graph.job_counts[block] * ((block in unread_blocks) + (len(indexes) == 1))
+            is_isolated[indexes] = 0
+            unread_blocks.discard(block)
+    return ordered
