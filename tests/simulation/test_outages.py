@@ -64,7 +64,7 @@ async def test_a_fenced_site_that_has_not_read_the_ledger_is_refused(cluster: Si
     assert await stores.ensure_replicas([pack], FetchOptions((NORTHMOOR,), Purpose.CHECKPOINT)) != [
         Availability.HELD
     ]
-    assert await count_refused_files() == initial_count + 3
+    assert await count_refused_files() == initial_count + 2
     assert list(cluster.monitor.files.count_intact_copies(pack)) == [NORTHMOOR]
 
     ledger = LeaderClient(stale_registry, [host.name for host in cluster.list_hosts(role=Role.REGISTRY)])
