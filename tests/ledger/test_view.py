@@ -5,7 +5,7 @@ from skyledger.ledger.outages import estimate_fence_cost
 from skyledger.protocol.control import Cancel, RetryJobs
 from skyledger.protocol.ledger import AddHolder
 from skyledger.protocol.operator import FenceCost
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, SITES, LedgerHarness, build_seal
 
@@ -36,12 +36,15 @@ def test_view_without_a_quorum_keeps_its_global_counts():
 
 def test_campaign_is_blocked_only_if_nothing_can_change():
     ledger = LedgerHarness()
-    blocked = {"is_quiescent": True, "problems": (Problem("a job failed", "retry it", is_blocking=True),)}
+    blocked = {
+        "is_quiescent": True,
+        "problems": (Problem(ProblemKind.FAILED_JOBS, "a job failed", "retry it", is_blocking=True),),
+    }
     assert build_status(ledger, **blocked).state == "blocked"
     for change in (
         {"is_quiescent": False},
         {"problems": ()},
-        {"problems": (Problem("no worker", "start one"),)},
+        {"problems": (Problem(ProblemKind.NO_WORKERS, "no worker", "start one"),)},
         {"ledger_sequence": 0},
         {"age_s": 9.0},
     ):
@@ -53,7 +56,7 @@ def test_campaign_stays_blocked_when_a_holder_is_added():
     sequence = ledger.accept_blocks(NORTHMOOR, build_seal(I0)).sequence
     blocked = {
         "is_quiescent": True,
-        "problems": (Problem("a job failed", "retry it", is_blocking=True),),
+        "problems": (Problem(ProblemKind.FAILED_JOBS, "a job failed", "retry it", is_blocking=True),),
         "ledger_sequence": sequence,
     }
     ledger.apply_command(SITES[1], AddHolder(CAMPAIGN, [I0]))

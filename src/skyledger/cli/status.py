@@ -20,6 +20,7 @@ from skyledger.cli.common import (
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
+from skyledger.client.quorums import find_quorum_problems
 from skyledger.protocol.operator import SiteStatus, Status, Transfer
 from skyledger.system.errors import ReleaseRefusedError
 
@@ -83,7 +84,7 @@ async def _get_explained_status(client: OperatorClient, campaign: str | None) ->
     """Add the names of the awaited nodes if the ledger has no quorum."""
     status = await client.get_status(campaign)
     if status.stale:
-        status.problems += await client.describe_missing_quorums()
+        status.add_problems(find_quorum_problems(client.site, await client.poll_registry_nodes(client.site)))
     return status
 
 

@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator
 from functools import cached_property
 from typing import TYPE_CHECKING
 
+from skyledger.client.quorums import find_quorum_problems
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.expiry import RENEWAL_REMEDY
@@ -28,7 +29,7 @@ from skyledger.protocol.deployment import DESCRIBE_NODE
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import CampaignSpec
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
@@ -217,34 +218,15 @@ class OperatorClient:
                 raise
             reasons = await self._describe_awaited_nodes(replies)
             if causes := self._network.expiry_tracker.list_causes():
-                reasons.append(str(Problem("; ".join(causes), RENEWAL_REMEDY)))
+                reasons.append(str(Problem(ProblemKind.CERTIFICATE, "; ".join(causes), RENEWAL_REMEDY)))
             raise RpcError(error.code, "; ".join(reasons)) from error
-
-    async def describe_missing_quorums(self) -> list[str]:
-        """Ask this site's registry nodes which nodes they wait for (R12)."""
-        return await self._describe_awaited_nodes(await self.poll_registry_nodes(self.site))
 
     async def _describe_awaited_nodes(self, replies: dict[str, NodeStatus | None]) -> list[str]:
         statuses = [status for status in replies.values() if status]
         if not statuses:
             problems = await asyncio.gather(*map(self._get_startup_problem, replies))
             return [next(filter(None, problems), f"none of {', '.join(replies)} answers")]
-        awaited_nodes = {
-            f"{self.site}'s registry": {
-                node for status in statuses for node in status.registry.awaited_nodes
-            },
-            "the ledger": {node for status in statuses for node in status.ledger.awaited_nodes},
-        }
-        disk_failures = [
-            f"at {node}, {status.disk_failure}"
-            for node, status in replies.items()
-            if status and status.disk_failure
-        ]
-        return disk_failures + [
-            f"{group} has no quorum and waits for {', '.join(sorted(nodes))}"
-            for group, nodes in awaited_nodes.items()
-            if nodes
-        ]
+        return [problem.cause for problem in find_quorum_problems(self.site, replies)]
 
     async def _get_startup_problem(self, node: str) -> str | None:
         try:

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from skyledger.ledger.state import Campaign
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import SiteReport
 
 STAGE_NAMES = ("image", "patch")  # Indexed by `BlockGraph.is_patch_block`.
@@ -48,7 +48,9 @@ def find_suspensions(campaign: Campaign, reports: Iterable[SiteReport]) -> dict[
                 or _describe_failing_site(item, limit)
             ):
                 subject = f"{item.exhausted:,} failed {stage} job(s) at {site} are not excluded automatically"
-                problems[site, stage] = Problem(f"{subject}: {cause}", FAILED_JOBS_REMEDY, is_blocking=True)
+                problems[site, stage] = Problem(
+                    ProblemKind.FAILED_JOBS, f"{subject}: {cause}", FAILED_JOBS_REMEDY, is_blocking=True
+                )
     return problems
 
 
@@ -65,7 +67,7 @@ def find_release_problems(campaign: Campaign) -> Iterator[Problem]:
             remedy = (
                 "correct the cause or raise the limit in a successor, and run `skyledger submit --supersede`"
             )
-            yield Problem(cause, remedy, is_blocking=True)
+            yield Problem(ProblemKind.EXCLUSION_LIMIT, cause, remedy, is_blocking=True)
 
 
 def _count_site_jobs(campaign: Campaign, report: SiteReport) -> list[_StageCounts]:

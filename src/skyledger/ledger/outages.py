@@ -6,7 +6,7 @@ from skyledger.ledger.mobility import split_unaccepted_blocks
 from skyledger.ledger.replicas import Reports, find_underreplicated_blocks
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.protocol.operator import FenceCost, SiteStatus
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import SiteReport
 
 Sites = Mapping[str, SiteStatus]
@@ -23,14 +23,16 @@ def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[Probl
         if site not in available and (blocks := split_unaccepted_blocks(campaign, site, available)[1]):
             subject = f"{campaign.count_jobs(blocks):,} job(s) wait for {site}: no site in service"
             if not available:
-                yield Problem(f"{subject} remains", "return two sites to service")
+                yield Problem(
+                    ProblemKind.UNRUNNABLE_JOBS, f"{subject} remains", "return two sites to service"
+                )
                 continue
             unreadable = blocks.intersection(*map(campaign.find_unrunnable_blocks, available))
             job_count = campaign.count_jobs(unreadable) - sum(map(campaign.count_exclusions, unreadable))
             remedy = f"return {site} to service"
             if job_count:
                 remedy += f", or run `skyledger jobs exclude` on the {job_count:,} image job(s) that need it"
-            yield Problem(f"{subject} can read their raw images", remedy)
+            yield Problem(ProblemKind.UNRUNNABLE_JOBS, f"{subject} can read their raw images", remedy)
 
 
 def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: Sites) -> Iterator[str]:

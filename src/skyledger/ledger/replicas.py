@@ -6,18 +6,24 @@ Reports are hints: a wrong one costs or delays an extra replica, and never remov
 
 import itertools
 from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
 from skyledger.ledger.state import Campaign
 from skyledger.protocol.operator import SiteStatus
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import AgedReport
 from skyledger.protocol.storage import SHARED_FILE_COPIES
 
 REQUIRED_SITES = 2
 
 Reports = Mapping[str, AgedReport]
+
+
+class _Outage(NamedTuple):
+    cause: str
+    remedy: str
 
 
 def find_underreplicated_blocks(
@@ -66,6 +72,7 @@ def describe_shortage(
     elif len(sites) - len(outages) >= REQUIRED_SITES and not awaits_fence:
         remedy = f"wait while the other sites copy the blocks, or {remedy}"
     yield Problem(
+        ProblemKind.LOST_FILE if lost_blocks else ProblemKind.MISSING_COPIES,
         f"{format_campaign(campaign)} is short of copies: {len(blocks):,} of "
         f"{len(campaign.accepted_blocks):,} accepted block(s) are at fewer than {REQUIRED_SITES} "
         f"available sites, because {' and '.join(outage.cause for outage in outages)}",
@@ -73,12 +80,12 @@ def describe_shortage(
     )
 
 
-def _describe_outage(name: str, site: SiteStatus) -> Problem:
+def _describe_outage(name: str, site: SiteStatus) -> _Outage:
     if site.fenced:
-        return Problem(f"{name} is fenced", f"return {name} to service")
+        return _Outage(f"{name} is fenced", f"return {name} to service")
     if site.stale:
-        return Problem(f"{name} is silent", f"reconnect {name} or run `skyledger site fence {name}`")
+        return _Outage(f"{name} is silent", f"reconnect {name} or run `skyledger site fence {name}`")
     if site.store_count < SHARED_FILE_COPIES:
         cause = f"{name} has {site.store_count} writable store(s)"
-        return Problem(cause, f"start, replace or free space on the stores of {name}")
-    return Problem(f"{name} lost files and cannot fetch them", f"check the stores and links of {name}")
+        return _Outage(cause, f"start, replace or free space on the stores of {name}")
+    return _Outage(f"{name} lost files and cannot fetch them", f"check the stores and links of {name}")

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from skyledger.protocol.files import Seal
 from skyledger.protocol.operator import CampaignRecords
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.specs.reuse import STAGE_NAMES
 
 # A correct job drops the rows that its images have in adjacent patches, which may be all of its rows, but
@@ -44,6 +44,7 @@ class ResultTotals:
         if not has_sample or dropped_count <= MAX_DROPPED_ROWS_PER_KEPT_ROW * kept_count:
             return None
         return Problem(
+            ProblemKind.DROPPED_ROWS,
             f"{dropped_count:,} of the {dropped_count + kept_count:,} catalog rows of the accepted patch "
             "jobs were dropped as outside their patch; ra and dec are probably in radians or hours, "
             "swapped, or not ICRS",

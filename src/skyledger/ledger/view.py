@@ -39,7 +39,7 @@ def build_status(
     for name in ledger.site_modes.drained:
         blockers = tuple(outages.describe_drain_blockers(ledger, name, reports, sites))
         sites[name].drain, sites[name].drain_blockers = "draining" if blockers else "drained", blockers
-    return Status(
+    status = Status(
         time=time,
         observer=observer,
         stale=False,
@@ -59,9 +59,10 @@ def build_status(
         ledger_write_count=header.write_count,
         refused_checkpoint_count=header.refused_checkpoint_count,
         release=header.release.root_digest.hex() if header.release else None,
-        problems=list(dict.fromkeys(map(str, _find_problems(ledger, campaign, reports, sites)))),
         sites=sites,
     )
+    status.add_problems(_find_problems(ledger, campaign, reports, sites))
+    return status
 
 
 def describe_campaign(

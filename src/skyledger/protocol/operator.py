@@ -1,5 +1,6 @@
 """Between an operator and the registry leader of the operator's site."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -9,6 +10,7 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.control import AuditRecord, FenceSite, SitePause, UpdatePipeline
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.ledger import Succession
+from skyledger.protocol.problems import Problem, rank_problem
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import Origin
@@ -109,8 +111,13 @@ class Status(msgspec.Struct, kw_only=True):
     ledger_write_count: int
     refused_checkpoint_count: int
     release: str | None
-    problems: list[str]
+    problems: list[str] = []  # The text of each of `problem_details`.
+    problem_details: list[Problem] = []  # Worst first.
     sites: dict[str, SiteStatus]
+
+    def add_problems(self, problems: Iterable[Problem]) -> None:
+        self.problem_details = sorted(dict.fromkeys((*self.problem_details, *problems)), key=rank_problem)
+        self.problems = list(map(str, self.problem_details))
 
 
 class FenceCost(msgspec.Struct):

@@ -6,7 +6,7 @@ from pyroaring import BitMap
 
 from skyledger.ledger.exclusion_limits import FAILED_JOBS_REMEDY
 from skyledger.protocol.jobs import FailureGroup, FailureReport, encode_job_sets
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import MAX_EXAMPLES, CauseGroup
 from skyledger.specs.policy import POLICY_REASON_PREFIX
@@ -27,7 +27,8 @@ def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[Problem]]:
             summary = f"{job_count} job(s) at {campaign.site} failed {campaign.policy.max_attempts} times"
             lines.append((job_count, f"{summary} ({examples}): {_describe_cause(cause, group, exhausted)}"))
     problems = [
-        Problem(line, FAILED_JOBS_REMEDY, is_blocking=True) for _, line in sorted(lines, reverse=True)
+        Problem(ProblemKind.FAILED_JOBS, line, FAILED_JOBS_REMEDY, is_blocking=True)
+        for _, line in sorted(lines, reverse=True)
     ]
     return sum(job_count for job_count, _ in lines), problems
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from skyledger.protocol.operator import SiteStatus, Status
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import Activity, RunningLease
 
 OUTAGE_TIMEOUT_S = 10.0  # A failover or a restart is shorter.
@@ -80,7 +80,7 @@ class StallDetector:
         if status.stale:
             cause = f"{status.observer} has no ledger quorum, so none of its results can be accepted"
             remedy = f"restore the registry of another site, and its link to {status.observer}"
-            yield _Condition("quorum", OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+            yield _Condition("quorum", OUTAGE_TIMEOUT_S, Problem(ProblemKind.NO_QUORUM, cause, remedy))
         is_isolated = len(activities) == 1
         for name, site in status.sites.items():
             revocations = self._revocations.setdefault((status.campaign, name), _RevocationCounter())
@@ -88,7 +88,9 @@ class StallDetector:
             if revocations.count >= MIN_REVOCATION_COUNT and _has_unaccepted_jobs(site):
                 cause = f"{name}'s results were revoked {revocations.count} times, and none was accepted"
                 remedy = "check its stores' disks and its links with `skyledger cluster check`"
-                yield _Condition(("revocations", name), STALL_TIMEOUT_S, Problem(cause, remedy))
+                yield _Condition(
+                    ("revocations", name), STALL_TIMEOUT_S, Problem(ProblemKind.REVOCATIONS, cause, remedy)
+                )
             if (
                 site.age_s >= OUTAGE_TIMEOUT_S
                 and not (is_isolated or site.fenced)
@@ -96,7 +98,7 @@ class StallDetector:
             ):
                 cause = f"{name} has been silent for {site.age_s:.0f} s, and owns unaccepted jobs"
                 remedy = f"restore it, run `skyledger site fence {name}`, or wait for policy.fence_after_s"
-                yield _Condition(("silence", name), 0.0, Problem(cause, remedy))
+                yield _Condition(("silence", name), 0.0, Problem(ProblemKind.SILENT_SITE, cause, remedy))
             elif not (site.stale or site.fenced):
                 yield from self._find_missing_nodes(name, site)
                 yield from _find_stalled_blocks(status, name, activities[name])
@@ -105,7 +107,9 @@ class StallDetector:
         if site.store_count < (copy_count := self._pack_copies[name]) and site.drain != "drained":
             cause = f"{name} has {site.store_count} writable store(s), and needs {copy_count}"
             remedy = "start its stores, or free space on their disks"
-            yield _Condition(("stores", name), OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+            yield _Condition(
+                ("stores", name), OUTAGE_TIMEOUT_S, Problem(ProblemKind.TOO_FEW_STORES, cause, remedy)
+            )
         job_count = site.owned_job_count - site.done_job_count
         if site.paused or not job_count:
             return
@@ -120,7 +124,7 @@ class StallDetector:
             remedy = f"start workers at {name}, or run `skyledger site fence {name}`"
         else:
             return
-        yield _Condition(("workers", name), OUTAGE_TIMEOUT_S, Problem(cause, remedy))
+        yield _Condition(("workers", name), OUTAGE_TIMEOUT_S, Problem(ProblemKind.NO_WORKERS, cause, remedy))
 
     def _find_idleness(self, status: Status, activities: Mapping[str, Activity]) -> Iterator[_Condition]:
         """Cover every other cause: no job is done or accepted, no byte arrives, and no long job runs."""
@@ -142,17 +146,21 @@ def _find_stalled_blocks(status: Status, name: str, activity: Activity) -> Itera
     if seal := activity.seal:
         cause = f"{name} cannot seal block {seal.block}: {seal.detail}"
         remedy = f"check the logs and disks of the stores at {name}"
-        yield _Condition(("seal", name, seal.block), STALL_TIMEOUT_S, Problem(cause, remedy))
+        yield _Condition(
+            ("seal", name, seal.block), STALL_TIMEOUT_S, Problem(ProblemKind.SEAL, cause, remedy)
+        )
     remedy = "see `skyledger transfers`, and run `skyledger cluster check` for the stores and the link"
     if transfer := max(site.slow_transfers, default=None):
         cause = f"the transfer of block {transfer.block} from {transfer.source} to {name} receives no data"
         key = "transfer", name, _sum_received_bytes(site)
-        yield _Condition(key, STALL_TIMEOUT_S, Problem(cause, remedy))
+        yield _Condition(key, STALL_TIMEOUT_S, Problem(ProblemKind.TRANSFER, cause, remedy))
     if checkpoint := activity.checkpoint:
         cause = f"{name} cannot complete a checkpoint: block {checkpoint.block} {checkpoint.detail}"
         sent_bytes = sum(_sum_received_bytes(other, name) for other in status.sites.values())
         progress = site.accepted_job_count, sent_bytes
-        yield _Condition(("checkpoint", name, progress), STALL_TIMEOUT_S, Problem(cause, remedy))
+        yield _Condition(
+            ("checkpoint", name, progress), STALL_TIMEOUT_S, Problem(ProblemKind.CHECKPOINT, cause, remedy)
+        )
 
 
 def _explain_idleness(status: Status, activities: Mapping[str, Activity]) -> Problem:
@@ -161,17 +169,28 @@ def _explain_idleness(status: Status, activities: Mapping[str, Activity]) -> Pro
         lease = activities[name].lease
         if status.sites[name].paused:
             return Problem(
-                f"the campaign waits for {name}, which is paused", f"run `skyledger resume --local` at {name}"
+                ProblemKind.PAUSED_SITE,
+                f"the campaign waits for {name}, which is paused",
+                f"run `skyledger resume --local` at {name}",
             )
         if not activities[name].has_plan:
-            return Problem(f"{name} cannot fetch the plan", "run `skyledger cluster check`")
+            return Problem(
+                ProblemKind.STALL, f"{name} cannot fetch the plan", "run `skyledger cluster check`"
+            )
         if lease and lease.has_unreported_jobs:
             cause = f"{lease.worker} at {name} cannot deliver its results for block {lease.block}"
-            return Problem(cause, "read that worker's log, and check its connections to the stores")
+            return Problem(
+                ProblemKind.STALL, cause, "read that worker's log, and check its connections to the stores"
+            )
         if lease and lease.age_s >= _compute_max_age(lease):
             cause = f"a job of block {lease.block} has run for {lease.age_s / 3600:.1f} h on {lease.worker}"
-            return Problem(cause, "if it hangs, set the stage's timeout_s with `skyledger pipeline update`")
+            return Problem(
+                ProblemKind.STALL,
+                cause,
+                "if it hangs, set the stage's timeout_s with `skyledger pipeline update`",
+            )
     return Problem(
+        ProblemKind.STALL,
         f"the campaign makes no progress, with unaccepted jobs at {', '.join(owners)}",
         "run `skyledger jobs why` for an unfinished patch, and read the workers' logs",
     )

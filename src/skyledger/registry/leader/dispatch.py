@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.frontend import EMPTY_BATCH_HOLD_S, PollBatch, ReplyBatch
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.work import Completion, Failure
 from skyledger.registry.entries import Entry, SlotsUsed, WorkerChange
 from skyledger.registry.failure_queries import Exclusions
@@ -191,6 +191,7 @@ class Dispatcher:
         delay_s = max((item.queue_delay_s for item in self._machine.sessions.sessions.values()), default=0.0)
         if delay_s > OVERLOAD_DELAY_S:
             yield Problem(
+                ProblemKind.OVERLOAD,
                 f"the registry leader {self._context.node} is overloaded: workers wait {delay_s:.0f} s",
                 "run fewer workers with more slots each, or give the registry nodes faster cores and disks",
             )

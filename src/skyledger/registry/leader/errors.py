@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.system.clock import get_time
 
 PROBLEM_DURATION_S = 600.0  # After the latest exception of an operation.
@@ -17,7 +17,9 @@ class ErrorReporter:
 
     def report_error(self, operation: str, error: Exception) -> None:
         cause = f"{operation} raised {repr(error)[:MAX_MESSAGE_LENGTH]} on {self._node}"
-        problem = Problem(cause, "report this bug, with the traceback from that node's log")
+        problem = Problem(
+            ProblemKind.INTERNAL_ERROR, cause, "report this bug, with the traceback from that node's log"
+        )
         self._problems[operation] = get_time() + PROBLEM_DURATION_S, problem
         # The default handler logs the traceback. The simulation's handler fails the run.
         asyncio.get_running_loop().call_exception_handler({"message": cause, "exception": error})

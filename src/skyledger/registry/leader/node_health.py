@@ -6,7 +6,7 @@ from functools import partial
 from skyledger.config.cluster import Role
 from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.protocol.operator import GET_NODE_STATUS
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
 from skyledger.system.clock import get_time
@@ -44,12 +44,15 @@ class NodeHealthMonitor:
         registries = [node for node, heard_at in self._heard_at.items() if heard_at < oldest]
         if nodes := registries + self._stores.list_silent_stores(oldest):
             yield Problem(
+                ProblemKind.SILENT_NODE,
                 f"{format_stores(nodes)}: no response for over {SILENCE_TIMEOUT_S:g} s",
                 "check each node's process, log and disk, or run `skyledger cluster replace-node`",
             )
         for node, failure in sorted(self._disk_failures.items()):
             if failure:
                 remedy = f"repair its disk, or stop it and run `skyledger cluster replace-node {node}`"
-                yield Problem(f"registry node {node} stores nothing, because {failure}", remedy)
+                yield Problem(
+                    ProblemKind.DISK, f"registry node {node} stores nothing, because {failure}", remedy
+                )
         for cause in self._network.expiry_tracker.list_causes():
-            yield Problem(cause, RENEWAL_REMEDY)
+            yield Problem(ProblemKind.CERTIFICATE, cause, RENEWAL_REMEDY)

@@ -110,7 +110,7 @@ class QueryHandler:
                 await self._freezer.freeze_status(campaign, status)
             if campaign is self._context.machine.latest_campaign:
                 activities = {site: aged.report.activity for site, aged in reports.items()}
-                status.problems += map(str, self._stalls.update_problems(status, activities, get_time()))
+                status.add_problems(self._stalls.update_problems(status, activities, get_time()))
             return status
 
 

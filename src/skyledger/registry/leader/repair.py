@@ -10,7 +10,7 @@ from pyroaring import BitMap
 from skyledger.ledger.replicas import find_underreplicated_blocks, format_campaign
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.ledger import Reassign, Receipt
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose
 from skyledger.protocol.store import PACK_KINDS
@@ -96,7 +96,9 @@ class Repairer:
 
     def _describe_lost_documents(self) -> Iterator[Problem]:
         for document in self._lost_documents:
-            yield Problem(describe_loss(document), "restore a store's directory from a backup")
+            yield Problem(
+                ProblemKind.LOST_FILE, describe_loss(document), "restore a store's directory from a backup"
+            )
 
     def _describe_pending_audit(self) -> Iterator[Problem]:
         """Until the audit has reached a block, any of its files may be missing from this site."""
@@ -114,6 +116,7 @@ class Repairer:
                 else self._unchecked_blocks[campaign]
             ):
                 yield Problem(
+                    ProblemKind.MISSING_COPIES if down_stores else ProblemKind.REPAIR,
                     f"{format_campaign(campaign.ledger)} may be short of copies: {site} has yet to check and "
                     f"repair {len(blocks):,} block(s), because {format_stores(stores.union(down_stores))} "
                     "stopped, restarted or lost a file",

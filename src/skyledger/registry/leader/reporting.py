@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from skyledger.net.rpc import Identity
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import Activity, AgedReport, Capacity, RunningLease, SiteReport
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import describe_failed_jobs
@@ -139,7 +139,7 @@ class Reporter:
         if campaign := self._context.machine.latest_campaign:
             remedy = "restart a store with a disk that has the file, or run `skyledger cancel`"
             for manifest in self._replicator.list_losses(campaign):
-                yield Problem(describe_loss(manifest), remedy, is_blocking=True)
+                yield Problem(ProblemKind.LOST_FILE, describe_loss(manifest), remedy, is_blocking=True)
 
     def _describe_capacity(self) -> Capacity:
         leases, scheduler = self._dispatcher.leases, self._dispatcher.scheduler

@@ -11,7 +11,7 @@ from skyledger.net.rpc import Identity, RpcError
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.reuse import MatchRequest, MatchSource, SourceBlock, SourceQuery
 from skyledger.protocol.work import Completion
 from skyledger.registry.campaign import SiteCampaign
@@ -163,6 +163,7 @@ class Reuser:
         for block, failure in itertools.islice(self._failures.items(), 1):
             if failure.retry_at - failure.first_failed_at > 2 * MAX_UNREACHABLE_S:
                 yield Problem(
+                    ProblemKind.TOO_FEW_STORES,
                     f"{self._context.site} cannot find reusable results for block {block}: {failure.cause}",
                     "start, replace or free space on its stores",
                 )

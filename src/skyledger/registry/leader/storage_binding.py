@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import StoreHeartbeat
 from skyledger.registry.entries import StorageBound
 from skyledger.registry.leader.context import LeaderContext
@@ -47,6 +47,7 @@ class StorageBinding:
         actual, expected = (each or "the stores' own disks" for each in (url, bound_url))
         change = f'set sites.{site}.storage = "{bound_url}"' if bound_url else f"remove sites.{site}.storage"
         return Problem(
+            ProblemKind.STORAGE,
             f"the storage of {site} cannot change to {actual}, because its files are on {expected}",
             f"{change} in the cluster file, and restart the site's stores",
         )

@@ -9,7 +9,7 @@ import msgspec
 from skyledger.config.cluster import Role
 from skyledger.ledger.retention import build_retention_update, describe_retention
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import (
     MAX_REQUESTED_BLOCKS,
     SHARED_FILE_COPIES,
@@ -112,7 +112,7 @@ class StoreMonitor:
             if problem := _find_store_problem(heartbeat):
                 stores_by_problem[problem].append(store)
         for problem, stores in stores_by_problem.items():
-            yield Problem(f"{format_stores(stores)}: {problem.cause}", problem.remedy)
+            yield Problem(problem.kind, f"{format_stores(stores)}: {problem.cause}", problem.remedy)
 
     def count_refused_files(self) -> int:
         return sum(heartbeat.refused_file_count for heartbeat in self._heartbeats.values())
@@ -144,12 +144,20 @@ class StoreMonitor:
 def _find_store_problem(heartbeat: StoreHeartbeat) -> Problem | None:
     storage, disk_remedy = heartbeat.storage, "repair the disk, or replace the store"
     if storage and storage.failure:
-        return Problem(storage.failure, "restore or mount the storage, or correct its path or credentials")
+        return Problem(
+            ProblemKind.STORAGE,
+            storage.failure,
+            "restore or mount the storage, or correct its path or credentials",
+        )
     if heartbeat.disk_failure:
-        return Problem(f"out of service because {heartbeat.disk_failure}", disk_remedy)
+        return Problem(ProblemKind.DISK, f"out of service because {heartbeat.disk_failure}", disk_remedy)
     if storage and storage.write_failure:
-        return Problem(storage.write_failure, "check the storage's free space, quota and permissions")
+        return Problem(
+            ProblemKind.STORAGE,
+            storage.write_failure,
+            "check the storage's free space, quota and permissions",
+        )
     if heartbeat.unreadable_file_count:
         remedy = f"repair {storage.url}" if storage else disk_remedy
-        return Problem("reading some files fails with an I/O error", remedy)
+        return Problem(ProblemKind.DISK, "reading some files fails with an I/O error", remedy)
     return None

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.leases import ActiveLease
@@ -53,6 +53,7 @@ class ReturnTracker:
                 block, epoch, item.repeated_jobs
             ):
                 yield Problem(
+                    ProblemKind.UNRUNNABLE_JOBS,
                     f"workers at {campaign.site} keep giving back jobs of block {block}; "
                     f"{item.worker}: {item.problem}",
                     "correct that on the workers' machines",

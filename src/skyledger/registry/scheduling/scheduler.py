@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from skyledger.protocol.control import ExcludeJobs, RetryJobs, UpdatePipeline
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.operator import RefusedWorkers
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.resources import get_stage_resources
 from skyledger.protocol.work import (
     MAX_FAILURE_MESSAGE_LENGTH,
@@ -186,6 +186,7 @@ class Scheduler:
                 stage = "patch" if self.campaign.graph.is_patch_block(block) else "image"
                 largest = max(sizes, key=lambda size: (size.memory_mib, size.cores))
                 yield Problem(
+                    ProblemKind.UNRUNNABLE_JOBS,
                     f"no worker at {site} fits {stage} jobs that need {demand}; the largest has {largest}",
                     "start a larger worker, or lower the stage's needs with `skyledger pipeline update`",
                 )
