@@ -51,8 +51,8 @@ class Poller:
             try:
                 response = await self._wait_for_response(build_poll)
             except RpcError as error:
-                if error.code not in RETRYABLE_CODES:
-                    logger.error("poll %d was refused: %s", self._sequence, error)
+                level = logging.INFO if error.code in RETRYABLE_CODES else logging.ERROR
+                logger.log(level, "poll %d failed: %s", self._sequence, error)
                 # A worker with leases must be back before its timeout.
                 max_delay_s = (
                     self._hold_s if self._open_poll and self._open_poll.leases else MAX_RETRY_DELAY_S
