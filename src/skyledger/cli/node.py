@@ -141,7 +141,7 @@ def serve_worker(
         Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")
     ] = None,
     home_store: Annotated[
-        str | None, typer.Option(help="Write packs to this store and its partners. Default: to all stores.")
+        str | None, typer.Option(help="Write packs to this store and its partners. Default: any store.")
     ] = None,
     worker_count: Annotated[
         int | None,

@@ -9,7 +9,14 @@ from msgspec.structs import replace
 
 from skyledger.net.leader import RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.work import MIN_HOLD_S, POLL_WORK, FrontEndReply, PollReply, PollRequest
+from skyledger.protocol.work import (
+    MIN_HOLD_S,
+    MIN_WORKER_TIMEOUT_S,
+    POLL_WORK,
+    FrontEndReply,
+    PollReply,
+    PollRequest,
+)
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 from skyledger.worker.faults import LocalFaults
@@ -28,6 +35,7 @@ class Poller:
         self._sequence = 0
         self._open_poll: PollRequest | None = None
         self._target = front_end.target  # Of the open poll.
+        self._responding_target: str | None = None
         self._hold_s = MIN_HOLD_S
         self._sent_at = self._revision_due_at = 0.0
         self._revision_timer: asyncio.TimerHandle | None = None
@@ -62,6 +70,7 @@ class Poller:
                 await asyncio.sleep(min(backoff.record_failure(), max_delay_s))
                 continue
             backoff.reset_delay()
+            self._responding_target = self._target
             self._hold_s = self._faults.hold_s = response.hold_s
             if response.reply:
                 self._open_poll = None
@@ -111,6 +120,8 @@ class Poller:
 
     def _start_call(self, request: PollRequest) -> asyncio.Task[FrontEndReply]:
         timeout_s = self._hold_s + max(MIN_REPLY_TIMEOUT_S, self._hold_s)
+        if self._responding_target != self._target:  # The handshake may wait in a queue.
+            timeout_s += MIN_WORKER_TIMEOUT_S
         request = replace(request, hold_s=self._hold_s)
         call = asyncio.create_task(self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s))
         call.add_done_callback(self._handle_response)

@@ -31,6 +31,9 @@ logger = logging.getLogger(__name__)
 
 PLAN_RETRY_DELAYS_S = (1.0, 8.0)
 DRAIN_CHECK_INTERVAL_S = 0.1
+# With more, a worker writes only to its first front end and that store's partners. Otherwise every store
+# would need a connection from every worker.
+MAX_STORES_WITHOUT_HOME = 6
 
 
 async def run_worker(
@@ -56,6 +59,8 @@ async def run_worker(
     stores = StoreClient(network, cluster)
     store_names = random.sample(cluster.list_nodes(site, Role.STORE), len(cluster.sites[site].stores))
     store_names.sort(key=lambda store: store != home_store)
+    if len(store_names) > MAX_STORES_WITHOUT_HOME:
+        home_store = store_names[0]
     front_end, faults = LeaderClient(network, store_names), LocalFaults()
     context = WorkerContext(
         worker_id=f"{name}.{random.getrandbits(32):08x}",
