@@ -35,6 +35,9 @@ The first test of recovery retried the jobs site by site, and 6 were excluded: t
 suspension before its retry arrived. `jobs retry --all-failed` and `pipeline update` reach all sites in one entry. Otherwise, at
 most 1,000 jobs of a site are exposed, unless their blocks mostly succeeded.
 
+One run of `scenarios/flood-tenth.toml` with `max_attempts = 2` and `failure_rate = 0.2646` published and verified without an operator, with 79,457 of
+1,146,188 jobs excluded (6.9%). In 4 of its 213 statuses a site was suspended, while few patch jobs had finished (8 of the first 55 had failed).
+
 ## Why a block still waits as a whole
 
 In `scenarios/flood.toml`, an image is an input of 10.0 patches, while its block is read by 410 patch jobs on average. A patch has

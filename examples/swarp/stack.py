@@ -11,6 +11,8 @@ from astropy.table import Table
 from astropy.wcs import WCS
 
 EXCLUDE_EXIT_CODE = 3
+APERTURE_RADIUS_PIXELS = 4
+ZERO_POINTS_PATH = Path(__file__).with_name("zero_points.json")  # Corrections in magnitudes, by exposure id.
 
 # Neither tool may estimate the background or the noise, which would differ between neighbouring patches.
 SWARP_OPTIONS = """
@@ -47,15 +49,32 @@ def write_coadd_header(image_path, corners, margin_pixels):
     header.totextfile("coadd.head", endcard=True)
 
 
-def measure_images(list_path, parameters):
+def measure_images(list_path, parameters, flux_scales=(1.0,)):
     """Write coadd.fits and catalog.ecsv."""
-    subprocess.run(["SWarp", f"@{list_path}", *SWARP_OPTIONS.split()], check=True)
+    scale_options = ["-FSCALE_KEYWORD", "NONE", "-FSCALE_DEFAULT", ",".join(map(str, flux_scales))]
+    subprocess.run(["SWarp", f"@{list_path}", *SWARP_OPTIONS.split(), *scale_options], check=True)
     Path("columns.txt").write_text("\n".join(COLUMNS))
     options = [*EXTRACTOR_OPTIONS.split(), "-MAG_ZEROPOINT", f"{parameters['zero_point']:f}"]
     subprocess.run(["source-extractor", "coadd.fits", *options], check=True)
     catalog = Table.read("sources.xml", table_id=0, use_names_over_ids=True)
     catalog.rename_columns(list(COLUMNS), list(COLUMNS.values()))
     catalog.write("catalog.ecsv")
+
+
+def measure_forced_sources(inputs, flux_scales):
+    """Write forced_source.ecsv: the aperture flux of each object in each image that covers it."""
+    catalog, rows, radius = Table.read("catalog.ecsv"), [], APERTURE_RADIUS_PIXELS
+    aperture = np.hypot(*np.mgrid[-radius : radius + 1, -radius : radius + 1]) <= radius
+    for image, scale in zip(inputs, flux_scales, strict=True):
+        pixels, header = fits.getdata(image["paths"]["image"], header=True)
+        weights = fits.getdata(image["paths"]["weight"])
+        centers = np.rint(WCS(header).wcs_world2pix(catalog["ra"], catalog["dec"], 0)).astype(int).T
+        for index, (x, y) in enumerate(centers):
+            box = np.s_[y - radius : y + radius + 1, x - radius : x + radius + 1]
+            if min(x, y) >= radius and np.count_nonzero(weights[box]) == aperture.size:
+                rows.append((index, image["exposure_id"], scale * pixels[box][aperture].sum()))
+    names, types = ("catalog_row", "exposure_id", "flux"), (int, str, float)
+    Table(rows=rows or None, names=names, dtype=types).write("forced_source.ecsv")
 
 
 if __name__ == "__main__":
@@ -65,4 +84,7 @@ if __name__ == "__main__":
         sys.exit(EXCLUDE_EXIT_CODE)
     parameters = job["parameters"]
     write_coadd_header(job["inputs"][0]["paths"]["image"], job["corners"], parameters["margin_pixels"])
-    measure_images(sys.argv[2], parameters)
+    corrections = json.loads(ZERO_POINTS_PATH.read_text())
+    flux_scales = [10 ** (-0.4 * corrections.get(image["exposure_id"], 0)) for image in job["inputs"]]
+    measure_images(sys.argv[2], parameters, flux_scales)
+    measure_forced_sources(job["inputs"], flux_scales)
