@@ -34,7 +34,9 @@ def group_by_holders(blocks: Iterable[AcceptedBlock]) -> list[list[AcceptedBlock
 def get_release(records: CampaignRecords) -> Release:
     if records.release is None:
         name = records.spec.name
-        raise SkyledgerError(f"campaign {name} has no release; run `skyledger release publish` first")
+        raise SkyledgerError(
+            f"campaign {name} has no release; run `skyledger release publish` first, or pass --candidate"
+        )
     return records.release
 
 

@@ -58,6 +58,8 @@ def _select_shards(records: CampaignRecords, cone: SkyCone | None) -> layout.Can
     graph = records.spec.graph
     selected = _find_cone_shards(graph, cone) if cone else range(graph.shard_count)
     shards = [shard for shard in selected if records.blocks[shard].seal]
+    if not selected:
+        raise SkyledgerError(f"campaign {records.spec.name} has no shard in the cone")
     if not shards:
         raise SkyledgerError(
             f"campaign {records.spec.name} has {len(selected):,} shards{' in the cone' if cone else ''}, "
