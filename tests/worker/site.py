@@ -115,6 +115,7 @@ class FakeSite:
         self.completions: list[Completion] = []
         self.failures: list[Failure] = []
         self.cancelled_slot_seconds = 0.0
+        self.fetches = []
         self._grants: list[Lease] = []
         self._cancelled_ids: list[int] = []
         self._lease_ids = itertools.count(1)
@@ -259,6 +260,7 @@ class FakeSite:
             item for item, refusal in zip(request.completions, refusals, strict=True) if not refusal
         ]
         self.failures += request.failures
+        self.fetches += filter(None, [request.fetches])
         self.cancelled_slot_seconds += request.cancelled_slot_seconds
         return ReportReply([refusal or CompletionResult(CompletionStatus.DONE) for refusal in refusals])
 

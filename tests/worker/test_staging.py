@@ -12,6 +12,7 @@ import pytest
 
 from skyledger import BatchResult
 from skyledger.protocol.files import FileKind
+from skyledger.protocol.store import READ_RANGES
 from skyledger.worker import spooling, staging
 from tests.simulation.loop import run_simulation
 from tests.worker.pipelines import concatenate_inputs, wrap_batch
@@ -122,3 +123,24 @@ def test_directory_too_small_for_a_job_is_a_problem_and_spares_the_running_job(c
     run_simulation(run_lease())
     assert site.list_done_jobs(PATCH_BLOCK) == [0, 20] and not site.failures
     assert "which is too small" in site.polls[-1].problem and "set TMPDIR" in site.polls[-1].problem
+
+
+def test_reports_count_fetched_bytes_and_the_slots_that_waited(create_site):
+    async def run_lease():
+        async with site.start_worker(5):
+            await site.run_block(IMAGE_BLOCK)
+            await site.wait_until_idle()
+            site.grant_lease(PATCH_BLOCK, [20, 21, 22])
+            await site.wait_until_idle()
+
+    async def call_slowly(target, method, request, **options):
+        if method is READ_RANGES and request[0].file.kind is FileKind.INPUT:
+            await asyncio.sleep(0.1)
+        return await call(target, method, request, **options)
+
+    site = create_site(draw_image)
+    call, site.call = site.call, call_slowly
+    run_simulation(run_lease())
+    (usage,) = site.fetches
+    assert usage.waiting_slot_seconds == pytest.approx(3 * 0.1, abs=0.03)
+    assert usage.read_bytes == sum(sum(read.sizes) for read in site.reads if read.file.kind is FileKind.INPUT)
