@@ -1,5 +1,7 @@
 # Commands, and functions in child processes
 
+[Forked children](forked-children.md) later replaced the protocol and the costs below.
+
 **Problem.** A real pipeline crashes, hangs, forks and writes without end, and its worker can be killed at any time.
 Each must cost one attempt and leave nothing behind.
 

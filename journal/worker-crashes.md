@@ -1,5 +1,7 @@
 # Jobs that crash their worker
 
+Since [forked children](forked-children.md), this concerns only async functions, and bisection differs.
+
 ## Problem
 
 Without `timeout_s`, a function runs in the worker's process. In a campaign of 7,560 image jobs, one job segfaulted,
