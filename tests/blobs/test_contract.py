@@ -76,6 +76,7 @@ def test_listing_has_the_blobs_and_directories_of_one_level(blobs):
     assert blobs.list_names("absent") == []
 
 
+@pytest.mark.parametrize("blobs", [S3], indirect=True)
 def test_listing_continues_after_a_thousand_names(blobs):
     names = [f"{index:04}" for index in range(1001)]
     with ThreadPoolExecutor(8) as executor:

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 from skyledger.blobs.filesystem import TEMPORARY_LIFETIME_S
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.net.rpc import RpcError
 from skyledger.node.store import run_store
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.storage import Availability
+from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.store.client import StoreClient
 from skyledger.system.errors import NodeRefusedError, unwrap_exception_groups
 from tests.simulation.cluster import SimulatedCluster, run_cluster
@@ -195,3 +197,20 @@ async def test_storage_can_change_before_the_first_campaign(cluster: SimulatedCl
     await cluster.submit_campaign()
     await cluster.wait_for_acceptance()
     assert count_done_jobs(cluster, LYRA) and not cluster.filesystems[LYRA].disk.paths
+
+
+@simulate_cluster(storage_sites=(LYRA, WESTHAVEN), pipeline=SHORT_JOBS)
+async def test_direct_read_of_corrupt_bytes_fails_and_the_release_still_verifies(
+    cluster: SimulatedCluster,
+) -> None:
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    disk = cluster.filesystems[LYRA].disk
+    pack = next(file for file in disk.list_intact_files() if file.kind == FileKind.PUBLISHED)
+    disk.flip_bytes(disk.paths[pack], pack.size)
+    with pytest.raises(RpcError, match="has published file"):
+        await StoreClient(cluster.connect_client(LYRA, Role.WORKER), cluster.config).read_ranges(
+            [(pack, 0, 1)]
+        )
+    assert any("/quarantine/" in path for path in disk.list_files())
+    assert (await verify_stored_release(cluster.operators[LYRA]))[0].problems == []

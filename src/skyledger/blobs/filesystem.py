@@ -110,9 +110,13 @@ def _sync_parents(disk: Disk, keys: Iterable[str]) -> None:
 
 
 class _CachedFile(LocalFile):
+    """Leaves its pages cached: this is the site's only copy, which jobs on this machine may read next."""
+
     def read(self, offset: int, size: int) -> bytes:
-        """Leave the pages cached, because the machine's other workers read the same inputs."""
         return os.pread(self._descriptor, size, offset)
+
+    def sync(self) -> None:
+        os.fsync(self._descriptor)
 
 
 class SharedDisk(LocalDisk):
@@ -125,7 +129,7 @@ class SharedDisk(LocalDisk):
     def open_file(self, path: str, *, create: bool = False) -> File:
         """Without `create`, the file is read-only: it may belong to another user."""
         if create:
-            return super().open_file(path, create=True)
+            return _CachedFile(os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT, 0o660))
         try:
             return _CachedFile(os.open(self._prefix + path, os.O_RDONLY))
         except FileNotFoundError:
