@@ -99,3 +99,17 @@ def test_replacement_changes_one_address_and_keeps_comments(cluster_path, index)
     expected = {node.name: node.address for node in cluster.nodes.values()} | {name: "spare:1"}
     assert {node.name: node.address for node in load_cluster(cluster_path).nodes.values()} == expected
     assert cluster_path.read_text().count("# A comment.") == 3
+
+
+def test_site_with_storage_keeps_one_copy(cluster_path):
+    text = cluster_path.read_text()
+    cluster_path.write_text(text + 'storage = "s3://bucket/prefix/"')
+    cluster = load_cluster(cluster_path)
+    assert (cluster.sites["c"].storage, cluster.get_pack_copies("c")) == ("s3://bucket/prefix", 1)
+    for keys, message in (
+        ('storage = "/lustre"', "sites.c.storage: expected"),
+        ('storage = "s3://bucket"\npack_copies = 2', "sites.c.pack_copies: remove it"),
+    ):
+        cluster_path.write_text(text + keys)
+        with pytest.raises(InputError, match=message):
+            load_cluster(cluster_path)

@@ -15,11 +15,11 @@ from tests.simulation.settings import LYRA, ONLY_LYRA, WESTHAVEN, Settings
 
 @pytest.mark.parametrize("name_prefix", ["westhaven-store-0", WESTHAVEN])
 def test_stuck_receiver_does_not_block_acceptance(name_prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    async def fetch_or_hang(link, download):
-        if download.file.kind != FileKind.DOCUMENT and get_current_process().name.startswith(name_prefix):
-            stuck_files.append(download.file)
+    async def fetch_or_hang(link, file, *arguments):
+        if file.kind != FileKind.DOCUMENT and get_current_process().name.startswith(name_prefix):
+            stuck_files.append(file)
             await asyncio.Event().wait()
-        return await fetch_file(link, download)
+        return await fetch_file(link, file, *arguments)
 
     async def run_script(cluster: SimulatedCluster) -> None:
         for _ in range(3):
