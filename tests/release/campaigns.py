@@ -41,11 +41,11 @@ from skyledger.store.client import StoreClient
 
 NAME = "dr1"
 SITES = ("lyra", "westhaven", "northmoor")
-POINTINGS = [(0.0, 0.0), (358.0, 0.8), (10.0, 89.7), (200.0, -89.9)]
+POINTINGS = [(0.0, 0.0), (355.6, 0.3), (10.0, 89.7), (200.0, -89.9)]
 EXCLUDED_DETECTOR = 94
 PATCH_ORDER = 4
 ROWS_PER_PATCH = 100
-MARGIN_ARCSEC = 900
+MARGIN_ARCSEC = 900.0
 DESCRIPTION = '<b>Flux</b> & "error"<script>document.title = 1</script>'
 
 CLUSTER = ClusterConfig(
@@ -74,8 +74,8 @@ def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalo
         ),
     )
     exposures = ExposuresConfig(str(path), {"id": "id", "ra": "ra", "dec": "dec"})
-    # Partitions of up to three leaves, so that some are merged and others are not.
-    sky = SkyConfig(PATCH_ORDER, 0, 1000, catalog_margin_arcsec=MARGIN_ARCSEC, catalog_partition_mib=0.012)
+    # Partitions of up to five leaves, so that some are merged and others are not.
+    sky = SkyConfig(PATCH_ORDER, 0, 1000, catalog_margin_arcsec=MARGIN_ARCSEC, catalog_partition_mib=0.02)
     return build_plan(CampaignConfig(NAME, exposures, pipeline, CameraConfig("lsstcam"), sky))
 
 

@@ -12,7 +12,7 @@ from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.system.errors import ReleaseRefusedError
-from tests.release.campaigns import MARGIN_ARCSEC, PATCH_ORDER, TableCampaign
+from tests.release.campaigns import MARGIN_ARCSEC, PATCH_ORDER, FakeCampaign, TableCampaign
 from tests.release.servers import serve_release
 from tests.release.test_hats import compute_separations
 
@@ -91,6 +91,37 @@ def test_tables_and_outputs_are_served_as_exported(table_url, table_release):
     for path in [*coadds, *(path for path in table_release.glob("tables/**/*") if path.is_file())]:
         response = requests.get(f"{table_url}/{path.relative_to(table_release)}")
         assert (response.status_code, response.content) == (200, path.read_bytes())
+
+
+def test_every_column_type_survives_merging(lsdb, plan, tmp_path):
+    columns = {
+        "nan": pa.array([np.nan, None]),
+        "name": pa.array(["a", None]),
+        "flag": pa.array([True, None]),
+        "mask": pa.array([2**64 - 1, None], pa.uint64()),
+        "time": pa.array([10**18 + 1, None], pa.timestamp("ns", "UTC")),
+        "second": pa.array([1, None], pa.timestamp("s")),
+        "half": pa.array(np.float16([1, 2])),
+        "token": pa.array([bytes(16), None], pa.uuid()),
+        "fluxes": pa.array([[1.0], None]),
+        "shape": pa.array([{"a": 1}, None]),
+    }
+
+    class ManyTypes(FakeCampaign):
+        def make_catalog(self, patch):
+            table = super().make_catalog(patch)
+            for name, values in columns.items():
+                table = table.append_column(name, values.take(np.full(len(table), patch % 2)))
+            return table
+
+    directory = ManyTypes(plan).publish_and_export(tmp_path / "release")
+    report, catalog = verify_release(directory), lsdb.open_catalog(directory)
+    assert report.problems == []
+    assert pq.read_metadata(directory / "catalog/dataset/_metadata").num_rows == len(catalog)
+    assert len(catalog.random_sample(3)) == 3
+    assert catalog.aggregate_column_statistics().loc["name", "max_value"] == "a"
+    with serve_release(directory) as url:
+        assert "2001-09-09 01:46:40.000000001Z" in requests.get(f"{url}/cone?RA=0&DEC=0&SR=3").text
 
 
 def test_table_without_a_lossless_common_type_is_refused(table_campaign):

@@ -3,16 +3,27 @@ import contextlib
 import json
 import shutil
 import subprocess
+from functools import partial
+from types import SimpleNamespace
 
 import pyarrow.parquet as pq
 import pytest
 
+from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.release import copying, export
+from skyledger.release.publish import publish_release
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import InputError, SkyledgerError
-from tests.release.campaigns import EXCLUDED_DETECTOR, POINTINGS, FakeCampaign, make_coadd, make_plan
+from tests.release.campaigns import (
+    EXCLUDED_DETECTOR,
+    POINTINGS,
+    FakeCampaign,
+    FakeStores,
+    make_coadd,
+    make_plan,
+)
 
 
 def read_tree(directory):
@@ -52,6 +63,26 @@ def test_export_is_identical_with_a_dead_site_and_small_batches(
     monkeypatch.setattr(copying, "BATCH_BYTES", 1000)
     campaign.stores.dead_site = "westhaven"
     assert read_tree(campaign.publish_and_export(tmp_path / "release")) == read_tree(intact_release)
+
+
+@contextlib.asynccontextmanager
+async def open_copied_client(files, holders):
+    yield SimpleNamespace(stores=FakeStores(files, holders))
+
+
+def test_child_processes_give_the_same_export_or_their_error(campaign, intact_release, tmp_path, monkeypatch):
+    def run_export(files):
+        open_client = partial(open_copied_client, files, campaign.stores.holders)
+        asyncio.run(export.export_release(campaign, tmp_path / "release", open_client=open_client))
+
+    monkeypatch.setattr(export, "MIN_COST_PER_PROCESS", 1)
+    monkeypatch.setattr(export, "count_cores", lambda: 2)
+    asyncio.run(publish_release(campaign))
+    with pytest.raises(RpcError, match="no store has"):
+        run_export({})
+    assert list(tmp_path.iterdir()) == []
+    run_export({file: bytes(contents) for file, contents in campaign.stores.files.items()})
+    assert read_tree(tmp_path / "release") == read_tree(intact_release)
 
 
 def test_export_is_safe_to_repeat(campaign, release_copy):

@@ -38,7 +38,7 @@ def test_position_within_the_margin_of_a_patch_is_near_its_border(order, margin_
     assert ((targets == patches) | (reached == targets[:, None]).any(axis=1)).all()
 
 
-@pytest.mark.parametrize(("leaf_count", "max_size"), [(1, 5), (30, 0), (30, 3), (400, 20), (400, 1000)])
+@pytest.mark.parametrize(("leaf_count", "max_size"), [(1, 5), (30, 0), (30, 5), (400, 20), (400, 1000)])
 def test_partitions_and_margin_cells_cover_every_leaf_and_neighbor(leaf_count, max_size):
     patches = np.sort(np.random.default_rng(0).choice(768, leaf_count, replace=False))
     partitions = choose_partitions(patches, np.ones(leaf_count, int), 3, max_size)

@@ -34,7 +34,7 @@ from skyledger.system.process import count_cores
 from skyledger.system.process_pool import ProcessPool
 
 MAX_PROCESS_COUNT = 8
-MAX_COPYING_PROCESSES = 4  # Each copies about 200 MB/s, and holds up to 200 MB.
+MAX_COPYING_PROCESSES = 4  # Each holds up to 200 MB.
 MIN_COST_PER_PROCESS = 64 << 20  # In bytes. Less takes less time than starting a process.
 
 

@@ -14,6 +14,7 @@ from typing import Any, Generic, TypeVar
 import uvloop
 
 from skyledger.system.errors import SkyledgerError
+from skyledger.system.process import tune_process
 
 StateT = TypeVar("StateT")
 ArgumentT = TypeVar("ArgumentT")
@@ -60,6 +61,7 @@ def _start_child(state: object, receiver: Connection) -> None:
         os._exit(0)
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent receives it too.
+    tune_process()
     _child_state.append(state)
     threading.Thread(target=exit_on_close, daemon=True).start()
 

@@ -12,6 +12,8 @@ from skyledger.formats.catalog import INDEX_ORDER
 from skyledger.plan.arrays import BoolArray, IntArray, sort_unique
 from skyledger.plan.healpix import NO_CELL, compute_cell_side, decode_cells, encode_adjacent_cells
 
+MIN_MERGED_LEAVES = 4  # An export stores merged leaves twice, which saving one or two files does not repay.
+
 _MIN_CELL_WIDTH = 0.65  # A lower bound on the distance between opposite edges, in cell sides.
 _DIRECTIONS = np.array([(dx, dy) for dx in (-1, 0, 1) for dy in (-1, 0, 1) if dx or dy])
 
@@ -60,6 +62,8 @@ def choose_partitions(patches: IntArray, sizes: IntArray, patch_order: int, max_
         starts_cell = np.diff(patches >> 2 * depth, prepend=-1) != 0
         is_too_large = np.add.reduceat(sizes, np.flatnonzero(starts_cell)) > max_size
         is_first &= starts_cell | is_too_large[starts_cell.cumsum() - 1]
+    leaf_counts = np.diff(np.flatnonzero(is_first), append=len(patches))
+    is_first |= np.repeat(leaf_counts < MIN_MERGED_LEAVES, leaf_counts)
     first_patches = patches[is_first]
     depths = _compute_common_depths(first_patches, patches[np.roll(is_first, -1)])
     return CellList(first_patches >> 2 * depths << 2 * depths, depths, patch_order)
@@ -85,8 +89,8 @@ def choose_margin_cells(partitions: CellList, patches: IntArray) -> CellList:
         )
         depths = np.where(is_covered, partitions.depths[previous], np.minimum(overlap_depths - 1, order))
         is_outside = neighbors >> 2 * depths != patches >> 2 * depths
-        keys.append(np.unique(((neighbors >> 2 * depths << 2 * depths) * (order + 1) + depths)[is_outside]))
-    return CellList(*np.divmod(np.unique(np.concatenate(keys)), order + 1), order)
+        keys.append(sort_unique(((neighbors >> 2 * depths << 2 * depths) * (order + 1) + depths)[is_outside]))
+    return CellList(*np.divmod(sort_unique(np.concatenate(keys)), order + 1), order)
 
 
 def find_neighbors(patches: IntArray, patch_order: int) -> IntArray:

@@ -4,11 +4,14 @@ Leaves have statistics only for `_healpix_29`, so these come from the decoded va
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from skyledger.formats.columns import convert_to_arrow
 from skyledger.release.collection.model import Table
 from skyledger.release.collection.partitions import Cell
 
@@ -26,25 +29,36 @@ def select_described_fields(table: Table) -> list[pa.Field]:
     return fields[: max(MIN_DESCRIBED_COLUMNS, MAX_DESCRIBED_CHUNKS // max(len(table.partitions), 1))]
 
 
+class PartitionStatistics(NamedTuple):
+    cell: Cell
+    bounds: list[pa.StructScalar]  # Each field's minimum and maximum.
+    counts: list[tuple[int, ...]]  # Each field's `_COUNTS`.
+
+
 def describe_partition(
     fields: Sequence[pa.Field], cell: Cell, rows: pa.Table, footer: pq.FileMetaData
-) -> list[object]:
-    """Return one row for `build_statistics`."""
+) -> PartitionStatistics:
     groups = [footer.row_group(index) for index in range(footer.num_row_groups)]
     chunk_indexes = {footer.schema.column(index).path: index for index in range(footer.num_columns)}
-    values: list[object] = [*cell, 0]
+    statistics = PartitionStatistics(cell, [], [])
     for field in fields:
-        column, is_temporal = rows[field.name], pa.types.is_temporal(field.type)
-        values += (bound.value if is_temporal else bound.as_py() for bound in pc.min_max(column).values())
-        chunks = [group.column(chunk_indexes[field.name]) for group in groups]
-        values += (column.null_count, len(column), sum(chunk.total_compressed_size for chunk in chunks))
-        values.append(sum(chunk.total_uncompressed_size for chunk in chunks))
-    return values
+        column, chunks = rows[field.name], [group.column(chunk_indexes[field.name]) for group in groups]
+        disk_bytes = sum(chunk.total_compressed_size for chunk in chunks)
+        memory_bytes = sum(chunk.total_uncompressed_size for chunk in chunks)
+        statistics.bounds.append(pc.min_max(column))
+        statistics.counts.append((column.null_count, len(column), disk_bytes, memory_bytes))
+    return statistics
 
 
-def build_statistics(fields: Sequence[pa.Field], rows: Sequence[list[object]]) -> pa.Table:
-    types = dict.fromkeys(("Norder", "Npix", "row_group_index"), pa.int64())
-    for field in fields:
-        types |= {f"{field.name}::{bound}_value": field.type for bound in ("min", "max")}
-        types |= {f"{field.name}::{count}": pa.int64() for count in _COUNTS}
-    return pa.table([[row[index] for row in rows] for index in range(len(types))], pa.schema(types))
+def build_statistics(fields: Sequence[pa.Field], partitions: Sequence[PartitionStatistics]) -> pa.Table:
+    """Return one row per partition. `pyarrow.array` would import pandas, which takes a second."""
+    keys = np.array([(*partition.cell, 0) for partition in partitions]).T
+    columns = dict(zip(("Norder", "Npix", "row_group_index"), map(convert_to_arrow, keys), strict=True))
+    counts = np.array([partition.counts for partition in partitions])
+    for index, field in enumerate(fields):
+        bounds = pa.concat_arrays([pa.repeat(partition.bounds[index], 1) for partition in partitions])
+        names = (f"{field.name}::{name}" for name in ("min_value", "max_value", *_COUNTS))
+        columns.update(
+            zip(names, [*bounds.flatten(), *map(convert_to_arrow, counts[:, index].T)], strict=True)
+        )
+    return pa.Table.from_arrays(list(columns.values()), list(columns))
