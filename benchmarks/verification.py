@@ -16,8 +16,8 @@ import pyarrow as pa
 from skyledger.config.campaign import load_campaign
 from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.digests import DIGEST_DTYPE, compute_input_digests
-from skyledger.formats.manifest import build_manifest
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.formats.sealing import build_manifest
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_positions

@@ -9,8 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from skyledger.formats.manifest import Manifest, build_manifest, list_packs, read_output_locations
+from skyledger.formats.manifest import Manifest, list_packs, read_output_locations
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance
+from skyledger.formats.sealing import build_manifest
 from skyledger.protocol.files import DroppedRows, FileKind, FileRef, hash_manifests
 from tests.formats.builders import (
     BLOCK,

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.formats.digests import DIGEST_DTYPE, compute_input_digests
-from skyledger.formats.manifest import build_manifest, read_output_locations
+from skyledger.formats.manifest import read_output_locations
 from skyledger.formats.rows import ImageProvenance
 from skyledger.formats.rows_header import decode_rows, encode_rows, validate_completion
+from skyledger.formats.sealing import build_manifest
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.work import MAX_COMPLETION_JOBS
 from tests.formats.builders import PIPELINE, complete_jobs, make_outcomes, make_output, make_seal_request

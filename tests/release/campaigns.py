@@ -17,8 +17,8 @@ from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresCon
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.catalog import encode_leaf
-from skyledger.formats.manifest import build_manifest
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.formats.sealing import build_manifest
 from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.ledger.state import Campaign, Ledger
 from skyledger.ledger.view import build_status

@@ -25,7 +25,7 @@ from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 
 
-@mock.patch("skyledger.formats.manifest.ROW_GROUP_JOBS", 2)
+@mock.patch("skyledger.formats.sealing.ROW_GROUP_JOBS", 2)
 @mock.patch("skyledger.release.trace.extraction.FIRST_READ_BYTES", 8)
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_trace_reads_parts_of_manifests_at_any_live_site(cluster: SimulatedCluster) -> None:

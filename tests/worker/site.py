@@ -17,8 +17,9 @@ from pyroaring import BitMap
 from skyledger.config.campaign import CampaignConfig, ExposuresConfig, SkyConfig, SyntheticExposures
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
-from skyledger.formats.manifest import build_manifest, read_output_locations
+from skyledger.formats.manifest import read_output_locations
 from skyledger.formats.rows_header import validate_completion
+from skyledger.formats.sealing import build_manifest
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, RpcError
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander

@@ -5,7 +5,8 @@ import numpy as np
 from pyroaring import BitMap
 
 from skyledger.formats.columns import get_null_mask
-from skyledger.formats.manifest import Manifest, select_operator_exclusions
+from skyledger.formats.manifest import Manifest
+from skyledger.formats.sealing import select_operator_exclusions
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.release.operations import Operations
 from skyledger.specs.policy import POLICY_REASON_PREFIX

@@ -5,8 +5,9 @@ from functools import partial
 
 import msgspec
 
-from skyledger.formats.manifest import build_manifest, read_source_rows
+from skyledger.formats.manifest import read_source_rows
 from skyledger.formats.reused_rows import SourceRows
+from skyledger.formats.sealing import build_manifest
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.storage import READ_ROWS, RowsRequest, SealRequest

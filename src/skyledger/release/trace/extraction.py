@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.formats.manifest import Manifest, build_manifest
+from skyledger.formats.manifest import Manifest
 from skyledger.formats.records import (
     find_jobs,
     list_index_columns,
@@ -18,6 +18,7 @@ from skyledger.formats.records import (
 from skyledger.formats.reused_rows import SourceRows
 from skyledger.formats.row_groups import RowGroups, get_footer_size
 from skyledger.formats.rows_header import decode_rows, encode_rows
+from skyledger.formats.sealing import build_manifest
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.files import FileRef

@@ -1,0 +1,193 @@
+"""Builds a block's manifest and seal from its completions."""
+
+import hashlib
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
+from skyledger.formats.external import build_external_columns
+from skyledger.formats.manifest import HEADER_KEY, OUTCOMES, ManifestHeader, format_pack_column
+from skyledger.formats.merge import UNKNOWN_COUNT, MergedRows, merge_completions
+from skyledger.formats.reused_rows import REUSED_FROM, SourceRows, count_versions, insert_reused_rows
+from skyledger.formats.rows_header import get_output_kinds
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.files import DroppedRows, FileKind, FileRef, Seal, hash_manifests
+from skyledger.protocol.storage import SealRequest
+from skyledger.protocol.work import Completion
+
+# Reading one job's row decodes its whole row group (journal/trace.md).
+ROW_GROUP_JOBS = 16_384
+
+
+def build_manifest(
+    request: SealRequest,
+    completions: Sequence[Completion],
+    sources: Mapping[FileRef, SourceRows] | None = None,
+) -> tuple[Seal, bytes]:
+    """Seal validated `completions`, given in commit order. Raises `ValueError` if a job has no outcome."""
+    merged = merge_completions(request, completions)
+    kinds = get_output_kinds(request.pipeline, request.is_patch_block)
+    is_excluded = np.zeros(request.job_count, np.bool_)
+    is_excluded[list(merged.exclusions)] = True
+    columns = {
+        **(
+            _build_patch_columns(merged, is_excluded)
+            if request.is_patch_block
+            else _build_image_columns(merged)
+        ),
+        **_build_outcome_columns(request, merged, is_excluded),
+        **_build_output_columns(merged, is_excluded),
+        **build_external_columns(merged.external_inputs),
+    }
+    table, packs = insert_reused_rows(pa.table(columns), merged, completions, sources or {})
+    origins = {
+        index: (pack.campaign, pack.block, pack.epoch)
+        for index, pack in enumerate(packs)
+        if pack.campaign != request.campaign
+    }
+    header = ManifestHeader(
+        campaign=request.campaign,
+        plan_digest=request.plan_digest,
+        block=request.block,
+        epoch=request.epoch,
+        site=request.site,
+        outputs=kinds,
+        packs=[(pack.kind, pack.digest, pack.size, pack.home) for pack in packs],
+        inputs=request.inputs,
+        pack_origins=origins,
+    )
+    contents = _write_parquet(table, header)
+    digest = hashlib.sha256(contents).digest()
+    requests = [(BitMap.deserialize(jobs), reason) for jobs, reason in request.exclusions]
+    seal = Seal(
+        FileRef(
+            request.campaign,
+            request.block,
+            request.epoch,
+            FileKind.MANIFEST,
+            digest,
+            len(contents),
+            request.home,
+        ),
+        inputs_digest=hash_manifests(request.inputs),
+        input_bytes=sum(pack.size for pack in packs if pack.kind == FileKind.INPUT),
+        published_bytes=sum(pack.size for pack in packs if pack.kind == FileKind.PUBLISHED),
+        output_row_count=(request.job_count - len(merged.exclusions)) * len(kinds),
+        catalog_row_count=(
+            int(convert_to_numpy(table["catalog_row_count"], np.int64).sum()) if request.is_patch_block else 0
+        ),
+        excluded_job_count=len(merged.exclusions),
+        dropped_rows=_summarize_dropped_rows(table) if request.is_patch_block else DroppedRows(0, 0, True),
+        operator_exclusions=serialize_jobs(select_operator_exclusions(merged.exclusions, requests)),
+        version_counts=count_versions(table),
+        reused_blocks=tuple(sorted({origin[:2] for origin in origins.values()})),
+    )
+    return seal, contents
+
+
+def select_operator_exclusions(reasons: Mapping[int, str], requests: Iterable[tuple[BitMap, str]]) -> BitMap:
+    """Return the jobs of `reasons` that one of the operators' `requests` excluded, and not the pipeline."""
+    excluded_jobs = BitMap(reasons)
+    # Rows truncate a long reason.
+    return BitMap(
+        [job for jobs, reason in requests for job in jobs & excluded_jobs if reason.startswith(reasons[job])]
+    )
+
+
+def _summarize_dropped_rows(table: pa.Table) -> DroppedRows:
+    counts = convert_to_numpy(table["dropped_row_count"], np.int64)
+    is_known = ~get_null_mask(table["dropped_row_count"])
+    is_emptied = is_known & (counts > 0) & (convert_to_numpy(table["catalog_row_count"], np.int64) == 0)
+    return DroppedRows(int(counts[is_known].sum()), int(is_emptied.sum()), bool(is_known.all()))
+
+
+def _build_image_columns(merged: MergedRows) -> dict[str, pa.Array]:
+    exposure_id = merged.records["exposure_id"]
+    detector = convert_to_arrow(merged.records["detector"])
+    string_ids = [string_id for rows in merged.sources for string_id in rows.string_ids]
+    if not string_ids:
+        return {"exposure_id": convert_to_arrow(exposure_id), "detector": detector}
+    id_counts = np.array([len(rows.string_ids) for rows in merged.sources])
+    indexes = exposure_id + (id_counts.cumsum() - id_counts)[merged.source_index]
+    # Completions are validated one by one, so integer and string ids can meet in one block.
+    is_integer = id_counts[merged.source_index] == 0
+    indexes[is_integer] = len(string_ids) + np.arange(is_integer.sum())
+    string_ids.extend(map(str, exposure_id[is_integer]))
+    return {"exposure_id": encode_strings(indexes, string_ids), "detector": detector}
+
+
+def _build_patch_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
+    records, dropped_row_counts = merged.records, merged.dropped_row_counts
+    columns = {
+        "patch": convert_to_arrow(records["patch"]),
+        "input_count": convert_to_arrow(records["input_count"].astype(np.int64)),
+        "input_digest": convert_to_arrow(records["input_digest"]),
+        "catalog_row_count": convert_to_arrow(records["catalog_row_count"].astype(np.int64) * ~is_excluded),
+        "catalog_schema_id": convert_to_arrow(records["catalog_schema_id"]),
+        "dropped_row_count": convert_to_arrow(dropped_row_counts, dropped_row_counts == UNKNOWN_COUNT),
+    }
+    for name, leaves in merged.table_leaves.items():
+        columns[f"{name}_row_count"] = convert_to_arrow(leaves["row_count"] * ~is_excluded)
+        columns[f"{name}_schema_id"] = convert_to_arrow(leaves["schema_id"])
+    return columns
+
+
+def _build_outcome_columns(
+    request: SealRequest, merged: MergedRows, is_excluded: NDArray[np.bool_]
+) -> dict[str, pa.Array]:
+    reason_index = np.zeros(request.job_count, np.int32)
+    reason_index[list(merged.exclusions)] = np.arange(len(merged.exclusions))
+    versions = [rows.pipeline_version for rows in merged.sources]
+    return {
+        "outcome": encode_strings(is_excluded.view(np.int8), OUTCOMES),
+        "exclusion_reason": encode_strings(reason_index, [*merged.exclusions.values(), ""], ~is_excluded),
+        "site": encode_strings(np.zeros(request.job_count, np.int32), [request.site]),
+        "epoch": convert_to_arrow(np.full(request.job_count, request.epoch, np.int32)),
+        "worker": encode_strings(merged.source_index, [rows.worker for rows in merged.sources]),
+        "attempt": convert_to_arrow(merged.records["attempt"].astype(np.int32)),
+        "finished_at": convert_to_arrow(merged.records["finished_at"]),
+        "pipeline_version": encode_strings(merged.source_index, versions),
+        REUSED_FROM: pa.nulls(request.job_count, pa.dictionary(pa.int32(), pa.string())),
+        **{
+            name: convert_to_arrow(merged.usage[name], merged.usage[name] == 0)
+            for name in ("duration_s", "peak_memory_mib")
+        },
+    }
+
+
+def _build_output_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
+    columns = {}
+    for index, (name, offsets) in enumerate(merged.offsets.items()):
+        columns[f"{name}_sha256"] = convert_to_arrow(merged.records["sha256"][:, index], is_excluded)
+        columns[f"{name}_size"] = convert_to_arrow(merged.records["size"][:, index].astype(np.int64))
+        columns[f"{name}_offset"] = convert_to_arrow(offsets)
+    for kind, pack_index in merged.pack_index.items():
+        columns[format_pack_column(kind)] = convert_to_arrow(pack_index)
+    return columns
+
+
+def _write_parquet(table: pa.Table, header: ManifestHeader) -> bytes:
+    strings = [field.name for field in table.schema if pa.types.is_dictionary(field.type)]
+    encodings = {
+        field.name: "DELTA_BINARY_PACKED" for field in table.schema if pa.types.is_integer(field.type)
+    }
+    encodings["finished_at"] = "BYTE_STREAM_SPLIT"
+    sink = pa.BufferOutputStream()
+    with pq.ParquetWriter(
+        sink,
+        table.schema,
+        use_dictionary=strings,
+        column_encoding=encodings,
+        compression={"finished_at": "zstd", "duration_s": "zstd"},
+        write_statistics=False,
+        store_schema=False,
+    ) as writer:
+        writer.write_table(table, row_group_size=ROW_GROUP_JOBS)
+        writer.add_key_value_metadata({HEADER_KEY: msgspec.json.encode(header)})
+    return bytes(sink.getvalue())
