@@ -205,7 +205,7 @@ def _describe_status(status: operator.Status) -> dict[str, Any]:
             for name, site in status.sites.items()
         },
         "shows_shortage": any(f"{status.campaign} is short of copies" in item for item in status.problems),
-        "problem_count": sum("no response for" not in item for item in status.problems),
+        "problem_count": sum(item.kind not in ("silent_node", "link") for item in status.problem_details),
         "store_count": own_site.store_count,
         "received_bytes": {
             source: sum(

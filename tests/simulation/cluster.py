@@ -84,7 +84,7 @@ class SimulatedCluster:
         self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
         self.trace = hashlib.sha256()  # Of the time, endpoints and method of every call.
         self._replica_checker = ReplicaChecker(self.monitor.ledger, self._list_serving_disks)
-        self._stalls = StallChecker()
+        self._stalls = StallChecker(self.fabric, self.list_hosts)
         self._random = Random(f"hosts-{settings.seed}")
         self._event_waiters: dict[asyncio.Future[NetworkEvent], Callable[[NetworkEvent], object]] = {}
 

@@ -28,6 +28,12 @@ def format_failures(answer: Mapping[str, Any]) -> Iterator[str]:
         yield f"  sites     {', '.join(f'{site} ({count:,})' for site, count in item.sites.items())}"
         yield f"  workers   {_join_names(item.workers[:MAX_LISTED_WORKERS], len(item.workers))}"
         yield f"  versions  {', '.join(item.versions)}"
+        yield f"  traceback `skyledger jobs logs --cause {item.id}`"
+    if answer["exhausted_job_count"]:
+        yield (
+            "\nnext step: run `skyledger jobs retry --cause ID` after a repair, `skyledger pipeline update` "
+            "after a bug fix, or `skyledger jobs exclude --cause ID --reason TEXT` for unusable data"
+        )
 
 
 def format_logs(answer: Mapping[str, Any]) -> Iterator[str]:

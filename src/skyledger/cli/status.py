@@ -1,6 +1,8 @@
 """`skyledger status` and `transfers`."""
 
 import asyncio
+import itertools
+import math
 from typing import Annotated
 
 import typer
@@ -21,10 +23,12 @@ from skyledger.cli.common import (
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.client.quorums import find_quorum_problems
+from skyledger.ledger.next_steps import describe_next_step
 from skyledger.protocol.operator import SiteStatus, Status, Transfer
 from skyledger.system.errors import ReleaseRefusedError
 
 WATCH_INTERVAL_S = 1.0
+MIN_PRINTED_LAG = 100  # A healthy follower may be a few entries behind.
 
 console = Console(highlight=False, markup=False)
 
@@ -61,7 +65,10 @@ def show_transfers(
 ) -> None:
     """Show each link's cap, backlog and traffic, and the transfers that hold up the most jobs."""
 
-    sites = run_as_operator(cluster_path, site, OperatorClient.get_status).sites
+    status = run_as_operator(cluster_path, site, OperatorClient.get_status)
+    sites, pairs = status.sites, list(itertools.permutations(status.sites, 2))
+    routes = {f"{source}>{target}": status.get_route(source, target) for source, target in pairs}
+    relayed = {f"{source}>{target}": sites[target].relayed_bytes.get(source, 0) for source, target in pairs}
     links = {
         f"{source}>{target}": counters
         for target in sites
@@ -72,10 +79,22 @@ def show_transfers(
     caps = {name: status.link_mbit_s for name, status in sites.items()}
     if as_json:
         print_json(
-            {"links": links, "link_mbit_s": caps, "stragglers": stragglers, "stale_sites": stale_sites}
+            {
+                "links": links,
+                "link_mbit_s": caps,
+                "stragglers": stragglers,
+                "stale_sites": stale_sites,
+                "routes": routes,
+                "relayed_bytes": relayed,
+            }
         )
         return
     _print_transfers(links, caps, stragglers)
+    for link, route in routes.items():
+        if route != "direct" or relayed[link]:
+            print(
+                f"{link} is {route or 'unknown'}; {format_bytes(relayed[link])} came through the third site"
+            )
     for name in stale_sites:
         print(f"STALE: the figures for links to {name} are {sites[name].age_s:.0f} s old")
 
@@ -93,15 +112,19 @@ def _create_table(first_header: str, *headers: str) -> Table:
 
 
 def _print_status(status: Status) -> None:
-    total = max(status.total_job_count, 1)
     print(f"campaign {status.campaign}: {status.state}" if status.campaign else "no campaign")
     if status.stale:
         print(f"STALE: {status.observer} has no ledger quorum, so these counts are frozen")
         print(f"{status.observer} itself has done {status.local_done_job_count:,} jobs")
     print(
         f"accepted {status.accepted_job_count:,} of {status.total_job_count:,} jobs "
-        f"({status.accepted_job_count / total:.1%}); provisionally done {status.done_job_count / total:.1%}"
+        f"({_format_percentage(status.accepted_job_count, status.total_job_count)}); "
+        f"provisionally done {_format_percentage(status.done_job_count, status.total_job_count)}"
     )
+    if status.remaining_s is not None:
+        hours, minutes = divmod(math.ceil(status.remaining_s / 60), 60)
+        jobs = " and ".join(f"{count:,} {stage}" for stage, count in status.remaining_job_counts.items())
+        print(f"remaining: {jobs} jobs, about {hours:,} h {minutes} min")
     print(f"excluded {status.excluded_job_count:,} of the {status.done_job_count:,} done jobs")
     if status.reused_job_count:
         print(f"reused {status.reused_job_count:,} of the {status.accepted_job_count:,} accepted jobs")
@@ -123,10 +146,22 @@ def _print_status(status: Status) -> None:
             print(f"draining {name}: {'; '.join(site.drain_blockers)}")
         for item in site.refused_workers:
             print_text(f"{item.worker_count} worker(s) at {name} ({', '.join(item.workers)}): {item.problem}")
-    for problem in status.problems:
-        print_text(f"problem: {problem}")
+        if site.repair_block_count:
+            print(f"repair at {name}: {site.repair_block_count:,} block(s) left to check or restore")
+        for group, lags in site.follower_lags.items():
+            for node, entry_count in lags.items():
+                if entry_count >= MIN_PRINTED_LAG and not site.stale:
+                    print(f"{node} is {entry_count:,} entries behind the {group}'s leader")
+    for problem in status.problem_details:
+        print_text(f"problem: {problem} [{problem.severity}]")
     if status.release:
         print(f"release: {status.release}")
+    print(f"next step: {describe_next_step(status)}")
+
+
+def _format_percentage(count: int, total_count: int) -> str:
+    """Round down, so that 100% means every job."""
+    return f"{1000 * count // max(total_count, 1) / 10}%"
 
 
 def describe_site_state(site: SiteStatus) -> str:

@@ -49,6 +49,7 @@ class InboundLink:
         self._scheduler = LinkScheduler(detour_site)
         self._downloads: dict[FileRef, tuple[Download, asyncio.Future[bool]]] = {}
         self._counters: Counter[str] = Counter()  # By field of `LinkCounters`.
+        self.relayed_bytes = 0
         self._unwritten_bytes = 0
         self._wakeup = asyncio.Event()
         self._health = health
@@ -197,6 +198,8 @@ class InboundLink:
             reply_bytes += extent.size
             if self._record_arrival(extent):
                 received.append((extent.download, Piece(extent.download.file, extent.offset, data)))
+        if request.via_site or request.is_rerouted:
+            self.relayed_bytes += reply_bytes
         self._scheduler.record_reply(get_time(), request, reply_bytes)
         self._wakeup.set()
         self._unwritten_bytes += reply_bytes

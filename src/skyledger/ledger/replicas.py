@@ -50,12 +50,16 @@ def format_campaign(campaign: Campaign) -> str:
     return f"{'release' if campaign.header.release else 'campaign'} {campaign.name}"
 
 
+def list_uncounted_sites(campaign: Campaign, sites: Mapping[str, SiteStatus]) -> list[str]:
+    # Before a fence, silence matters only for a release: publication itself checks the copies (R10).
+    is_published = campaign.header.release is not None
+    return [name for name, site in sites.items() if site.fenced or (site.stale and is_published)]
+
+
 def describe_shortage(
     campaign: Campaign, reports: Reports, sites: Mapping[str, SiteStatus]
 ) -> Iterator[Problem]:
-    # Before a fence, silence matters only for a release: publication itself checks the copies (R10).
-    is_published = campaign.header.release is not None
-    excluded = [name for name, site in sites.items() if site.fenced or (site.stale and is_published)]
+    excluded = list_uncounted_sites(campaign, sites)
     if not (blocks := find_underreplicated_blocks(campaign, excluded, reports)):
         return
     outages = [

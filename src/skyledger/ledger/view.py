@@ -12,7 +12,7 @@ from skyledger.protocol.ledger import CampaignHeader
 from skyledger.protocol.operator import CampaignListing, CampaignState, SiteStatus, SlotUsage, Status
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.sites import AgedReport
+from skyledger.protocol.sites import AgedReport, SiteReport
 
 STALE_AFTER_S = 2.0  # An older report is displayed as stale.
 
@@ -56,6 +56,15 @@ def build_status(
         excluded_job_count=campaign.count_excluded_jobs(site_reports) if campaign else 0,
         reused_job_count=results.reused_job_count,
         dropped_row_count=results.dropped_row_count,
+        remaining_job_counts=_count_remaining_jobs(campaign, site_reports) if campaign else {},
+        underreplicated_block_count=sum(
+            len(
+                replicas.find_underreplicated_blocks(
+                    each, replicas.list_uncounted_sites(each, sites), reports
+                )
+            )
+            for each in ledger.campaigns.values()
+        ),
         ledger_write_count=header.write_count,
         refused_checkpoint_count=header.refused_checkpoint_count,
         release=header.release.root_digest.hex() if header.release else None,
@@ -101,6 +110,17 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
         site.done_job_count = done_job_counts[name]
 
 
+def _count_remaining_jobs(campaign: Campaign, reports: list[SiteReport]) -> dict[str, int]:
+    counts = {"image": 0, "patch": 0}
+    for report in reports:
+        totals = campaign.totals[report.site]
+        counts["image"] += totals.image_job_count - totals.accepted_image_job_count
+        counts["patch"] += totals.patch_job_count - totals.accepted_patch_job_count
+        for block, job_count in campaign.iterate_done_blocks(report):
+            counts["patch" if campaign.graph.is_patch_block(block) else "image"] -= job_count
+    return counts
+
+
 def _find_problems(
     ledger: Ledger, campaign: Campaign | None, reports: Mapping[str, AgedReport], sites: outages.Sites
 ) -> Iterator[Problem]:
@@ -144,6 +164,10 @@ def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) 
         inbound_links=report.inbound_links,
         slow_transfers=report.slow_transfers,
         link_mbit_s=report.link_mbit_s,
+        routes=report.routes,
+        relayed_bytes=report.relayed_bytes,
+        repair_block_count=report.repair_block_count,
+        follower_lags=report.follower_lags,
     )
 
 

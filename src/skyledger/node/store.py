@@ -134,6 +134,7 @@ async def run_store(
                 is_writable=receiver.is_writable and (storage is None or storage.is_writable),
                 refused_file_count=inventory.refused_file_count,
                 links={site: link.get_counters() for site, link in links.items()},
+                relayed_bytes={site: link.relayed_bytes for site, link in links.items()},
                 incarnation=incarnation,
                 requested_blocks=inventory.retention.list_requested_blocks(),
                 disk_failure=monitors.failure,

@@ -46,6 +46,7 @@ class FailureGroup(Message, frozen=True):
     examples: list[str]
     workers: list[str]
     versions: list[str]
+    traceback: str = ""  # The other lines of the latest failure.
 
 
 class FailureReport(Message, frozen=True):
@@ -80,7 +81,9 @@ def encode_job_sets(jobs: Mapping[int, BitMap]) -> list[JobSet]:
 
 _OPERATOR = (Role.OPERATOR,)
 PAUSE_SITE = Method("site.pause", SitePause, type(None), _OPERATOR)  # Only for the site's own operators.
-LIST_FAILURES = Method("jobs.failures", CampaignQuery, list[FailureGroup], _OPERATOR, _OPERATOR)
+LIST_FAILURES = Method(
+    "jobs.failures", CampaignQuery, list[FailureGroup], _OPERATOR, _OPERATOR, allows_readers=True
+)
 LIST_FAILURE_REPORTS = Method("jobs.reports", JobQuery, list[FailureReport], _OPERATOR, _OPERATOR)
 # A leader forwards an operator's query to the jobs' owners, to which it already has connections.
 EXPLAIN_JOBS = Method("jobs.explain", JobQuery, list[JobGroup], _OPERATOR, (Role.OPERATOR, Role.REGISTRY))

@@ -1,7 +1,7 @@
 """Between an operator and the registry leader of the operator's site."""
 
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
@@ -20,6 +20,8 @@ CampaignState = Literal[
     "none", "running", "paused", "blocked", "complete", "published", "cancelled", "superseded"
 ]
 CLOSED_STATES = ("published", "cancelled", "superseded")
+Route = Literal["direct", "relayed", "down"]  # "relayed": through the third site.
+FollowerLags = dict[str, dict[str, int]]  # Committed entries that a follower lacks, by Raft group and node.
 
 
 class SubmitRequest(Message, frozen=True):
@@ -87,6 +89,10 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     link_mbit_s: dict[str, float] = msgspec.field(default_factory=dict)  # The site's caps, by peer site.
     refused_workers: tuple[RefusedWorkers, ...] = ()
     store_bytes: StoreBytes = msgspec.field(default_factory=StoreBytes)
+    routes: dict[str, Route] = {}  # By peer site.
+    relayed_bytes: dict[str, int] = {}  # The part of `inbound_links` that came through the third site.
+    repair_block_count: int = 0  # Accepted blocks whose copies it has yet to check or restore.
+    follower_lags: FollowerLags = {}  # Of the groups whose leader is at this site.
 
 
 class Status(msgspec.Struct, kw_only=True):
@@ -108,12 +114,21 @@ class Status(msgspec.Struct, kw_only=True):
     excluded_job_count: int = 0  # Of the done jobs.
     reused_job_count: int = 0  # Of the accepted jobs.
     dropped_row_count: int | None = 0  # Of the accepted jobs, as outside their patch. None if unknown.
+    remaining_job_counts: dict[str, int] = {}  # The jobs that are not done, by stage.
+    remaining_s: float | None = None  # An estimate of the time until they are.
+    underreplicated_block_count: int = 0  # Accepted blocks of any campaign that are short of copies.
     ledger_write_count: int
     refused_checkpoint_count: int
     release: str | None
     problems: list[str] = []  # The text of each of `problem_details`.
     problem_details: list[Problem] = []  # Worst first.
     sites: dict[str, SiteStatus]
+
+    def get_route(self, site: str, peer_site: str) -> Route | None:
+        """Return the worse of the two sites' views of their link, or None if both are stale."""
+        ends = (self.sites[site], peer_site), (self.sites[peer_site], site)
+        routes = [end.routes[peer] for end, peer in ends if not end.stale and peer in end.routes]
+        return max(routes, key=get_args(Route).index, default=None)
 
     def add_problems(self, problems: Iterable[Problem]) -> None:
         self.problem_details = sorted(dict.fromkeys((*self.problem_details, *problems)), key=rank_problem)
@@ -136,6 +151,7 @@ class GroupStatus(msgspec.Struct):
     term: int
     is_voter: bool
     awaited_nodes: list[str]  # While there is no quorum: the nodes that do not answer.
+    follower_lags: dict[str, int] = {}  # Empty unless the node leads.
 
 
 class NodeStatus(msgspec.Struct):

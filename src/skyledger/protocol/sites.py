@@ -6,7 +6,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.ledger import Receipt
-from skyledger.protocol.operator import RefusedWorkers, SlotUsage, StoreBytes, Transfer
+from skyledger.protocol.operator import FollowerLags, RefusedWorkers, Route, SlotUsage, StoreBytes, Transfer
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.storage import Availability
 
@@ -75,6 +75,10 @@ class SiteReport(Message, frozen=True):
     exhausted_blocks: tuple[
         tuple[int, int, int], ...
     ] = ()  # Likewise, for the jobs that are out of attempts.
+    routes: dict[str, Route] = msgspec.field(default_factory=dict)
+    relayed_bytes: dict[str, int] = msgspec.field(default_factory=dict)
+    repair_block_count: int = 0
+    follower_lags: FollowerLags = msgspec.field(default_factory=dict)
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})

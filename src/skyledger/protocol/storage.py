@@ -2,6 +2,8 @@
 
 import enum
 
+import msgspec
+
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileKind, FileRef, Message
@@ -110,6 +112,8 @@ class StoreHeartbeat(Message, frozen=True):
     disk_failure: str | None = None  # While it is set, the store fails every call as UNREACHABLE.
     unreadable_file_count: int = 0
     storage: StorageStatus | None = None
+    # The part of `links` that came through the third site, by source site.
+    relayed_bytes: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.

@@ -102,6 +102,11 @@ class RaftGroup(Generic[ResultT]):
         """Return the silent nodes whose absence prevents an election."""
         return self._driver.core.list_awaited_nodes()
 
+    def compute_follower_lags(self) -> dict[str, int]:
+        """Return the committed entries that each follower has not acknowledged, if this node leads."""
+        role = self._driver.core.leader
+        return role.compute_follower_lags() if role else {}
+
     def get_known_incarnation(self, node: str) -> int:
         return self._driver.core.state.get_known_incarnation(node)
 

@@ -60,6 +60,10 @@ class Leader:
         cutoff_s = self._state.clock_s - CHECK_QUORUM_TIMEOUTS * self._state.timing.election_timeout_s
         return self._start_time_s > cutoff_s or self._has_quorum(lambda peer: peer.reply_time_s > cutoff_s)
 
+    def compute_follower_lags(self) -> dict[str, int]:
+        commit_index = self._state.commit_index
+        return {name: max(0, commit_index - peer.stream.match_index) for name, peer in self._peers.items()}
+
     def handle_tick(self) -> None:
         self._is_heartbeat_due = True
         for peer in self._peers.values():

@@ -55,15 +55,18 @@ def list_failure_groups(campaign: SiteCampaign) -> list[FailureGroup]:
             if (runnable := campaign.select_runnable_jobs(block, jobs))
         }
         if jobs := exhausted or retrying:
+            latest = next((report.message for report in group.iterate_reports(jobs)), "")
+            message, _, traceback = latest.partition("\n")
             groups.append(
                 FailureGroup(
                     cause=cause,
-                    message=_find_message(group, jobs) or cause,
+                    message=message or cause,
                     retrying=encode_job_sets(retrying),
                     exhausted=encode_job_sets(exhausted),
                     examples=_list_examples(group, jobs),
                     workers=list(group.workers),
                     versions=list(group.versions),
+                    traceback=traceback,
                 )
             )
     return groups

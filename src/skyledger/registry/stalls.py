@@ -1,5 +1,6 @@
 """Names the cause and the remedy when a running campaign, or one site's part of it, makes no progress."""
 
+import itertools
 from collections.abc import Hashable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -60,8 +61,6 @@ class StallDetector:
     ) -> list[Problem]:
         """Call for the latest campaign, several times per OUTAGE_TIMEOUT_S."""
         previous, self._first_seen_at = self._first_seen_at, {}
-        if status.state != "running":
-            return []
 
         def select_problems(conditions: Iterator[_Condition]) -> list[Problem]:
             problems = []
@@ -71,9 +70,12 @@ class StallDetector:
                     problems.append(problem)
             return problems
 
+        link_problems = select_problems(_find_broken_links(status))  # They explain no stall.
+        if status.state != "running":
+            return link_problems
         live_activities = {name: item for name, item in activities.items() if not status.sites[name].stale}
         problems = select_problems(self._find_causes(status, live_activities))
-        return problems or select_problems(self._find_idleness(status, live_activities))[:1]
+        return (problems or select_problems(self._find_idleness(status, live_activities))[:1]) + link_problems
 
     def _find_causes(self, status: Status, activities: Mapping[str, Activity]) -> Iterator[_Condition]:
         """`activities` has the live sites."""
@@ -139,6 +141,18 @@ class StallDetector:
         # Long jobs that are always interrupted never become hung ones.
         timeout_s = max(map(_compute_max_age, leases), default=MIN_HUNG_JOB_S)
         yield _Condition(("interrupted", progress), timeout_s, problem)
+
+
+def _find_broken_links(status: Status) -> Iterator[_Condition]:
+    live_sites = [name for name, site in status.sites.items() if not site.stale]
+    for pair in itertools.combinations(live_sites, 2):
+        if (route := status.get_route(*pair)) in ("relayed", "down"):
+            effect = ", so the third site relays their traffic" if route == "relayed" else ""
+            cause = f"the link between {' and '.join(pair)} is down{effect}"
+            problem = Problem(
+                ProblemKind.LINK, cause, "restore it; `skyledger cluster check` tests each link"
+            )
+            yield _Condition(("link", pair), OUTAGE_TIMEOUT_S, problem)
 
 
 def _find_stalled_blocks(status: Status, name: str, activity: Activity) -> Iterator[_Condition]:

@@ -5,7 +5,7 @@ from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.net.expiry import RENEWAL_REMEDY
-from skyledger.protocol.operator import GET_NODE_STATUS
+from skyledger.protocol.operator import GET_NODE_STATUS, FollowerLags, NodeStatus
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
@@ -22,20 +22,28 @@ class NodeHealthMonitor:
         self._stores = stores
         self._heard_at = dict.fromkeys(context.cluster.list_nodes(context.site, Role.REGISTRY), get_time())
         self._network = context.network
-        self._disk_failures: dict[str, str | None] = {}  # By node.
+        self._statuses: dict[str, NodeStatus] = {}  # Of the nodes that answered the last poll.
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
         for node in self._heard_at:
             self._context.run_on_events(partial(self._poll_node, node))
 
+    def get_follower_lags(self) -> FollowerLags:
+        return {
+            name: group.follower_lags
+            for status in self._statuses.values()
+            for name, group in (("registry", status.registry), ("ledger", status.ledger))
+            if group.follower_lags
+        }
+
     async def _poll_node(self, node: str) -> float:
         status = await attempt_step(
             lambda: self._network.call(node, GET_NODE_STATUS, None, timeout_s=POLL_TIMEOUT_S)
         )
-        self._disk_failures[node] = status.disk_failure if status else None
+        self._statuses.pop(node, None)
         if status:
-            self._heard_at[node] = get_time()
+            self._statuses[node], self._heard_at[node] = status, get_time()
         return POLL_INTERVAL_S
 
     def _find_problems(self) -> Iterator[Problem]:
@@ -48,8 +56,8 @@ class NodeHealthMonitor:
                 f"{format_stores(nodes)}: no response for over {SILENCE_TIMEOUT_S:g} s",
                 "check each node's process, log and disk, or run `skyledger cluster replace-node`",
             )
-        for node, failure in sorted(self._disk_failures.items()):
-            if failure:
+        for node, status in sorted(self._statuses.items()):
+            if failure := status.disk_failure:
                 remedy = f"repair its disk, or stop it and run `skyledger cluster replace-node {node}`"
                 yield Problem(
                     ProblemKind.DISK, f"registry node {node} stores nothing, because {failure}", remedy

@@ -3,7 +3,8 @@
 import asyncio
 
 from skyledger.config.cluster import Role
-from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, ReplyT, RequestT, RpcError
+from skyledger.protocol.operator import Route
 from skyledger.protocol.sites import GET_REPORTS, AgedReport, SiteReport
 from skyledger.registry.entries import SilenceObserved
 from skyledger.registry.fence_timer import FenceTimer
@@ -25,6 +26,7 @@ class Peers:
         self._fence_timers = {site: FenceTimer(logged_s.get(site, 0)) for site in context.other_sites}
         self._heard_at = {site: get_time() - timer.silent_s for site, timer in self._fence_timers.items()}
         self._leaders = {site: context.cluster.list_nodes(site, Role.REGISTRY)[0] for site in self._reports}
+        self._answered_at = dict.fromkeys(self._reports, float("-inf"))
         self.reports_received: EventSource[()] = EventSource()
 
     def start(self) -> None:
@@ -40,6 +42,11 @@ class Peers:
 
     def list_live_sites(self) -> list[str]:
         return list(filter(self.is_live, self._reports))
+
+    def get_route(self, site: str) -> Route:
+        if not self.is_live(site) or get_time() - self._answered_at[site] > POLL_TIMEOUT_S:
+            return "down"
+        return "relayed" if self._context.network.is_rerouted(self._leaders[site], CONTROL_LANE) else "direct"
 
     def get_reports(self) -> dict[str, AgedReport]:
         now = get_time()
@@ -74,7 +81,7 @@ class Peers:
     async def _poll_node(self, site: str, node: str) -> None:
         sent_at = get_time()
         aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
-        self._leaders[site] = node
+        self._leaders[site], self._answered_at[site] = node, get_time()
         for aged in aged_reports:
             subject, heard_at = aged.report.site, sent_at - aged.age_s
             if subject in self._reports and self._is_newer(aged.report, heard_at):

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from skyledger.ledger.exclusion_limits import find_release_problems
+from skyledger.ledger.next_steps import describe_next_step
 from skyledger.ledger.replicas import REQUIRED_SITES
 from skyledger.ledger.rules import list_unaccepted_work
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -83,6 +84,7 @@ class Publisher:
             await attempt_step(self._link.confirm_copy)
         if reasons := list_unaccepted_work(campaign.ledger):
             status = await self._queries.build_status(campaign)
+            reasons.append(f"next step: {describe_next_step(status)}")
             return PublishReply([*status.problems, *reasons], is_permanent=status.state == "blocked")
         if reasons := [str(item) for item in find_release_problems(campaign.ledger) if item.is_blocking]:
             return PublishReply(reasons, is_permanent=True)
@@ -197,6 +199,9 @@ def check_replica_counts(campaign: SiteCampaign, findings: Findings) -> PublishR
         else:
             answers = ", ".join(f"{site}: {result.name.lower()}" for site, result in sorted(results.items()))
             reasons.append(f"{file} was not found whole at {REQUIRED_SITES} reachable sites ({answers})")
+    if reasons:
+        subject = "the lost files from a backup of a store" if is_permanent else "those sites or their stores"
+        reasons.append(f"next step: restore {subject}, and repeat the command")
     return PublishReply(reasons, is_permanent)
 
 

@@ -19,6 +19,7 @@ from skyledger.protocol.operator import (
 )
 from skyledger.protocol.sites import AgedReport
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.finish_estimate import FinishEstimator
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.freezing import ViewFreezer
 from skyledger.registry.leader.ledger_link import LedgerLink
@@ -37,6 +38,7 @@ class QueryHandler:
         self._freezer = ViewFreezer(context)
         cluster = context.cluster
         self._stalls = StallDetector({site: cluster.get_pack_copies(site) for site in cluster.sites})
+        self._estimator = FinishEstimator()
         self._status_lock = asyncio.Lock()  # Keeps the logged views in the order of the replies.
 
     def start(self) -> None:
@@ -111,6 +113,8 @@ class QueryHandler:
             if campaign is self._context.machine.latest_campaign:
                 activities = {site: aged.report.activity for site, aged in reports.items()}
                 status.add_problems(self._stalls.update_problems(status, activities, get_time()))
+                capacities = {site: aged.report.capacity for site, aged in reports.items()}
+                status.remaining_s = self._estimator.update_estimate(status, capacities, get_time())
             return status
 
 

@@ -89,6 +89,13 @@ class Repairer:
         excluded_sites = self._context.machine.ledger.out_of_service_sites
         return find_underreplicated_blocks(campaign.ledger, excluded_sites, self._peers.get_reports())
 
+    def count_pending_blocks(self) -> int:
+        """Count the accepted blocks whose copies at this site are unchecked or missing."""
+        return sum(
+            self._unchecked_blocks[campaign].union_cardinality(self._missing_blocks.get(campaign, BitMap()))
+            for campaign in self._context.machine.campaigns.values()
+        )
+
     def serialize_missing_blocks(self) -> dict[str, bytes]:
         return {
             campaign.name: blocks.serialize() for campaign, blocks in self._missing_blocks.items() if blocks

@@ -13,6 +13,7 @@ from skyledger.registry.failure_queries import describe_failed_jobs
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.repair import Repairer
@@ -37,6 +38,7 @@ class Reporter:
         receiver: Receiver,
         sealer: Sealer,
         checkpointer: Checkpointer,
+        node_health: NodeHealthMonitor,
     ) -> None:
         self._context = context
         self._peers = peers
@@ -47,6 +49,7 @@ class Reporter:
         self._receiver = receiver
         self._sealer = sealer
         self._checkpointer = checkpointer
+        self._node_health = node_health
         self._versions = itertools.count(1)
         self._report = SiteReport(context.site)
         self._built_at = float("-inf")
@@ -86,6 +89,10 @@ class Reporter:
             slow_transfers=self._receiver.list_slow_transfers(),
             link_mbit_s=context.cluster.get_link_caps(context.site),
             missing_blocks=self._repairer.serialize_missing_blocks(),
+            routes={site: self._peers.get_route(site) for site in context.other_sites},
+            relayed_bytes=self._monitor.sum_relayed_bytes(),
+            repair_block_count=self._repairer.count_pending_blocks(),
+            follower_lags=self._node_health.get_follower_lags(),
         )
         if campaign is None:
             return report

@@ -43,6 +43,7 @@ class LeaderServices:
         sealer = Sealer(context)
         self.reuser = Reuser(context)
         checkpointer = Checkpointer(context, link, peers, self.dispatcher)
+        node_health = NodeHealthMonitor(context, self.monitor)
         self.reporter = Reporter(
             context,
             peers,
@@ -53,6 +54,7 @@ class LeaderServices:
             self.receiver,
             sealer,
             checkpointer,
+            node_health,
         )
         self.queries = QueryHandler(context, link, self.reporter)
         self.publisher = Publisher(context, link, peers, replicator, self.queries)
@@ -76,7 +78,7 @@ class LeaderServices:
         self.receiver.start(peers.reports_received)
         self.queries.start()
         DocumentFetcher(context, replicator).start()
-        NodeHealthMonitor(context, self.monitor).start()
+        node_health.start()
         SchemaProposer(context, link).start()
         JobExcluder(context, self.dispatcher, self.reporter).start()
         Reassigner(context, link, peers, self.dispatcher, self.reporter).start()

@@ -124,6 +124,12 @@ class StoreMonitor:
                 totals[site].update(msgspec.structs.asdict(counters))
         return {site: dict(counters) for site, counters in totals.items()}
 
+    def sum_relayed_bytes(self) -> dict[str, int]:
+        return {
+            site: sum(heartbeat.relayed_bytes.get(site, 0) for heartbeat in self._heartbeats.values())
+            for site in self._context.other_sites
+        }
+
     def get_contents_tokens(self) -> dict[str, int]:
         """Return the token of each store whose copies still count."""
         tokens = self._context.machine.audited_tokens | {

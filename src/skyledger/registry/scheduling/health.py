@@ -29,13 +29,13 @@ class StageHealth:
         self._failing_workers: dict[str, None] = {}
 
     def is_quarantined(self, worker: str) -> bool:
-        return worker in self._failing_workers and len(self._failing_workers) < len(self._usable_workers)
+        return worker in self.get_quarantined_workers()
 
     def is_probe_due(self, worker: str, now: float) -> bool:
         return now >= self._streaks[worker].next_probe_at
 
-    def list_quarantined_workers(self) -> list[str]:
-        return list(filter(self.is_quarantined, self._failing_workers))
+    def get_quarantined_workers(self) -> Collection[str]:
+        return self._failing_workers if len(self._failing_workers) < len(self._usable_workers) else ()
 
     def record_failure(self, worker: str) -> None:
         if worker in self._usable_workers:

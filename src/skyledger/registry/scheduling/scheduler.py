@@ -2,7 +2,8 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import chain, islice
 
 from pyroaring import BitMap
 
@@ -227,19 +228,21 @@ class Scheduler:
         return worker.problem is None and worker.pipeline_version == self.campaign.ledger.pipeline.version
 
     def list_refused_workers(self) -> tuple[RefusedWorkers, ...]:
-        names: defaultdict[str, list[str]] = defaultdict(list)
+        """Each report calls this, so it copies no collection of workers."""
+        names: defaultdict[str, list[Collection[str]]] = defaultdict(list)
         expected = self.campaign.ledger.pipeline.version
         for (problem, version), workers in self._leases.live_workers.items():
             if problem or version not in (None, expected):  # Without a version, it is still loading.
                 problem = problem or f"has pipeline version {version}; expected {expected}"
-                names[problem[:MAX_FAILURE_MESSAGE_LENGTH]] += workers
+                names[problem[:MAX_FAILURE_MESSAGE_LENGTH]].append(workers)
         for stage, health in zip(("image", "patch"), self.health, strict=True):
-            if quarantined := health.list_quarantined_workers():
-                names[f"quarantined until one of its {stage} jobs succeeds"] = quarantined
-        groups = sorted(names.items(), key=lambda item: -len(item[1]))[:MAX_LISTED_PROBLEMS]
-        return tuple(
-            RefusedWorkers(text, len(items), tuple(items[:MAX_LISTED_WORKERS])) for text, items in groups
+            if quarantined := health.get_quarantined_workers():
+                names[f"quarantined until one of its {stage} jobs succeeds"].append(quarantined)
+        groups = (
+            RefusedWorkers(text, sum(map(len, parts)), tuple(islice(chain(*parts), MAX_LISTED_WORKERS)))
+            for text, parts in names.items()
         )
+        return tuple(sorted(groups, key=lambda group: -group.worker_count)[:MAX_LISTED_PROBLEMS])
 
     def compute_budget(self, worker: WorkerState, now: float) -> WorkerBudget:
         slot_seconds = self.queue.image_job_count * (self.durations.image_seconds or 0.0)

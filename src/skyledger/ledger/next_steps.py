@@ -1,0 +1,22 @@
+"""What an operator does next in each state of a campaign."""
+
+from skyledger.protocol.operator import Status
+from skyledger.protocol.problems import Severity
+
+_NEXT_STEPS = {
+    "none": "submit a campaign with `skyledger submit campaign.toml`",
+    "running": "wait until every job is accepted, for example with `skyledger status --watch`",
+    "paused": "run `skyledger resume`",
+    "complete": "run `skyledger release publish`",
+    "published": "run `skyledger release export` or `skyledger release serve`",
+    "cancelled": "submit a campaign with a new name with `skyledger submit`",
+    "superseded": "find its successor with `skyledger campaign list`",
+}
+
+
+def describe_next_step(status: Status) -> str:
+    if status.state == "blocked" or any(
+        item.severity == Severity.CRITICAL for item in status.problem_details
+    ):
+        return "apply the remedy of the first problem"
+    return _NEXT_STEPS[status.state]

@@ -1,0 +1,87 @@
+"""Estimates when a campaign's last job is done, from each stage's remaining jobs and their durations."""
+
+import statistics
+from collections.abc import Mapping
+
+from skyledger.protocol.operator import Status
+from skyledger.protocol.problems import Severity
+from skyledger.protocol.sites import Capacity
+
+# Utilization is averaged over a time that many jobs fit in, because jobs that start together end together.
+MIN_AVERAGING_S = 3.0
+AVERAGING_JOB_COUNT = 10
+MAX_AVERAGING_S = 3600.0  # Unless the jobs are longer.
+AVERAGING_FRACTION = 0.1  # Of the time observed, so that the estimate of a long campaign is steady.
+MIN_UTILIZATION = 1e-9
+MAX_UTILIZATION = 1.1  # Above 1 to average bursts without bias. Reused results exceed any limit.
+
+
+class FinishEstimator:
+    """Assumes that the sites share the remaining jobs in proportion to their throughput."""
+
+    def __init__(self) -> None:
+        self._utilization = 1.0  # The share of the slots' time that results in done jobs.
+        self._observed_s = 0.0
+        self._campaign: str | None = None
+        self._previous: tuple[float, Mapping[str, int]] | None = None  # The time and the remaining jobs.
+
+    def update_estimate(self, status: Status, capacities: Mapping[str, Capacity], now: float) -> float | None:
+        """Return the remaining seconds; None if work has stopped, or a stage's duration is unknown."""
+        if status.campaign != self._campaign:
+            self._campaign, self._previous = status.campaign, None
+            self._utilization, self._observed_s = 1.0, 0.0
+        previous, self._previous = self._previous, None
+        is_halted = any(problem.severity == Severity.CRITICAL for problem in status.problem_details)
+        working = [
+            capacities[name]
+            for name, site in status.sites.items()
+            if capacities[name].can_work and not (site.stale or site.fenced or site.drain)
+        ]
+        if status.state != "running" or status.stale or is_halted or not working:
+            return None
+        job_counts, slot_count = status.remaining_job_counts, sum(item.slot_count for item in working)
+        durations_s = {stage: _average_duration(working, stage) for stage in job_counts}
+        pending_durations_s = [durations_s[stage] for stage, count in job_counts.items() if count]
+        if not all(pending_durations_s):
+            return None
+
+        def compute_full_speed_time(counts: Mapping[str, int]) -> float:
+            return sum(count * durations_s[stage] for stage, count in counts.items()) / slot_count
+
+        self._previous, remaining_s = (now, job_counts), compute_full_speed_time(job_counts)
+        if previous:
+            progress_s = max(0.0, compute_full_speed_time(previous[1]) - remaining_s)
+            self._update_utilization(progress_s, now - previous[0], max(durations_s.values()))
+        # Spare slots do not shorten the last jobs. Those of the earliest stage are half done on average.
+        critical_path_s = sum(pending_durations_s) - sum(pending_durations_s[:1]) / 2
+        remaining_s += _compute_tail(job_counts, durations_s)
+        return round(max(remaining_s / min(self._utilization, 1.0), critical_path_s), 1)
+
+    def _update_utilization(self, progress_s: float, elapsed_s: float, job_s: float) -> None:
+        self._observed_s += elapsed_s
+        steady_s = min(AVERAGING_FRACTION * self._observed_s, MAX_AVERAGING_S)
+        averaging_s = max(MIN_AVERAGING_S, AVERAGING_JOB_COUNT * job_s, steady_s)
+        utilization = (self._utilization * averaging_s + progress_s) / (averaging_s + elapsed_s)
+        self._utilization = min(max(utilization, MIN_UTILIZATION), MAX_UTILIZATION)
+
+
+def _compute_tail(job_counts: Mapping[str, int], durations_s: Mapping[str, float]) -> float:
+    """Return for how long the mean slot is idle while the last of the longest jobs runs."""
+    stages = [
+        (durations_s[stage], count * durations_s[stage]) for stage, count in job_counts.items() if count
+    ]
+    if not stages:
+        return 0.0
+    job_seconds, slot_seconds = zip(*stages, strict=True)
+    return float(max(job_seconds)) - statistics.fmean(job_seconds, slot_seconds)
+
+
+def _average_duration(capacities: list[Capacity], stage: str) -> float:
+    """Return the slot-seconds per job over the sites that have finished one; 0 if none has."""
+    observations = [
+        (item.slot_count, seconds)
+        for item in capacities
+        if (seconds := item.patch_seconds if stage == "patch" else item.image_seconds)
+    ]
+    jobs_per_s = sum(slot_count / seconds for slot_count, seconds in observations)
+    return sum(slot_count for slot_count, _ in observations) / jobs_per_s if observations else 0.0
