@@ -13,7 +13,7 @@ from tests.net.harness import run_on_loop
 
 READER_METHODS = {
     *("campaign.status", "campaign.outline", "campaign.records", "monitor.ledger", "monitor.reports"),
-    "jobs.failures",
+    *("campaign.list", "jobs.failures"),
     *("node.status", "describe_node", "get_formation_report", "store.read", "store.check", "link.reserve"),
     "release.index_leaves",
 }
