@@ -69,6 +69,8 @@ class LedgerLink:
         if not await self._wait_for_copy(decision.sequence, PROPOSAL_TIMEOUT_S) and not decision.refusal:
             message = f"the ledger committed the command, but site {self._context.site} has not received it"
             raise RpcError(ErrorCode.UNAVAILABLE, message)
+        if not self.is_fresh:  # As on a new leader. That query would report that the site has no quorum.
+            await attempt_step(self.confirm_copy)
         return decision
 
     async def confirm_copy(self) -> None:
