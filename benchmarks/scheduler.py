@@ -1,6 +1,6 @@
 """One site's dispatcher and state machine under many one-slot workers, with no network, disk or pipeline.
 
-The workers poll as real ones do, and run in the same event loop, so the CPU figure includes them.
+The workers' real pollers and one real front end run in the same event loop, so the CPU figure includes them.
 """
 
 import argparse
@@ -8,7 +8,9 @@ import asyncio
 import itertools
 import time
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+from random import Random
 from types import SimpleNamespace
 from typing import Any
 
@@ -18,21 +20,24 @@ from pyroaring import BitMap
 
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.scenario import load_scenario
+from skyledger.frontend.server import FrontEnd
 from skyledger.ledger.state import Campaign, Ledger
+from skyledger.net.rpc import Method
 from skyledger.plan.builder import build_plan
 from skyledger.plan.partition import assign_blocks
 from skyledger.plan.plan import Plan
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import FileKind, FileRef, Seal, describe_document, hash_manifests
+from skyledger.protocol.frontend import RELAY_POLLS
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
-from skyledger.protocol.work import Completion, DurationSample, HeldLease, Lease, PollRequest
+from skyledger.protocol.work import Completion, DurationSample, HeldLease, Lease, PollReply, PollRequest
 from skyledger.registry.block_states import BlockState
 from skyledger.registry.entries import BlockSealed, PlanHeld
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.machine import RegistryMachine
 from skyledger.system.process import tune_process
-from skyledger.worker.context import PollTimer
+from skyledger.worker.polling import MIN_POLL_INTERVAL_S, Poller
 
 IMAGE_JOB_S = 50e-6
 PATCH_JOB_S = 20e-3
@@ -42,6 +47,21 @@ SEAL_S = 0.2
 SETTLE_S = 1.0
 MAX_UNACCEPTED_BLOCKS = 1000
 NO_JOBS = BitMap().serialize()
+
+
+class DirectNetwork:
+    """Stands in for a `Network` and for a `LeaderClient`: a call runs its handler."""
+
+    target = "local"
+
+    def __init__(self) -> None:
+        self._handlers: dict[str, Callable[..., Awaitable[object]]] = {}
+
+    def register_handler(self, method: Method, handler: Callable[..., Awaitable[object]]) -> None:
+        self._handlers[method.name] = handler
+
+    async def call_once(self, method: Method, request: object, *, timeout_s: float) -> object:
+        return await self._handlers[method.name](None, request)
 
 
 class Site:
@@ -58,6 +78,7 @@ class Site:
         self.ledger = Ledger()
         self.campaign = self.ledger.campaigns[spec.name] = Campaign(spec, 1)
         self.machine = RegistryMachine(self.name)
+        self.network: Any = DirectNetwork()
         unused: Any = None
         self.context = LeaderContext(
             "leader", self.name, 1, unused, unused, self, self.machine, unused, tasks
@@ -73,7 +94,9 @@ class Site:
         return self.machine.apply(next(self._indexes), data)
 
     def start_dispatcher(self) -> None:
-        self.dispatcher = Dispatcher(self.context, SimpleNamespace(is_fresh=False))
+        dispatcher = Dispatcher(self.context, SimpleNamespace(is_fresh=False))
+        dispatcher.start()
+        self.network.register_handler(RELAY_POLLS, dispatcher.relay_polls)
 
     async def commit_records(self, records: list[BlockRecord], *, is_move: bool = False) -> None:
         self.ledger.sequence += 1
@@ -120,28 +143,27 @@ class Site:
 class Worker:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
-        self._timer = PollTimer()
+        self._poller = Poller(site.network, SimpleNamespace())
         self._queue: asyncio.Queue[Lease] = asyncio.Queue()
         self._held: dict[int, HeldLease] = {}
         self._samples: list[DurationSample] = []
-        self.poll_count, self.busy_s = 0, 0.0
+        self.reply_count, self.busy_s = 0, 0.0
 
     async def poll_forever(self) -> None:
-        spec = self._site.campaign.spec
-        while True:
-            self._timer.start_interval()
-            self.poll_count += 1
-            held, samples, self._samples = list(self._held.values()), self._samples, []
-            request = PollRequest(
-                self._name, self.poll_count, 1, spec.name, held, samples, [], spec.pipeline.version
+        await self._poller.run(self._build_poll, self._apply_reply)
+
+    def _build_poll(self) -> PollRequest:
+        name, version = self._site.campaign.name, self._site.campaign.pipeline.version
+        held, samples, self._samples = list(self._held.values()), self._samples, []
+        return PollRequest(self._name, 0, 1, name, held, samples, [], version, announced=(name, version))
+
+    def _apply_reply(self, reply: PollReply) -> None:
+        self.reply_count += 1
+        for lease in reply.leases:
+            self._held[lease.lease_id] = HeldLease(
+                lease.lease_id, lease.block, lease.epoch, lease.jobs, NO_JOBS, 0
             )
-            for lease in (await self._site.dispatcher.poll_work(None, request)).leases:
-                self._held[lease.lease_id] = HeldLease(
-                    lease.lease_id, lease.block, lease.epoch, lease.jobs, NO_JOBS, 0
-                )
-                self._queue.put_nowait(lease)
-                self._timer.request_poll()
-            await self._timer.wait_until_due()
+            self._queue.put_nowait(lease)
 
     async def run_leases(self) -> None:
         site = self._site
@@ -160,7 +182,7 @@ class Worker:
                     unreported_jobs=lease.jobs,
                 )
                 self._samples.append(DurationSample(lease.block, job_s, job_count))
-                self._timer.request_poll(is_urgent=not jobs and self._queue.qsize() <= 1)
+                self._poller.request_poll(MIN_POLL_INTERVAL_S if jobs or self._queue.qsize() > 1 else 0.0)
             site.context.start_task(self._report_lease, lease)
 
     async def _report_lease(self, lease: Lease) -> None:
@@ -178,6 +200,7 @@ async def drive_site(site: Site, config: CampaignConfig, worker_count: int, dura
     await site.start_phase("registration")
     workers = [Worker(site, f"worker-{index}") for index in range(worker_count)]
     started_at = time.thread_time()
+    site.context.start_task(FrontEnd("store", site.network, site.network, Random(0)).run)
     for worker in workers:
         site.context.start_task(worker.poll_forever)
         site.context.start_task(worker.run_leases)
@@ -185,7 +208,7 @@ async def drive_site(site: Site, config: CampaignConfig, worker_count: int, dura
     await site.start_phase("running")
     await asyncio.sleep(duration_s - SETTLE_S)
     site.metrics["cores"] = (time.thread_time() - started_at) / duration_s
-    site.metrics["polls/s"] = sum(worker.poll_count for worker in workers) / duration_s
+    site.metrics["replies/s"] = sum(worker.reply_count for worker in workers) / duration_s
     site.metrics["slot utilisation"] = sum(worker.busy_s for worker in workers) / worker_count / duration_s
     site.metrics["workers per patch block"] = sum(map(len, site.patch_workers.values())) / max(
         1, len(site.patch_workers)
