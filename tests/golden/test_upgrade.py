@@ -82,7 +82,7 @@ def check_release_is_unchanged(directory, run_json):
 def check_campaign_keeps_its_done_jobs(directory, run_json):
     for site in run_json("status")["sites"]:
         run_json("resume", "--local", f"--site={site}")
-    run_json("release", "publish", "--wait")
+    run_json("release", "publish", "--wait", "--timeout=240")
     run_json("release", "export", "--output=dr2")
     run_json("verify", "dr2", "--processes=1")
     finish_times = {
