@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from astropy.table import Table
 
 from skyledger import BatchResult, ExcludeJob
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
@@ -153,7 +154,7 @@ def test_generator_cannot_skip_a_job_or_finish_it_twice(create_site):
 
 def test_catalog_becomes_a_leaf_and_an_invalid_one_fails_its_job(create_site):
     def stack(job):
-        invalid = {patches[1]: b"bytes", patches[2]: pa.table({"ra": [1.0]})}
+        invalid = {patches[1]: Table({"ra": [1.0], "dec": [1.0]}), patches[2]: pa.table({"ra": [1.0]})}
         outputs = concatenate_inputs(job) | {"coadd": pa.table({"depth": [len(job.inputs)]})}
         return (
             outputs | {"catalog": invalid[job.patch]}
@@ -173,7 +174,7 @@ def test_catalog_becomes_a_leaf_and_an_invalid_one_fails_its_job(create_site):
     patches = site.plan.patches.tolist()
     run_simulation(run_campaign())
     messages = site.get_failure_messages()
-    assert "got bytes; expected a pyarrow.Table" in messages[1]
+    assert "got astropy.table.table.Table; expected a pyarrow.Table" in messages[1]
     assert "no 'dec' column" in messages[2]
     manifest = site.seal_block(PATCH_BLOCK)
     assert manifest["attempt"].to_pylist()[:4] == [1, 2, 2, 1]

@@ -18,6 +18,7 @@ from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.specs.pipeline import StageSpec
+from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, ProcessError, format_failure
 
 
@@ -112,7 +113,7 @@ class ResultConverter:
 
     def _find_name_error(self, outputs: object) -> OutputError | None:
         if not isinstance(outputs, Mapping):
-            actual = type(outputs).__name__
+            actual = format_type_name(outputs)
         elif outputs.keys() != set(self.config.outputs):
             actual = f"the outputs {list(outputs)}"
         else:
@@ -156,7 +157,7 @@ class ResultConverter:
 
     def _cast_table(self, name: str, table: Any) -> pa.Table:
         if not isinstance(table, pa.Table):
-            raise ValueError(f"got {type(table).__name__}; expected a pyarrow.Table")
+            raise ValueError(f"got {format_type_name(table)}; expected a pyarrow.Table")
         return cast_catalog(table, resolve_column_types(self.config, name))
 
 
@@ -209,7 +210,7 @@ def parse_batch_result(returned: Any, is_pending: BoolArray) -> tuple[BatchResul
 def _validate_column(name: str, column: Any, row_count: int) -> None:
     is_array = isinstance(column, np.ndarray) and column.ndim > 0
     if not is_array and not isinstance(column, list | tuple | pa.Array | pa.ChunkedArray):
-        raise OutputError(f"column {name!r} is {type(column).__name__}; expected a list or an array")
+        raise OutputError(f"column {name!r} is {format_type_name(column)}; expected a list or an array")
     if len(column) != row_count:
         raise OutputError(f"column {name!r} has {len(column)} rows; expected {row_count}, one for each job")
 
@@ -228,7 +229,7 @@ def _encode_value(value: Any) -> bytes:
         pq.write_table(value, sink, compression="zstd")
         value = sink.getvalue()
     if not isinstance(value, bytes | bytearray | memoryview | pa.Buffer):
-        raise ValueError(f"got {type(value).__name__}; expected bytes or a pyarrow.Table")
+        raise ValueError(f"got {format_type_name(value)}; expected bytes or a pyarrow.Table")
     if (size := memoryview(value).nbytes) > MAX_OUTPUT_BYTES:
         raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
     return bytes(value)
