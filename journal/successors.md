@@ -71,4 +71,4 @@ a pack by itself, and nothing is copied. Naming partly reused packs too would av
 ## Limits
 
 - A leaf with another schema runs again; it is not converted.
-- A store returns one block's completions in one message of at most 64 MiB, which holds about 400,000 jobs that each have two packs of their own.
+- A block is matched in pages of 262,144 jobs, and a pack that spans two pages is copied.

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from collections.abc import Collection
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -151,6 +152,8 @@ def test_veto_and_late_exposure_run_only_their_jobs_and_survive_pruning(
     run_script()
 
 
+@mock.patch("skyledger.registry.leader.reusing.MAX_MATCH_JOBS", 3)
+@mock.patch("skyledger.reuse.packs.MAX_COMPLETION_JOBS", 2)
 @simulate_cluster(**FAST)
 async def test_reuse_versions_waives_code_once(cluster: SimulatedCluster) -> None:
     await start_first_campaign(cluster)

@@ -23,6 +23,7 @@ from skyledger.system.clock import get_time
 from skyledger.system.events import EventSource
 
 MATCHES_PER_STORE = 4
+MAX_MATCH_JOBS = 1 << 18  # The reply then fits one frame, even if each job has two packs of its own.
 MAX_RETRY_DELAY_S = 8.0
 # A store that restarts within this time, or within `fence_after_s` if that is less, costs no recomputation.
 MAX_UNREACHABLE_S = 60.0
@@ -110,9 +111,7 @@ class Reuser:
         context, block, failures = self._context, request.block, self._failures
         try:
             if request.sources and request.versions:
-                shard = min(campaign.graph.readers[block], default=block)
-                for completion in await context.stores.match_block(request, shard):
-                    await context.commit_entry(self._declare_schema(campaign, completion))
+                await self._commit_results(campaign, request)
             await context.commit_entry(BlockMatched(campaign.name, block, request.epoch))
             failures.pop(block, None)
         except RpcError as error:
@@ -126,6 +125,14 @@ class Reuser:
         finally:
             self._running.discard((campaign.name, block, request.epoch))
             self._changed.emit()
+
+    async def _commit_results(self, campaign: SiteCampaign, request: MatchRequest) -> None:
+        shard = min(campaign.graph.readers[request.block], default=request.block)
+        jobs = BitMap.deserialize(request.jobs)
+        for start in range(0, len(jobs), MAX_MATCH_JOBS):
+            page = replace(request, jobs=serialize_jobs(jobs[start : start + MAX_MATCH_JOBS]))
+            for completion in await self._context.stores.match_block(page, shard):
+                await self._context.commit_entry(self._declare_schema(campaign, completion))
 
     def _build_request(self, campaign: SiteCampaign, block: int) -> MatchRequest:
         ledger, stage = campaign.ledger, STAGE_NAMES[campaign.graph.is_patch_block(block)]
