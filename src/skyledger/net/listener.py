@@ -25,8 +25,8 @@ ACCEPT_RETRY_DELAY_S = 0.1
 # Limits for one iteration of the event loop, so that established connections are served in between.
 ACCEPTS_PER_ITERATION = 512
 HANDSHAKES_PER_ITERATION = 16
-MAX_QUEUE_DELAY_S = 1.0  # Below the client's timeout.
-MAX_QUEUED_HANDSHAKES = 1024
+MAX_QUEUE_DELAY_S = 10.0  # Below `liveness.WORKER_DIAL_TICKS`.
+MAX_QUEUED_HANDSHAKES = 2048
 
 
 class Listener:

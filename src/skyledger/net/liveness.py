@@ -12,12 +12,14 @@ SILENCE_TICKS = 8
 MAX_DOUBLINGS = 3
 DECAY_TICKS = 120  # Each period of this length without a false timeout undoes one doubling.
 CONGESTION_FACTOR = 4
+WORKER_DIAL_TICKS = 60  # A worker's handshake may wait in the server's queue.
 
 
 class PathHealth:
     """Timeout state shared by all connections that take one route to one target."""
 
-    def __init__(self) -> None:
+    def __init__(self, min_dial_ticks: int = 0) -> None:
+        self.min_dial_ticks = min_dial_ticks
         self.received_at = -math.inf
         self._timed_out_at: float | None = None
         self._doubling_count = 0
@@ -35,7 +37,9 @@ class PathHealth:
     def has_timed_out(self, now: float, silent_ticks: int, *, is_handshake: bool) -> bool:
         timeout_ticks = self.get_timeout_ticks(now)
         if is_handshake:
-            timeout_ticks = max(timeout_ticks, SILENCE_TICKS << self._handshake_doubling_count)
+            timeout_ticks = max(
+                timeout_ticks, self.min_dial_ticks, SILENCE_TICKS << self._handshake_doubling_count
+            )
         if now - self.received_at < timeout_ticks * TICK_S / 2:
             # Another connection still receives bytes, so this one is probably losing packets to it.
             timeout_ticks *= CONGESTION_FACTOR

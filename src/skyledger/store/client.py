@@ -51,7 +51,11 @@ REPLICATION_PIPELINE_DEPTH = 4
 BUILD_TIMEOUT_S = 1800.0
 SEAL_TIMEOUT_S = 300.0
 MAX_COORDINATOR_ATTEMPTS = 8
+LOCATION_TO_JOB_SIZE_RATIO = 16
 DOCUMENT_FAN_OUT = 3
+# With more, a worker uses only its front end and that store's partners, except to read inputs.
+# Otherwise every store would need a connection from every worker.
+MAX_SMALL_SITE_STORES = 6
 MAX_INLINE_HASH_BYTES = 128 << 10  # Hashing this much costs about as much as a switch to a thread.
 
 
@@ -62,6 +66,8 @@ class StoreClient:
         self.site = network.identity.site
         self._peers = peers or StorePeers(network, cluster)
         self._reader = RangeReader(self._peers)
+        self._is_worker = network.identity.role == Role.WORKER
+        self.is_large_site = len(cluster.sites[network.identity.site].stores) > MAX_SMALL_SITE_STORES
         self._copy_count = cluster.get_pack_copies(self.site)
         storage_url = cluster.sites[self.site].storage
         self._nearest_holders = [self._peers.own_name] if self._peers.own_name and storage_url else []
@@ -152,7 +158,14 @@ class StoreClient:
             return await self.read_file(file)
         ranking = self._peers.placements[self.site].rank_stores(get_file_key(file))
         parents = []
-        if file.size >= SMALL_FILE_BYTES and (rank := ranking.index(near_store)) >= self._copy_count:
+        if self.is_large_site and self._is_worker:
+            # After a failure, a search would cost a handshake with every store.
+            parents = [near_store]
+            if error := await self._peers.call_store(
+                near_store, CACHE_DOCUMENT, file, timeout_s=READ_TIMEOUT_S
+            ):
+                raise error
+        elif file.size >= SMALL_FILE_BYTES and (rank := ranking.index(near_store)) >= self._copy_count:
             parents = [ranking[(rank - self._copy_count) // DOCUMENT_FAN_OUT]]
             await self._peers.call_store(parents[0], CACHE_DOCUMENT, file, timeout_s=READ_TIMEOUT_S)
         buffers = await self._reader.read_ranges([(file, 0, file.size)], holders=parents)
@@ -160,7 +173,9 @@ class StoreClient:
 
     async def read_locations(self, request: LocationsRequest) -> LocationsReply:
         key = get_file_key(request.manifest)
-        return await self._call_first_store(key, READ_LOCATIONS, request, READ_TIMEOUT_S, FIRST_BULK_LANE)
+        reply_size = len(request.jobs) * len(request.names) * LOCATION_TO_JOB_SIZE_RATIO
+        lane = CONTROL_LANE if self._peers.is_small_transfer(reply_size) else FIRST_BULK_LANE
+        return await self._call_first_store(key, READ_LOCATIONS, request, READ_TIMEOUT_S, lane)
 
     async def read_ranges(
         self,

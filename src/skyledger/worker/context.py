@@ -26,11 +26,18 @@ class WorkerContext:
     front_end: LeaderClient
     leader: LeaderClient  # Only for large reports.
     stores: StoreClient
-    home: int | None  # Of the packs that it writes.
-    near_store: str  # Its position in the tree that distributes the plan.
+    home_store: str | None
+    store_names: list[str]  # In this worker's own order of preference.
     poller: Poller
     faults: LocalFaults
     loader: CampaignLoader
 
     def count_concurrent_jobs(self, job: Resources) -> int:
         return count_concurrent_jobs(self.slot_count, self.resources, job)
+
+    @property
+    def home(self) -> int | None:
+        """Of the packs that it writes."""
+        return self.stores.get_home(
+            self.home_store or (self.front_end.target if self.stores.is_large_site else None)
+        )

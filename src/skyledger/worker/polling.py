@@ -8,10 +8,10 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from skyledger.net.leader import RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
+from skyledger.net.liveness import TICK_S, WORKER_DIAL_TICKS
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.work import (
     MIN_HOLD_S,
-    MIN_WORKER_TIMEOUT_S,
     POLL_WORK,
     FrontEndReply,
     PollReply,
@@ -121,7 +121,7 @@ class Poller:
     def _start_call(self, request: PollRequest) -> asyncio.Task[FrontEndReply]:
         timeout_s = self._hold_s + max(MIN_REPLY_TIMEOUT_S, self._hold_s)
         if self._responding_target != self._target:  # The handshake may wait in a queue.
-            timeout_s += MIN_WORKER_TIMEOUT_S
+            timeout_s += WORKER_DIAL_TICKS * TICK_S
         request = replace(request, hold_s=self._hold_s)
         call = asyncio.create_task(self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s))
         call.add_done_callback(self._handle_response)

@@ -1,6 +1,7 @@
 """The worker's main loop: polls the registry leader, and follows the campaign that it names."""
 
 import asyncio
+import itertools
 import logging
 from pathlib import Path
 from random import Random
@@ -31,9 +32,6 @@ logger = logging.getLogger(__name__)
 
 PLAN_RETRY_DELAYS_S = (1.0, 8.0)
 DRAIN_CHECK_INTERVAL_S = 0.1
-# With more, a worker writes only to its first front end and that store's partners. Otherwise every store
-# would need a connection from every worker.
-MAX_STORES_WITHOUT_HOME = 6
 
 
 async def run_worker(
@@ -59,8 +57,6 @@ async def run_worker(
     stores = StoreClient(network, cluster)
     store_names = random.sample(cluster.list_nodes(site, Role.STORE), len(cluster.sites[site].stores))
     store_names.sort(key=lambda store: store != home_store)
-    if len(store_names) > MAX_STORES_WITHOUT_HOME:
-        home_store = store_names[0]
     front_end, faults = LeaderClient(network, store_names), LocalFaults()
     context = WorkerContext(
         worker_id=f"{name}.{random.getrandbits(32):08x}",
@@ -72,8 +68,8 @@ async def run_worker(
         front_end=front_end,
         leader=LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)),
         stores=stores,
-        home=stores.get_home(home_store),
-        near_store=front_end.target,
+        home_store=home_store,
+        store_names=store_names,
         poller=Poller(front_end, faults),
         faults=faults,
         loader=loader or CampaignLoader(),
@@ -154,9 +150,10 @@ class _Worker:
 
     async def _load_plan(self, plan_file: FileRef) -> tuple[Plan, PlanExpander]:
         backoff = Backoff(*PLAN_RETRY_DELAYS_S)
+        stores = itertools.chain([self._context.front_end.target], itertools.cycle(self._context.store_names))
         while True:
             try:
-                contents = await self._context.stores.read_document(plan_file, self._context.near_store)
+                contents = await self._context.stores.read_document(plan_file, next(stores))
                 self._context.faults.end_suspension()
                 return await self._context.loader.decode_plan(plan_file.digest, contents)
             except RpcError as error:
