@@ -1,36 +1,61 @@
 import asyncio
 import copy
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from pyroaring import BitMap
 
 from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.dashboard.poller import Poller
+from skyledger.protocol import control
 from tests.simulation.cluster import run_cluster
 from tests.simulation.scripting import start_campaign
-from tests.simulation.settings import Settings
+from tests.simulation.settings import SITES, Settings
+from tests.simulation.successors import build_variant_plan, submit_plan
 
 FAILURE_CAUSE = '<img src="data:," alt="markup"> & no flat field'
 
 
+def create_poller(cluster, site):
+    return Poller(OperatorClient(cluster.connect_client(site, Role.READER), cluster.config))
+
+
 @pytest.fixture(scope="session")
 def snapshots():
-    """The pollers' views and maps at stages of one simulated campaign, in which Northmoor is cut off."""
+    """The pollers' views and maps at stages of two simulations."""
     snapshots = {}
 
-    async def run_script(cluster):
-        lyra, northmoor = (
-            Poller(OperatorClient(cluster.connect_client(site, Role.READER), cluster.config))
-            for site in ("lyra", "northmoor")
+    async def record_snapshot(cluster, name, poller, predicate):
+        await cluster.wait_until(lambda: poller.view.status and predicate(poller.view), name)
+        snapshots[name] = SimpleNamespace(view=copy.deepcopy(poller.view), sky_map=poller.sky_map)
+
+    async def run_campaigns(cluster):
+        lyra = create_poller(cluster, "lyra")
+        task, take_snapshot = asyncio.create_task(lyra.run()), partial(record_snapshot, cluster)
+        await submit_plan(cluster, "dr1", build_variant_plan(cluster))
+        await take_snapshot("no workers", lyra, lambda view: len(view.problems) == 3 and lyra.sky_map)
+        for site in SITES:
+            cluster.add_worker(site, 4)
+        await take_snapshot("blocked", lyra, lambda view: view.status.state == "blocked" and view.failures)
+        cluster.pipeline.failing_jobs.clear()
+        cluster.pipeline.job_seconds = 2.0
+        await submit_plan(cluster, "dr2", build_variant_plan(cluster, patch_code="b"), reuse_from="dr1")
+        exclusion = control.ExcludeJobs([control.JobSet(0, BitMap([0]).serialize())])
+        await cluster.operators["lyra"].commit_action("dr2", exclusion, "satellite trail")
+        await take_snapshot(
+            "successor", lyra, lambda view: view.status.remaining_s and lyra.sky_map.campaign == "dr2"
         )
+        await cluster.finish_campaign()
+        await take_snapshot("published", lyra, lambda view: view.status.release)
+        task.cancel()
+
+    async def run_outage(cluster):
+        lyra, northmoor = (create_poller(cluster, site) for site in ("lyra", "northmoor"))
         tasks = [asyncio.create_task(poller.run()) for poller in (lyra, northmoor)]
-
-        async def take_snapshot(name, poller, predicate):
-            await cluster.wait_until(lambda: poller.view.status and predicate(poller.view), name)
-            snapshots[name] = SimpleNamespace(view=copy.deepcopy(poller.view), sky_map=poller.sky_map)
-
+        take_snapshot = partial(record_snapshot, cluster)
         await take_snapshot("idle", lyra, lambda view: not view.status.stale)
         await start_campaign(cluster, done_job_count=24)
         cluster.isolate_site("northmoor")
@@ -42,9 +67,7 @@ def snapshots():
         await take_snapshot(
             "cut off", northmoor, lambda view: view.status.stale and view.status.sites["lyra"].stale
         )
-        await take_snapshot(
-            "fenced", lyra, lambda view: view.status.reassigned_job_count and view.status.problems
-        )
+        await take_snapshot("fenced", lyra, lambda view: view.status.reassigned_job_count and view.failures)
         for host in cluster.list_hosts("northmoor", Role.REGISTRY)[1:]:
             host.destroy()
         await take_snapshot(
@@ -58,6 +81,10 @@ def snapshots():
     failing_jobs = {(exposure, 0): FAILURE_CAUSE for exposure in range(0, 24, 4)}
     policy = Policy(fence_after_s=5.0, reassign="all", max_attempts=1)
     run_cluster(
-        run_script, Settings(policy=policy, pipeline={"job_seconds": 1.5, "failing_jobs": failing_jobs})
+        run_outage, Settings(policy=policy, pipeline={"job_seconds": 1.5, "failing_jobs": failing_jobs})
+    )
+    run_cluster(
+        run_campaigns,
+        Settings(policy=policy, worker_count=0, pipeline={"failing_jobs": {(0, 0): "no flat field"}}),
     )
     return snapshots

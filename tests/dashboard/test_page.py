@@ -29,6 +29,8 @@ def page():
 def check_idle_page(page):
     expect(page.locator("#state")).to_have_text("no campaign")
     expect(page.locator("#sites section")).to_have_count(3)
+    expect(page.locator("#next-step code")).to_have_text("skyledger submit campaign.toml")
+    expect(page.locator("#sky")).to_be_hidden()
 
 
 def check_stale_page(page):
@@ -37,13 +39,16 @@ def check_stale_page(page):
     expect(page.locator("#shards .site-2").first).to_be_visible()
     expect(page.locator("#stale-shards")).to_be_visible()
     expect(page.locator("#links .warning")).to_have_count(2)
+    expect(page.locator("#links .error")).to_have_text(["down"] * 4)
 
 
 def check_fenced_page(page):
     expect(page.locator("#sites .site-2.stale")).to_contain_text("fenced")
     expect(page.locator("#moves")).to_contain_text("fence")
     expect(page.locator("#stale-shards")).to_be_hidden()
-    expect(page.locator("#checklist tr", has_text="No problems").locator(".warning")).to_have_text("no")
+    expect(page.locator("#checklist tr", has_text="No critical problems").locator(".warning")).to_have_text(
+        "no"
+    )
     expect(page.locator("#failures")).to_contain_text(FAILURE_CAUSE)
     expect(page.locator("img")).to_have_count(0)
 
@@ -60,13 +65,47 @@ def check_leaderless_page(page):
     expect(page.locator("#registry .error")).to_have_count(2)
 
 
-def test_page_follows_an_outage_without_a_reload(page, snapshots):
+def check_page_without_workers(page):
+    expect(page.locator("#alerts .error code").first).to_have_text("skyledger site fence lyra")
+    expect(page.locator("#state .error")).to_have_text("3 problem(s)")
+
+
+def check_blocked_page(page):
+    expect(page.locator("#state")).to_contain_text("blocked")
+    expect(page.locator("#summary")).to_contain_text("needs action")
+    expect(page.locator("#failures pre")).to_contain_text("in calibrate_image")
+    expect(page.locator("#legend .state-5")).to_have_text(re.compile(r"blocked: [1-9]"))
+    expect(page.locator("#shards .state-5").first).to_be_visible()
+
+
+def check_successor_page(page):
+    expect(page.locator("#state")).to_contain_text("supersedes dr1")
+    expect(page.locator("#alerts")).to_be_empty()
+    expect(page.locator("#exclusions")).to_contain_text("satellite trail")
+
+
+def check_published_page(page):
+    expect(page.locator("#checklist")).to_contain_text(re.compile(r"[0-9a-f]{64}"))
+
+
+def list_clipped_elements(page):
+    return page.locator("html, h2 + div, dl, section").evaluate_all(
+        "items => items.filter(item => item.scrollWidth > item.clientWidth).map(item => item.outerHTML)"
+    )
+
+
+def test_page_follows_the_cluster_without_a_reload_at_phone_width(page, snapshots):
+    page.set_viewport_size({"width": 360, "height": 740})
     checks = {
         "idle": check_idle_page,
         "stale": check_stale_page,
         "cut off": check_cut_off_page,
         "leaderless": check_leaderless_page,
         "fenced": check_fenced_page,
+        "no workers": check_page_without_workers,
+        "blocked": check_blocked_page,
+        "successor": check_successor_page,
+        "published": check_published_page,
     }
     poller, errors, urls = SimpleNamespace(**vars(snapshots["idle"])), [], []
     page.on("pageerror", lambda error: errors.append(error))
@@ -79,6 +118,7 @@ def test_page_follows_an_outage_without_a_reload(page, snapshots):
         for name, check_page in checks.items():
             poller.sky_map, poller.view = snapshots[name].sky_map, snapshots[name].view
             check_page(page)
+            assert list_clipped_elements(page) == []
         assert "skyledger_registry_up 1" in page.request.get(f"{base_url}metrics").text()
         assert errors == []
         assert all(url.startswith(base_url) for url in urls)

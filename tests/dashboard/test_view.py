@@ -1,9 +1,11 @@
+import copy
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from skyledger.dashboard.links import LinkHistory
 from skyledger.dashboard.metrics import encode_metrics
 from skyledger.dashboard.rates import MAX_SAMPLES, RateHistory
 from skyledger.dashboard.skymap import build_sky_map
@@ -60,6 +62,23 @@ def test_history_is_bounded_and_keeps_its_start():
         history.record_counts(second, {"lyra": 3 * second})
     assert MAX_SAMPLES // 2 <= len(history.samples) <= MAX_SAMPLES
     assert (history.samples[0].time, history.compute_recent_rate("lyra")) == (0, 3)
+
+
+def test_link_rates_average_bursts_and_separate_relayed_bytes(snapshots):
+    status, history = copy.deepcopy(snapshots["idle"].view.status), LinkHistory()
+    for second in range(100):
+        burst_count = second // 10
+        status.sites["westhaven"].inbound_links["lyra"] = {"input_bytes": 1000 * burst_count}
+        status.sites["westhaven"].relayed_bytes["lyra"] = 900 * burst_count
+        link = history.update_links(status, second)[0]
+        assert second < 30 or (link.direct_bytes_per_s, link.relayed_bytes_per_s) == (10, 90)
+
+
+def test_only_a_published_release_meets_every_check(snapshots):
+    checklists = {name: snapshot.view.checklist for name, snapshot in snapshots.items() if name != "idle"}
+    assert [name for name, checks in checklists.items() if all(item.is_met for item in checks)] == [
+        "published"
+    ]
 
 
 def read_metrics(snapshot):

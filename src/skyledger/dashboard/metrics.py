@@ -20,6 +20,8 @@ _CAMPAIGN_METRICS = (
     ("rebalanced_jobs", "rebalanced_job_count", "Jobs moved to a faster site"),
     ("catalog_rows", "catalog_row_count", "Accepted catalog rows"),
     ("excluded_jobs", "excluded_job_count", "Done jobs whose outcome is an exclusion"),
+    ("reused_jobs", "reused_job_count", "Accepted jobs whose results come from an earlier campaign"),
+    ("underreplicated_blocks", "underreplicated_block_count", "Accepted blocks that are short of copies"),
     ("ledger_writes", "ledger_write_count", "Ledger entries of the campaign"),
 )
 _SITE_METRICS = (
@@ -34,11 +36,13 @@ _SITE_METRICS = (
     ("site_refused_jobs", "refused_job_count", "Jobs done under a revoked ownership epoch"),
     ("site_workers", "worker_count", "Connected workers"),
     ("site_slots", "slot_count", "Slots of the connected workers"),
+    ("site_repair_blocks", "repair_block_count", "Blocks whose copies the site has yet to check or restore"),
     ("site_stores", "store_count", "Stores that are up and writable"),
 )
 _LINK_METRICS = (
     ("link_backlog_bytes", "backlog_bytes", "Bytes that the target waits to fetch from the source"),
     ("link_received_bytes", "received_bytes", "Bytes fetched since the target's stores started"),
+    ("link_relayed_bytes", "relayed_bytes", "Those of them that came through the third site"),
 )
 
 
@@ -52,18 +56,24 @@ def encode_metrics(view: View) -> bytes:
     for node, node_status in view.registry_nodes.items():
         gauge.labels(node).set(node_status is not None)
     if status is not None:
-        _add_campaign_metrics(create_gauge, view, status)
+        _add_campaign_metrics(create_gauge, status)
         _add_site_metrics(create_gauge, view, status)
     return generate_latest(registry)
 
 
-def _add_campaign_metrics(create_gauge: Callable[..., Gauge], view: View, status: Status) -> None:
+def _add_campaign_metrics(create_gauge: Callable[..., Gauge], status: Status) -> None:
     gauge = create_gauge("campaign_info", "The latest campaign and its state", ["campaign", "state"])
     gauge.labels(status.campaign or "", status.state).set(1)
     for name, field, description in _CAMPAIGN_METRICS:
         create_gauge(name, description).set(getattr(status, field))
     create_gauge("problems", "Problems that need an operator's attention").set(len(status.problems))
-    if (remaining_s := view.throughput.remaining_s) is not None:
+    gauge = create_gauge("problems_by_kind", "Problems by severity and kind", ["severity", "kind"])
+    for problem in status.problem_details:
+        gauge.labels(problem.severity, problem.kind).inc()
+    gauge = create_gauge("remaining_jobs", "Jobs that are not done", ["stage"])
+    for stage, job_count in status.remaining_job_counts.items():
+        gauge.labels(stage).set(job_count)
+    if (remaining_s := status.remaining_s) is not None:
         create_gauge("remaining_seconds", "Estimated time until every job is done").set(remaining_s)
 
 
@@ -76,6 +86,14 @@ def _add_site_metrics(create_gauge: Callable[..., Gauge], view: View, status: St
     for site, site_status in status.sites.items():
         for use, seconds in msgspec.structs.asdict(site_status.slot_seconds).items():
             gauge.labels(site, use).set(seconds)
+    gauge = create_gauge("follower_lag_entries", "Committed entries that a follower lacks", ["group", "node"])
+    for site_status in status.sites.values():
+        for group, lags in () if site_status.stale else site_status.follower_lags.items():
+            for node, entry_count in lags.items():
+                gauge.labels(group, node).set(entry_count)
+    gauge = create_gauge("link_route", "1 for the link's route", ["source", "target", "route"])
+    for link in view.links:
+        gauge.labels(link.source, link.target, link.route or "unknown").set(1)
     for name, field, description in _LINK_METRICS:
         gauge = create_gauge(name, description, ["source", "target"])
         for link in view.links:

@@ -1,21 +1,27 @@
 """Polls the site's own registry. Requests read only the result, so browsers add no load to the leader."""
 
 import asyncio
+import contextlib
 import logging
-import math
 from collections.abc import Awaitable, Callable
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
 from skyledger.client.polling import LEADER_TIMEOUT_S, update_ledger
+from skyledger.client.quorums import find_quorum_problems
 from skyledger.dashboard import view
+from skyledger.dashboard.checklist import build_checklist
+from skyledger.dashboard.links import LinkHistory
 from skyledger.dashboard.rates import RateHistory
 from skyledger.dashboard.shards import classify_shards
 from skyledger.dashboard.skymap import SkyMap, build_sky_map
 from skyledger.dashboard.view import View
+from skyledger.ledger.next_steps import describe_next_step
 from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import RpcError
+from skyledger.protocol.jobs import LIST_FAILURES
 from skyledger.protocol.monitoring import GET_SITE_REPORTS
+from skyledger.protocol.operator import CampaignQuery
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results
 
@@ -23,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_S = 1.0
 PLAN_RETRY_INTERVAL_S = 10.0
+FAILURE_POLL_INTERVAL_S = 5.0
 
 
 class Poller:
@@ -32,7 +39,7 @@ class Poller:
         self._client = client
         self._ledger = Ledger()
         self._history = RateHistory()
-        self._polled_at = -math.inf
+        self._links = LinkHistory()
 
     async def run(self) -> None:
         """The steps repeat independently, so that a silent node or a slow read delays no other step."""
@@ -42,10 +49,31 @@ class Poller:
                 await step()
                 await asyncio.sleep(POLL_INTERVAL_S)
 
-        await gather_results(map(repeat_step, (self._update_view, self._update_nodes, self._update_sky_map)))
+        steps = self._update_view, self._update_nodes, self._update_sky_map, self._update_failures
+        await gather_results(map(repeat_step, steps))
 
     async def _update_nodes(self) -> None:
         self.view.registry_nodes = await self._client.poll_registry_nodes(self._client.site)
+
+    async def _update_failures(self) -> None:
+        """Tracebacks are too large for the sites' reports, so each site with exhausted jobs is asked."""
+        if (status := self.view.status) is None:
+            return
+        query, failures = CampaignQuery(status.campaign), []
+        for name, site in status.sites.items():
+            if site.failed_job_count and not site.stale:
+                with contextlib.suppress(RpcError):
+                    groups = await self._client.call_leader(
+                        LIST_FAILURES, query, site=name, timeout_s=LEADER_TIMEOUT_S
+                    )
+                    failures += [
+                        view.FailedJobs(name, group.message, group.examples, group.traceback)
+                        for group in groups
+                        if group.exhausted
+                    ]
+        self.view.failures = failures
+        if failures:
+            await asyncio.sleep(FAILURE_POLL_INTERVAL_S)
 
     async def _update_sky_map(self) -> None:
         campaign = self._ledger.latest_campaign
@@ -68,6 +96,7 @@ class Poller:
             if self.view.error is None:
                 logger.warning("the registry leader does not answer: %s", error, extra={"code": error.code})
             self.view.error = str(error)
+            self.view.problems = list(find_quorum_problems(self.view.site, self.view.registry_nodes))
 
     async def _poll_leader(self) -> View:
         client, previous_campaign = self._client, self._ledger.latest_campaign
@@ -77,14 +106,23 @@ class Poller:
         reports = await client.call_leader(GET_SITE_REPORTS, None, timeout_s=LEADER_TIMEOUT_S)
         status = await client.get_status(campaign.name if campaign else None, timeout_s=LEADER_TIMEOUT_S)
 
+        if status.stale:
+            status.add_problems(find_quorum_problems(client.site, self.view.registry_nodes))
+
         now = get_time()
-        result = View(client.site, self.view.registry_nodes, status=status)
-        result.links = view.describe_links(status, self.view, now - self._polled_at)
-        self._polled_at = now
+        result = View(client.site, self.view.registry_nodes, status.problem_details, status=status)
+        result.next_step = describe_next_step(status)
+        result.links = self._links.update_links(status, now)
         if campaign:
             self._history.record_counts(now, view.get_current_done_counts(status))
             result.throughput = view.describe_throughput(status, self._history, now)
             result.shards = classify_shards(campaign, reports)
             result.moves = view.list_moves(campaign)
-            result.checklist = view.build_checklist(status)
+            result.checklist = build_checklist(status, campaign, reports)
+            result.exclusions = view.count_exclusions(campaign)
+            result.failures = self.view.failures if campaign is previous_campaign else []
+            campaigns = self._ledger.campaigns.values()
+            result.superseded_campaign = next(
+                (each.name for each in campaigns if each.superseded_by == campaign.name), None
+            )
         return result

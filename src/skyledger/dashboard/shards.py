@@ -1,4 +1,4 @@
-"""The owner and the state of each shard."""
+"""The owner, the state and the progress of each shard."""
 
 import enum
 from collections.abc import Mapping
@@ -11,9 +11,11 @@ from skyledger.protocol.sites import AgedReport
 
 class ShardState(enum.IntEnum):
     WAITING = 0
-    STARTED = 1  # One of its patch jobs, or of the image jobs that they read, is done.
-    DONE = 2  # According to its owner's last report.
-    ACCEPTED = 3
+    IMAGES = 1  # Some of the image jobs that it reads are done.
+    PATCHES = 2  # All of them are, or one of its own jobs.
+    DONE = 3  # According to its owner's last report.
+    ACCEPTED = 4
+    BLOCKED = 5  # One of its jobs, or of the image jobs that it reads, is exhausted.
 
 
 class ShardStates(msgspec.Struct):
@@ -21,28 +23,33 @@ class ShardStates(msgspec.Struct):
 
     owners: list[int] = []  # Indexes into the cluster's sites.
     states: list[ShardState] = []
+    remaining_job_counts: list[tuple[int, int]] = []  # Of its input blocks, and its own.
 
 
 def classify_shards(campaign: Campaign, reports: Mapping[str, AgedReport]) -> ShardStates:
     """`reports` has every site, in the order of `Status.sites`."""
     graph, records, sites = campaign.graph, campaign.records, list(reports)
-    done_counts = {
-        block: job_count
-        for aged in reports.values()
-        for block, job_count in campaign.iterate_done_blocks(aged.report)
-    }
+    remaining_counts = [0 if records[block].seal else count for block, count in enumerate(graph.job_counts)]
+    exhausted_counts: dict[int, int] = {}
+    for aged in reports.values():
+        exhausted_counts.update(campaign.select_current_counts(aged.report, aged.report.exhausted_blocks))
+        for block, job_count in campaign.iterate_done_blocks(aged.report):
+            remaining_counts[block] -= job_count
 
-    def classify_shard(shard: int) -> ShardState:
-        if records[shard].seal:
-            return ShardState.ACCEPTED
-        if done_counts.get(shard) == graph.job_counts[shard]:
-            return ShardState.DONE
-        is_started = any(
-            records[block].seal or done_counts.get(block) for block in (shard, *graph.inputs[shard])
-        )
-        return ShardState.STARTED if is_started else ShardState.WAITING
+    def classify_shard(shard: int, image_count: int, patch_count: int) -> ShardState:
+        if not patch_count:
+            return ShardState.ACCEPTED if records[shard].seal else ShardState.DONE
+        if not exhausted_counts.keys().isdisjoint((shard, *graph.inputs[shard])):
+            return ShardState.BLOCKED
+        if not image_count or patch_count < graph.job_counts[shard]:
+            return ShardState.PATCHES
+        is_started = image_count < campaign.count_jobs(graph.inputs[shard])
+        return ShardState.IMAGES if is_started else ShardState.WAITING
 
-    shards = range(graph.shard_count)
-    return ShardStates(
-        [sites.index(records[shard].owner) for shard in shards], list(map(classify_shard, shards))
-    )
+    result = ShardStates()
+    for shard in range(graph.shard_count):
+        counts = sum(map(remaining_counts.__getitem__, graph.inputs[shard])), remaining_counts[shard]
+        result.owners.append(sites.index(records[shard].owner))
+        result.states.append(classify_shard(shard, *counts))
+        result.remaining_job_counts.append(counts)
+    return result

@@ -12,7 +12,7 @@ MIN_AVERAGING_S = 3.0
 AVERAGING_JOB_COUNT = 10
 MAX_AVERAGING_S = 3600.0  # Unless the jobs are longer.
 AVERAGING_FRACTION = 0.1  # Of the time observed, so that the estimate of a long campaign is steady.
-MIN_UTILIZATION = 1e-9
+MIN_UTILIZATION = 1e-6
 MAX_UTILIZATION = 1.1  # Above 1 to average bursts without bias. Reused results exceed any limit.
 
 

@@ -1,7 +1,7 @@
 // The campaign's totals, one card for each site, and this site's registry nodes.
 
 import { createElement, createSiteLabel, getSiteClass, setChildren } from "./dom.js";
-import { formatCount, formatDuration, formatPercent, formatRate, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatPercent, formatCompact, formatTime } from "./format.js";
 
 function createFigure(name, ...values) {
   const descriptions = values.map((value) => createElement("dd", "", value));
@@ -23,21 +23,30 @@ export function renderSummary({ status, throughput }) {
     "summary",
     createProgress("Accepted", status.accepted_job_count),
     createProgress("Done", status.done_job_count),
-    createFigure("Jobs per second", formatRate(rate), Object.keys(throughput.jobs_per_s).join(", ")),
-    createFigure("Estimated finish", ...describeFinish(status, throughput.remaining_s)),
+    createFigure("Jobs per second", formatCompact(rate), Object.keys(throughput.jobs_per_s).join(", ")),
+    createFigure("Estimated finish", ...describeFinish(status)),
     createFigure(
       `Reassigned jobs${frozenSuffix}`,
       formatCount(status.reassigned_job_count),
       `${formatCount(refusedCount)} late results refused`,
     ),
-    createFigure(`Catalog rows${frozenSuffix}`, formatCount(status.catalog_row_count), "accepted"),
+    createFigure("Excluded jobs", formatCount(status.excluded_job_count), "counted as done"),
+    ...(status.reused_job_count ? [createProgress("Reused", status.reused_job_count)] : []),
+    createFigure(
+      `Catalog rows${frozenSuffix}`,
+      formatCompact(status.catalog_row_count),
+      `${formatCount(status.catalog_row_count)} accepted`,
+      status.dropped_row_count ? `${formatCount(status.dropped_row_count)} dropped as outside their patch` : "",
+    ),
   );
 }
 
-function describeFinish(status, remainingSeconds) {
-  if (["complete", "published"].includes(status.state)) return ["finished"];
-  if (remainingSeconds === null) return ["unknown"];
-  return [formatDuration(remainingSeconds), formatTime(status.time + remainingSeconds)];
+function describeFinish({ state, time, remaining_s: seconds, remaining_job_counts: counts, problem_details: problems }) {
+  if (["complete", "published"].includes(state)) return ["finished"];
+  const jobs = `${formatCount(counts.image ?? 0)} image and ${formatCount(counts.patch ?? 0)} patch jobs left`;
+  if (seconds !== null) return [formatDuration(seconds), formatTime(time + seconds), jobs];
+  if (problems[0]?.severity === "critical") return [createElement("span", "error", "needs action"), jobs];
+  return [state === "running" ? "unknown" : state, jobs];
 }
 
 export function renderSites({ status, throughput }) {
@@ -63,6 +72,8 @@ function createBadges(status, name) {
   const badges = [
     [site.stale, "warning", `stale for ${formatDuration(site.age_s)}`],
     [status.stale && name === status.observer, "warning", "no ledger quorum"],
+    [status.state === "running" && !site.slot_count && site.done_job_count < site.owned_job_count, "error", "no slots"],
+    [site.failed_job_count, "error", "failed jobs"],
     [site.fenced, "error", "fenced"],
     [site.paused, "muted", "paused"],
     [site.drain, "muted", site.drain],
@@ -72,7 +83,7 @@ function createBadges(status, name) {
 }
 
 function createProgressBar({ accepted_job_count: accepted, owned_job_count: owned }, done) {
-  const counts = { "state-3": accepted, "state-2": done - accepted, "state-0": owned ? owned - done : 1 };
+  const counts = { "state-4": accepted, "state-3": done - accepted, "state-0": owned ? owned - done : 1 };
   const segments = Object.entries(counts).map(([className, count]) => {
     const segment = createElement("span", className);
     segment.style.flexGrow = count;
@@ -88,7 +99,7 @@ function createSiteFigures(status, name, rate) {
     Done: formatCount(getDoneCount(status, name)),
     Accepted: formatCount(site.accepted_job_count),
     Failed: createElement("span", site.failed_job_count ? "error" : "", formatCount(site.failed_job_count)),
-    "Jobs/s": rate === undefined ? "unknown" : formatRate(rate),
+    "Jobs/s": rate === undefined ? "unknown" : formatCompact(rate),
     Workers: formatCount(site.worker_count),
     Slots: formatCount(site.slot_count),
     Stores: formatCount(site.store_count),

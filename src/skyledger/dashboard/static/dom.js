@@ -26,10 +26,23 @@ export function setChildren(id, ...children) {
   if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
 }
 
+// Backquoted parts of `text` become code.
+export function createText(text) {
+  const parts = text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
+  return createElement("span", "", ...parts);
+}
+
+// On a narrow screen, a table of many columns shows each cell under its own label instead.
 export function createTable(headings, rows, emptyMessage) {
   if (!rows.length) return createElement("p", "muted", emptyMessage);
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  return createElement("table", "", createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+  const createCell = (tag, content, index) => {
+    const cell = createElement(tag, "", content);
+    cell.dataset.label = headings[index] ?? "";
+    return cell;
+  };
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell, index) => createCell(tag, cell, index)));
+  const className = headings.length > 3 ? "many-columns" : "";
+  return createElement("table", className, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
 }
 
 export function getSiteClass(status, site) {

@@ -3,11 +3,12 @@
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
 
+// Exact, so that two counts look equal only if they are.
 export function formatCount(count) {
-  return count < 100_000 ? count.toLocaleString("en") : COMPACT.format(count);
+  return count.toLocaleString("en");
 }
 
-export function formatRate(rate) {
+export function formatCompact(rate) {
   return COMPACT.format(rate);
 }
 

@@ -2,24 +2,15 @@
 
 import { renderRegistryNodes, renderSites, renderSummary } from "./cards.js";
 import { createElement, setChildren } from "./dom.js";
-import { formatDuration, formatTime } from "./format.js";
+import { formatTime } from "./format.js";
+import { renderAlerts, SEVERITY_CLASSES } from "./problems.js";
 import { clearSkyMap, drawSkyMap, renderShards } from "./skymap.js";
-import { renderChecklist, renderFailures, renderLinks, renderMoves, renderStragglers } from "./tables.js";
+import * as tableRenderers from "./tables.js";
 import { renderThroughput } from "./throughput.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10_000;
-const PANEL_RENDERERS = [
-  renderHeader,
-  renderSummary,
-  renderSites,
-  renderThroughput,
-  renderChecklist,
-  renderLinks,
-  renderMoves,
-  renderStragglers,
-  renderFailures,
-];
+const PANEL_RENDERERS = [renderHeader, renderSummary, renderSites, renderThroughput, ...Object.values(tableRenderers)];
 
 const panels = document.querySelector("main");
 let drawnCampaign = null;
@@ -30,28 +21,14 @@ async function fetchJson(path) {
   return response.json();
 }
 
-function renderHeader({ status }) {
+function renderHeader({ status, problems, superseded_campaign: supersededCampaign }) {
   document.title = `${status.campaign ?? "skyledger"} at ${status.observer}`;
   setChildren("campaign", status.campaign ?? "");
-  setChildren("state", status.campaign ? status.state : "no campaign");
+  const badges = [[status.state === "blocked" ? "error" : "", status.campaign ? status.state : "no campaign"]];
+  if (problems.length) badges.push([SEVERITY_CLASSES[problems[0].severity], `${problems.length} problem(s)`]);
+  if (supersededCampaign) badges.push(["muted", `supersedes ${supersededCampaign}`]);
+  setChildren("state", ...badges.map(([level, text]) => createElement("span", `badge ${level}`, text)));
   setChildren("observer", `View from ${status.observer} at ${formatTime(status.time)}`);
-}
-
-function listAlerts({ site, error, status }) {
-  if (error) {
-    const suffix = status ? ` The figures below are from ${formatTime(status.time)}.` : "";
-    return [["error", `The registry of ${site} has no leader that answers: ${error}.${suffix}`]];
-  }
-  if (!status) return [["muted", `Connecting to the registry of ${site}.`]];
-  if (status.stale) {
-    return [["warning", `${site} has no ledger quorum. Global figures are frozen; its own progress is current.`]];
-  }
-  return Object.entries(status.sites)
-    .filter(([, { stale }]) => stale)
-    .map(([name, { age_s: age, fenced }]) => {
-      const suffix = fenced ? " It is fenced: the other sites take over its unaccepted blocks." : "";
-      return ["warning", `${name} has been silent for ${formatDuration(age)}, so its figures are stale.${suffix}`];
-    });
 }
 
 async function updateSkyMap(view) {
@@ -67,10 +44,11 @@ async function updateSkyMap(view) {
 
 async function refreshPage() {
   const view = await fetchJson("view.json");
-  setChildren("alerts", ...listAlerts(view).map(([level, text]) => createElement("p", level, text)));
+  renderAlerts(view);
   renderRegistryNodes(view);
   panels.hidden = !view.status;
   panels.classList.toggle("outdated", view.error !== null);
+  panels.classList.toggle("no-campaign", !view.status?.campaign);
   if (view.status) PANEL_RENDERERS.forEach((renderPanel) => renderPanel(view));
   if (view.shards.states.length) await updateSkyMap(view);
 }

@@ -1,8 +1,12 @@
 // The sky map. Its geometry is drawn once for each campaign, and a refresh changes only classes.
 
 import { createElement, createSiteLabel, createSvgElement, getElement, setChildren } from "./dom.js";
+import { formatCount } from "./format.js";
 
-const STATE_NAMES = ["waiting", "started", "done", "accepted"];
+const STATE_NAMES = ["waiting", "image stage", "patch stage", "done", "accepted", "blocked"];
+const LABEL_SIZE_PX = 12;
+
+let mapBounds = null;
 
 export function clearSkyMap() {
   setChildren("shards");
@@ -11,11 +15,9 @@ export function clearSkyMap() {
   setChildren("legend", "Waiting for the campaign's plan.");
 }
 
-export function drawSkyMap({ bounds: [x, y, width, height], outlines, centers, meridians, parallels }) {
-  const fontSize = Math.max(width / 64, height / 29);
-  const viewBox = [x - 4 * fontSize, y - 2 * fontSize, width + 6 * fontSize, height + 4 * fontSize];
-  getElement("sky-map").setAttribute("viewBox", viewBox.join(" "));
-  getElement("grid").setAttribute("font-size", fontSize);
+export function drawSkyMap({ bounds, outlines, centers, meridians, parallels }) {
+  mapBounds = bounds;
+  const [, y, , height] = bounds;
   for (const [shard, [ra, dec]] of centers.entries()) {
     const attributes = { d: outlines[shard], "data-label": `Shard ${shard} at RA ${ra}°, Dec ${dec}°` };
     getElement("shards").append(createSvgElement("path", attributes, createSvgElement("title", {})));
@@ -32,24 +34,48 @@ export function drawSkyMap({ bounds: [x, y, width, height], outlines, centers, m
   );
 }
 
-export function renderShards({ status, shards: { owners, states } }) {
+// Labels keep their size on every screen, and the map gets the remaining space.
+function scaleSkyMap() {
+  const [[x, y, width, height], svg] = [mapBounds, getElement("sky-map")];
+  const fontSize = Math.max(width / (svg.clientWidth / LABEL_SIZE_PX - 6), height / (svg.clientHeight / LABEL_SIZE_PX - 4));
+  const viewBox = [x - 4 * fontSize, y - 2 * fontSize, width + 6 * fontSize, height + 4 * fontSize];
+  svg.setAttribute("viewBox", viewBox.join(" "));
+  getElement("grid").setAttribute("font-size", fontSize);
+  hideOverlappingLabels();
+}
+
+function hideOverlappingLabels() {
+  const visibleBoxes = [];
+  for (const label of getElement("grid").querySelectorAll("text")) {
+    const box = label.getBoundingClientRect();
+    const hasOverlap = visibleBoxes.some(
+      (other) => box.left < other.right && other.left < box.right && box.top < other.bottom && other.top < box.bottom,
+    );
+    label.setAttribute("visibility", hasOverlap ? "hidden" : "visible");
+    if (!hasOverlap) visibleBoxes.push(box);
+  }
+}
+
+export function renderShards({ status, shards: { owners, states, remaining_job_counts: jobCounts } }) {
+  scaleSkyMap();
   const sites = Object.keys(status.sites);
   const staleOutlines = [];
   getElement("shards").childNodes.forEach((path, shard) => {
     const [owner, className] = [sites[owners[shard]], `site-${owners[shard]} state-${states[shard]}`];
-    if (path.getAttribute("class") !== className) {
-      path.setAttribute("class", className);
-      path.firstChild.textContent = `${path.dataset.label}: ${STATE_NAMES[states[shard]]} at ${owner}`;
-    }
+    const jobs = `${formatCount(jobCounts[shard][0])} image and ${formatCount(jobCounts[shard][1])} patch jobs left`;
+    const title = `${path.dataset.label}: ${STATE_NAMES[states[shard]]} at ${owner}; ${jobs}`;
+    if (path.getAttribute("class") !== className) path.setAttribute("class", className);
+    if (path.firstChild.textContent !== title) path.firstChild.textContent = title;
     if (status.sites[owner].stale && STATE_NAMES[states[shard]] !== "accepted") {
       staleOutlines.push(path.getAttribute("d"));
     }
   });
   getElement("stale-shards").setAttribute("d", staleOutlines.join(""));
+  const countShards = (state) => formatCount(states.filter((each) => each === state).length);
   setChildren(
     "legend",
     ...sites.map((site) => createSiteLabel(status, site)),
-    ...STATE_NAMES.map((name, state) => createElement("span", `swatch state-${state}`, name)),
+    ...STATE_NAMES.map((name, state) => createElement("span", `swatch state-${state}`, `${name}: ${countShards(state)}`)),
     createElement("span", "swatch hatched", "stale owner"),
   );
 }

@@ -1,9 +1,11 @@
-// The panels that are tables.
+// The panels that are tables. Every export renders one.
 
-import { createElement, createSiteLabel, createTable, setChildren } from "./dom.js";
+import { createElement, createSiteLabel, createTable, createText, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 
-// A link's target reports its figures, so they are as old as the target's last report.
+const ROUTE_CLASSES = { direct: "good", relayed: "warning", down: "error" };
+
+// A figure is as old as the last report of its site, which for a link is the target.
 function markStale(site, text) {
   return site.stale ? createElement("span", "warning", `stale for ${formatDuration(site.age_s)}`) : text;
 }
@@ -12,11 +14,32 @@ export function renderLinks({ status, links }) {
   const rows = links.map((link) => [
     createSiteLabel(status, link.source),
     createSiteLabel(status, link.target),
+    createElement("span", ROUTE_CLASSES[link.route] ?? "muted", link.route ?? "unknown"),
     formatBytes(link.backlog_bytes),
     formatBytes(link.received_bytes),
-    markStale(status.sites[link.target], `${formatBytes(link.bytes_per_s)}/s`),
+    markStale(status.sites[link.target], `${formatBytes(link.direct_bytes_per_s)}/s`),
+    status.sites[link.target].stale ? "" : `${formatBytes(link.relayed_bytes_per_s)}/s`,
   ]);
-  setChildren("links", createTable(["From", "To", "Backlog", "Received", "Rate"], rows, "No store has reported."));
+  setChildren("links", createTable(["From", "To", "Route", "Backlog", "Received", "Direct", "Relayed"], rows));
+}
+
+export function renderReplication({ status }) {
+  const describeLag = (lags = {}) => {
+    const [node, count] = Object.entries(lags).sort((first, second) => second[1] - first[1])[0] ?? [];
+    return count ? `${formatCount(count)} (${node})` : (count ?? "-");
+  };
+  const rows = Object.entries(status.sites).map(([name, site]) => [
+    createSiteLabel(status, name),
+    markStale(site, formatCount(site.repair_block_count)),
+    markStale(site, describeLag(site.follower_lags.registry)),
+    markStale(site, describeLag(site.follower_lags.ledger)),
+  ]);
+  const blockCount = status.underreplicated_block_count;
+  setChildren(
+    "replication",
+    createElement("p", blockCount ? "warning" : "muted", `${formatCount(blockCount)} block(s) are short of copies.`),
+    createTable(["Site", "Blocks to repair", "Registry lag (entries)", "Ledger lag (entries)"], rows),
+  );
 }
 
 export function renderStragglers({ status }) {
@@ -35,13 +58,25 @@ export function renderStragglers({ status }) {
   setChildren("stragglers", createTable(headings, rows, "No job waits for a transfer."));
 }
 
-export function renderFailures({ status }) {
+export function renderFailures({ status, failures }) {
+  const jobs = failures.flatMap(({ site, message, examples, traceback }) => [
+    createElement("p", "error", message),
+    createElement("p", "muted", `At ${site}, for example ${examples.join(", ")}`),
+    createElement("pre", "", traceback),
+  ]);
   const refusals = Object.entries(status.sites).flatMap(([name, site]) =>
-    site.refused_workers.map((group) => `${group.worker_count} worker(s) at ${name} get no jobs: ${group.problem}`),
+    site.refused_workers.map(({ worker_count: count, problem }) =>
+      createElement("p", "error", `${formatCount(count)} worker(s) at ${name} get no jobs: ${problem}`),
+    ),
   );
-  const rows = [...status.problems, ...refusals].map((problem) => [createElement("span", "error", problem)]);
-  const heading = "For details: skyledger jobs failed, skyledger jobs logs";
-  setChildren("failures", createTable([heading], rows, "No job has exhausted its attempts, and no file is lost."));
+  const count = Object.values(status.sites).reduce((sum, site) => sum + site.failed_job_count, 0);
+  const summary = createElement("p", "muted", `${formatCount(count)} job(s) have exhausted their attempts.`);
+  setChildren("failures", summary, ...refusals, ...jobs);
+}
+
+export function renderExclusions({ exclusions }) {
+  const rows = exclusions.map(([reason, jobCount]) => [formatCount(jobCount), reason]);
+  setChildren("exclusions", createTable(["Jobs", "Reason"], rows, "None."));
 }
 
 export function renderMoves({ status, moves }) {
@@ -59,9 +94,9 @@ export function renderMoves({ status, moves }) {
 
 export function renderChecklist({ checklist }) {
   const rows = checklist.map(({ is_met: isMet, title, detail }) => [
-    createElement("span", isMet ? "good" : "warning", isMet ? "yes" : "no"),
+    createElement("span", isMet ? "good" : "warning", isMet === null ? "unknown" : isMet ? "yes" : "no"),
     title,
-    detail,
+    createText(detail),
   ]);
   setChildren("checklist", createTable([], rows, "No campaign has been submitted."));
 }

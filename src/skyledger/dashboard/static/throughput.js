@@ -1,9 +1,9 @@
 // A stacked step chart of each site's job rate.
 
-import { createSvgElement, getSiteClass, setChildren } from "./dom.js";
-import { formatDuration, formatRate } from "./format.js";
+import { createSvgElement, getElement, getSiteClass, setChildren } from "./dom.js";
+import { formatDuration, formatCompact } from "./format.js";
 
-const [LEFT, RIGHT, TOP, BOTTOM] = [48, 858, 8, 158];
+const [LEFT, TOP, BOTTOM] = [48, 8, 158];
 
 export function renderThroughput({ status, throughput: { ages_s: ages, history } }) {
   const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
@@ -11,20 +11,21 @@ export function renderThroughput({ status, throughput: { ages_s: ages, history }
     setChildren("throughput", createLabel(0, TOP, "start", "No samples yet."));
     return;
   }
+  const right = getElement("throughput").clientWidth;
   const layers = []; // The highest first, so that lower ones are drawn over it.
   for (const [site, rates] of Object.entries(history)) {
     layers.unshift({ site, sums: rates.map((rate, index) => rate + (layers[0]?.sums[index] ?? 0)) });
   }
   const maxRate = roundAxisLimit(Math.max(...layers[0].sums) || 1);
-  const getX = (age) => RIGHT - ((RIGHT - LEFT) * (age - ages.at(-1))) / (ages[0] - ages.at(-1));
+  const getX = (age) => right - ((right - LEFT) * (age - ages.at(-1))) / (ages[0] - ages.at(-1));
   const getY = (rate) => BOTTOM - ((BOTTOM - TOP) * rate) / maxRate;
   const drawTick = (rate) => [
-    createSvgElement("line", { x1: LEFT, x2: RIGHT, y1: getY(rate), y2: getY(rate) }),
-    createLabel(LEFT - 8, getY(rate), "end", formatRate(rate)),
+    createSvgElement("line", { x1: LEFT, x2: right, y1: getY(rate), y2: getY(rate) }),
+    createLabel(LEFT - 8, getY(rate), "end", formatCompact(rate)),
   ];
   const drawLayer = ({ site, sums }) => {
     const steps = sums.flatMap((sum, index) => [getX(ages[index]), getY(sum), getX(ages[index + 1]), getY(sum)]);
-    const points = [LEFT, BOTTOM, ...steps, RIGHT, BOTTOM].join(" ");
+    const points = [LEFT, BOTTOM, ...steps, right, BOTTOM].join(" ");
     return createSvgElement("polygon", { class: getSiteClass(status, site), points });
   };
   setChildren(
@@ -32,7 +33,7 @@ export function renderThroughput({ status, throughput: { ages_s: ages, history }
     ...[0, maxRate / 2, maxRate].flatMap(drawTick),
     ...layers.map(drawLayer),
     createLabel(LEFT, BOTTOM + 14, "start", `${formatDuration(ages[0])} ago`),
-    createLabel(RIGHT, BOTTOM + 14, "end", "now"),
+    createLabel(right, BOTTOM + 14, "end", "now"),
   );
 }
 

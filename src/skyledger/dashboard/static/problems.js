@@ -1,0 +1,38 @@
+// The banners: the status's problems, worst first, then notes on the age of the figures and the next step.
+
+import { createElement, createText, setChildren } from "./dom.js";
+import { formatDuration, formatTime } from "./format.js";
+
+export const SEVERITY_CLASSES = { critical: "error", warning: "warning", info: "muted" };
+
+export function renderAlerts(view) {
+  const problems = view.problems.map(({ severity, cause, remedy }) =>
+    createElement(
+      "p",
+      SEVERITY_CLASSES[severity],
+      createElement("strong", "", `${severity}: `),
+      cause,
+      createElement("span", "remedy", "Remedy: ", createText(remedy)),
+    ),
+  );
+  const notes = listNotes(view).map(([level, text]) => createElement("p", level, text));
+  setChildren("alerts", ...(view.error ? [...notes, ...problems] : [...problems, ...notes]));
+  setChildren("next-step", ...(view.status && !view.error ? ["Next step: ", createText(view.next_step)] : []));
+}
+
+function listNotes({ site, error, status }) {
+  if (error) {
+    const suffix = status ? ` The figures below are from ${formatTime(status.time)}.` : "";
+    return [["error", `The registry of ${site} has no leader that answers: ${error}.${suffix}`]];
+  }
+  if (!status) return [["muted", `Connecting to the registry of ${site}.`]];
+  if (status.stale) {
+    return [["warning", `${site} has no ledger quorum. Global figures are frozen; its own progress is current.`]];
+  }
+  return Object.entries(status.sites)
+    .filter(([, { stale }]) => stale)
+    .map(([name, { age_s: age, fenced }]) => {
+      const suffix = fenced ? " It is fenced: the other sites take over its unaccepted blocks." : "";
+      return ["warning", `${name} has been silent for ${formatDuration(age)}, so its figures are stale.${suffix}`];
+    });
+}
