@@ -1,6 +1,7 @@
 """Commands, and functions with a timeout, in real child processes."""
 
 import asyncio
+import dataclasses
 import json
 import os
 import signal
@@ -11,10 +12,10 @@ from pathlib import Path
 
 import pytest
 import uvloop
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig
-from skyledger.config.pipeline import PipelineConfig, StageConfig
+from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
 from skyledger.formats.rows_header import decode_rows
 from skyledger.plan.builder import build_plan
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
@@ -281,9 +282,9 @@ def test_job_reads_its_row_of_the_exposure_table(install_pipeline, tmp_path, key
     config = CampaignConfig(
         "test",
         ExposuresConfig(str(tmp_path / "table.csv")),
-        PipelineConfig(**{name: StageConfig(**asdict(stage)) for name, stage in pipeline.stages.items()}),
+        PipelineConfig(synthetic=SyntheticPipeline()),
         CameraConfig(detector_size_deg=(0.001, 0.001)),
     )
-    site = FakeSite(build_plan(config), tmp_path)
+    site = FakeSite(dataclasses.replace(build_plan(config), pipeline=pipeline), tmp_path)
     exposure_ids = uvloop.run(run_block())["exposure_id"].to_pylist()
     assert site.read_outputs(IMAGE_BLOCK, "image") == [b"raw/%d a.fits" % value for value in exposure_ids]

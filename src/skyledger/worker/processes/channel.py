@@ -62,6 +62,19 @@ class BlockingChannel:
         byte_count, part_count = _HEADER.unpack(self._read_bytes(_HEADER.size))
         return _decode_message(self._read_bytes(byte_count), part_count)
 
+    async def read_message_when_ready(self) -> Any:
+        """Let the event loop run until a message starts. Those that have arrived are read without a pause."""
+        try:
+            self._socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+            loop.add_reader(self._socket, is_readable.set)
+            try:
+                await is_readable.wait()
+            finally:
+                loop.remove_reader(self._socket)
+        return self.read_message()
+
     def _read_bytes(self, byte_count: int) -> memoryview:
         remaining = contents = _allocate_buffer(byte_count)
         while remaining:

@@ -98,7 +98,7 @@ class _Server:
     async def _serve_concurrent_calls(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             while True:
-                call_id, batch = await asyncio.to_thread(self._channel.read_message)
+                call_id, batch = await self._channel.read_message_when_ready()
                 if batch is not None:
                     self._tasks[call_id] = tasks.create_task(self._run_async_call(call_id, batch))
                 elif task := self._tasks.pop(call_id, None):
