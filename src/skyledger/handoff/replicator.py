@@ -209,5 +209,7 @@ class Replicator:
 
 def _judge_pack(manifest: FileRef, pack: FileRef, result: Availability) -> Availability:
     """A result is reused even if its INTERMEDIATE packs are at another site or lost (R17.5)."""
-    is_optional = pack.kind == FileKind.INTERMEDIATE and pack.campaign != manifest.campaign
-    return Availability.HELD if is_optional and result == Availability.LOST else result
+    if pack.kind != FileKind.INTERMEDIATE or pack.campaign == manifest.campaign:
+        return result
+    # While a store is down, no absence can be proved. The repair continues, but readers must not wait for it.
+    return Availability.HELD if result == Availability.LOST else min(result, Availability.DEGRADED)
