@@ -165,7 +165,7 @@ class _Estimator:
         if self._owners[block] not in (record.holders if stage == "patch" else [record.owner]):
             verdicts[:] = _Verdict.FILES_ELSEWHERE
         for rule in rules:
-            if record.owner in (rule.sites or [record.owner]) and version in (rule.versions or [version]):
+            if rule.matches_origin(record.owner, version):
                 if rule.exposures:
                     verdicts[select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]] = (
                         _Verdict.RERUN

@@ -22,7 +22,6 @@ from skyledger.protocol.ledger import Succession
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import BlockRecord
 from skyledger.specs.reuse import (
-    STAGE_NAMES,
     Origin,
     RerunRule,
     ReuseSource,
@@ -81,8 +80,7 @@ class Ancestry:
                 name: len(list_operator_exclusions(item.records.actions))
                 for name, item in predecessors.items()
             },
-            inherits_schema=reuse is not None
-            and _inherits_schema(reuse, plan, self.sources[0].expander.plan),
+            schema_source=_find_schema_source(self.sources, reuse, plan) if reuse else None,
         )
 
     def assign_blocks(self, plan: Plan, shares: Mapping[str, float]) -> list[str]:
@@ -160,14 +158,37 @@ def _validate_rule(rule: RerunRule, plan: Plan, origins: Sequence[Origin]) -> No
             raise InputError(f"rerun.exposure: {exposure_id!r} is not in the exposure table")
 
 
-def _inherits_schema(reuse: ReuseSpec, plan: Plan, base_plan: Plan) -> bool:
-    """R17.5: a schema that no leaf is expected to bring along must not constrain the successor."""
+def _find_schema_source(ancestors: Sequence[Ancestor], reuse: ReuseSpec, plan: Plan) -> str | None:
+    """R17.5: return the nearest source with reusable leaves. Another's schema could fail every patch job."""
     pipeline = plan.pipeline
-    return (
-        not pipeline.patch.catalog_columns
-        and plan.patch_order == base_plan.patch_order
-        and all(reuse.list_reusable_versions(pipeline, stage) for stage in STAGE_NAMES)
-    )
+    if pipeline.patch.catalog_columns or not reuse.list_reusable_versions(pipeline, "image"):
+        return None
+    versions = set(reuse.list_reusable_versions(pipeline, "patch"))
+    for ancestor, source in zip(ancestors, reuse.sources, strict=True):
+        if ancestor.expander.plan.patch_order == plan.patch_order and _has_reusable_leaves(
+            ancestor.records, versions, source.list_rules("patch")
+        ):
+            return ancestor.name
+    return None
+
+
+def _has_reusable_leaves(
+    records: CampaignRecords, versions: set[tuple[str, str]], rules: Sequence[RerunRule]
+) -> bool:
+    """A seal does not say which of its versions made the leaves, so all of them must be reusable."""
+    name = records.spec.name
+    all_origins = {(name, pipeline.version) for pipeline in records.list_pipelines()}
+    for record in records.blocks:
+        if record.seal and record.seal.catalog_row_count:
+            counts = record.seal.version_counts  # Empty in version 1.
+            origins = {(item.reused_from or name, item.version) for item in counts} or all_origins
+            if origins <= versions and not any(
+                not rule.exposures and rule.matches_origin(record.owner, version)
+                for rule in rules
+                for _, version in origins
+            ):
+                return True
+    return False
 
 
 def _carry_exclusions(predecessors: Sequence[Ancestor], plan: Plan) -> Iterator[AuditRecord]:

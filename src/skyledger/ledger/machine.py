@@ -137,9 +137,9 @@ class LedgerMachine:
             campaign.put_record(BlockRecord(block, owner, FIRST_EPOCH), self.ledger.sequence)
         for record in command.succession.exclusions:
             campaign.append_action(record, self.ledger.sequence)
-        for name in spec.list_sources() if command.succession.inherits_schema else ():
-            if schema := self.ledger.campaigns[name].catalog_schema:
-                campaign.fix_catalog_schema(schema, self.ledger.sequence)
+        for source in map(self.ledger.campaigns.__getitem__, spec.list_sources()):
+            if source.name == command.succession.schema_source and source.catalog_schema:
+                campaign.fix_catalog_schema(source.catalog_schema, self.ledger.sequence)
         self._record_event(proposal, control.Submitted(), spec.submitted_by)
 
     def _accept_checkpoint(self, site: str, command: Checkpoint) -> None:

@@ -28,6 +28,9 @@ class RerunRule(StoredMap, frozen=True):
     sites: tuple[str, ...] = ()
     versions: tuple[str, ...] = ()
 
+    def matches_origin(self, site: str, version: str) -> bool:
+        return site in (self.sites or [site]) and version in (self.versions or [version])
+
 
 class ReuseSource(StoredMap, frozen=True):
     campaign: str

@@ -1,0 +1,49 @@
+"""R17.5: a successor inherits only the catalog schema of leaves that it can reuse."""
+
+from msgspec.structs import replace
+
+from skyledger.config.reuse import RerunConfig
+from skyledger.protocol.control import UpdatePipeline
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA
+from tests.simulation.successors import build_variant_plan, submit_plan
+from tests.simulation.test_successors import (
+    FAST,
+    list_patch_inputs,
+    run_campaign,
+    set_site_pauses,
+    start_first_campaign,
+)
+
+
+def add_catalog_column(cluster: SimulatedCluster) -> None:
+    cluster.pipeline.build_columns = lambda job: {"flux": [1.0]}
+
+
+@simulate_cluster(**FAST)
+async def test_reverted_code_inherits_the_schema_of_its_own_leaves(cluster: SimulatedCluster) -> None:
+    plan = await start_first_campaign(cluster)
+    add_catalog_column(cluster)
+    await run_campaign(cluster, "b", build_variant_plan(cluster, patch_code="b"), reuse_from="a")
+    await set_site_pauses(cluster, is_paused=True)
+    await submit_plan(cluster, "c", plan, reuse_from="b")
+    campaigns = cluster.find_leader(LYRA).node.registry.ledger.campaigns
+    assert campaigns["c"].catalog_schema == campaigns["a"].catalog_schema != campaigns["b"].catalog_schema
+
+
+@simulate_cluster(**FAST)
+async def test_update_that_made_no_leaf_does_not_pass_on_the_schema(cluster: SimulatedCluster) -> None:
+    await start_first_campaign(cluster)
+    add_catalog_column(cluster)
+    plan = build_variant_plan(cluster, patch_code="b")
+    await cluster.operators[LYRA].commit_action("a", UpdatePipeline(replace(plan.pipeline, version="2")))
+    assert await run_campaign(cluster, "b", plan, reuse_from="a") == list_patch_inputs(plan).keys()
+
+
+@simulate_cluster(**FAST)
+async def test_rerun_of_every_leaf_can_change_the_schema(cluster: SimulatedCluster) -> None:
+    plan = await start_first_campaign(cluster)
+    add_catalog_column(cluster)
+    jobs = await run_campaign(cluster, "b", plan, reuse_from="a", rerun=RerunConfig(stage="patch"))
+    assert jobs == list_patch_inputs(plan).keys()
