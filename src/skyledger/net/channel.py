@@ -60,16 +60,18 @@ class Channel:
         self._failure_reason = ""
         self._retry_at = -math.inf
         self._open_connections: list[OutboundConnection] = []  # Includes replaced ones that are draining.
+        self._waiting_call_count = 0  # In `acquire_connection`.
         self.connection: OutboundConnection | None = None
         self.is_rerouted = False  # The latest connection is the relayed fallback.
         self.used_at = get_time()
 
     @property
     def has_pending_calls(self) -> bool:
-        return any(connection.has_pending_calls for connection in self._open_connections)
+        return self._waiting_call_count > 0 or any(each.has_pending_calls for each in self._open_connections)
 
     async def acquire_connection(self, timeout_s: float) -> OutboundConnection:
         """Return an open connection whose queue is not full, or raise `RpcError`."""
+        self._waiting_call_count += 1
         try:
             async with asyncio.timeout(timeout_s):
                 await asyncio.sleep(0)  # A caller that retries during the back-off must not block the loop.
@@ -80,6 +82,8 @@ class Channel:
         except TimeoutError:
             reason = "no connection" if self.connection is None else "send queue still full"
             raise build_unreachable_error(self._target, f"{reason} after {timeout_s:.3g} s") from None
+        finally:
+            self._waiting_call_count -= 1
         if self.connection is None:
             raise build_unreachable_error(self._target, self._failure_reason)
         return self.connection
