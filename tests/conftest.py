@@ -7,6 +7,8 @@ GC_THRESHOLD = 50_000
 
 # Set before numpy is imported: its idle BLAS threads spin on the cores of the other pytest workers.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+# lsdb would spend about 20 s in each pytest worker compiling functions that then run for milliseconds.
+os.environ.setdefault("NUMBA_DISABLE_JIT", "1")
 
 
 def pytest_collection_finish():
