@@ -75,9 +75,10 @@ class Poller:
             if response.reply:
                 self._open_poll = None
                 apply_reply(response.reply)
-            if response.reply and response.reply.leases:  # They may finish before the next poll.
+            if response.reply and response.reply.leases:
+                # In a large fleet, wait for the previous job's report too, so that one poll covers both.
                 self._sent_at = get_time()
-                self.request_poll()
+                self.request_poll(max(MIN_POLL_INTERVAL_S, (self._hold_s - MIN_HOLD_S) / 2))
                 await self._wakeup.wait()
 
     async def leave_site(self, state: PollRequest) -> None:

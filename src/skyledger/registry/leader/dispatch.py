@@ -70,6 +70,9 @@ class Dispatcher:
     def is_paused(self) -> bool:
         return self._machine.is_paused
 
+    def get_batch_interval(self) -> float:
+        return min(BATCH_INTERVAL_PER_WORKER_S * len(self.leases.workers), MAX_BATCH_INTERVAL_S)
+
     def get_input_priority(self, block: int) -> float:
         return self.scheduler.queue.compute_input_priority(block) if self.scheduler else 0.0
 
@@ -100,8 +103,7 @@ class Dispatcher:
             await wait_for_event(has_replies, EMPTY_BATCH_HOLD_S)
             if self._held_batches.get(batch.front_end) is has_replies:
                 del self._held_batches[batch.front_end]
-        interval_s = min(BATCH_INTERVAL_PER_WORKER_S * len(self.leases.workers), MAX_BATCH_INTERVAL_S)
-        return ReplyBatch(session.take_replies(batch.session), interval_s)
+        return ReplyBatch(session.take_replies(batch.session), self.get_batch_interval())
 
     def _handle_batch(self, batch: PollBatch) -> Session:
         if self._restart_at is None:  # Without a scheduler, a reply would end the workers' campaign.

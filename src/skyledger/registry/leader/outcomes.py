@@ -2,22 +2,27 @@
 
 import asyncio
 import itertools
+from collections.abc import Callable
 from contextlib import nullcontext
 
 from skyledger.net.rpc import Identity, RpcError
-from skyledger.protocol.frontend import ReportResult
+from skyledger.protocol.frontend import MAX_BATCH_SIZE, ReportResult
 from skyledger.protocol.work import ReportReply, ReportRequest
 from skyledger.registry.entries import Entry, SlotsUsed
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.validation import validate_outcome
+from skyledger.system.clock import get_time
 
 # Large reports wait here rather than in Raft's backlog, which would delay or refuse every other entry too.
 MAX_LARGE_REPORTS = 8  # Together they fit the log's cache.
 LARGE_REPORT_BYTES = 256 << 10
+MIN_GROUP_INTERVAL_S = 0.02
+GROUPS_PER_BATCH_INTERVAL = 2
 
 
 class OutcomeRecorder:
-    def __init__(self, context: LeaderContext) -> None:
+    def __init__(self, context: LeaderContext, get_batch_interval: Callable[[], float]) -> None:
+        self._get_batch_interval = get_batch_interval
         self._context = context
         self._large_reports = asyncio.Semaphore(MAX_LARGE_REPORTS)
 
@@ -30,7 +35,14 @@ class OutcomeRecorder:
 
     async def relay_reports(self, _caller: Identity, requests: list[ReportRequest]) -> list[ReportResult]:
         """An invalid report is refused by itself."""
-        await self._context.wait_for_batch_turn(len(requests))
+        if (
+            len(requests) < MAX_BATCH_SIZE
+            and (interval_s := self._get_batch_interval()) >= MIN_GROUP_INTERVAL_S
+        ):
+            # All front ends' batches then share one write, one fsync and one message to each follower.
+            await asyncio.sleep(-get_time() % (interval_s / GROUPS_PER_BATCH_INTERVAL))
+        else:
+            await self._context.wait_for_batch_turn(len(requests))
         reports, refusals = [], {}
         for index, request in enumerate(requests):
             try:

@@ -38,7 +38,7 @@ class LeaderServices:
         self.monitor = StoreMonitor(context)
         repairer = Repairer(context, link, peers, replicator, self.monitor)
         self.dispatcher = Dispatcher(context, link)
-        self.recorder = OutcomeRecorder(context)
+        self.recorder = OutcomeRecorder(context, self.dispatcher.get_batch_interval)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context)
         self.reuser = Reuser(context)

@@ -56,6 +56,10 @@ class RunQueue:
         self.start_rebuild()
 
     @property
+    def has_exclusions(self) -> bool:
+        return bool(self._excludable)
+
+    @property
     def has_jobs(self) -> bool:
         return self.is_rebuilding or self.can_lease() or bool(self._unopened)
 

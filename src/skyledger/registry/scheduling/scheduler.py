@@ -32,7 +32,7 @@ from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, Worker
 from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import DemandFilter, RunQueue, accept_any_demand
 from skyledger.registry.scheduling.returns import ReturnTracker
-from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget
+from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget, is_occupied
 from skyledger.registry.scheduling.stragglers import (
     find_blocked_leases,
     find_overdue_leases,
@@ -205,6 +205,8 @@ class Scheduler:
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:
         """A worker that cannot run the current pipeline gets only exclusions."""
         if worker.slot_count == 0 or not self.can_lease():
+            return []
+        if is_occupied(worker, self.durations) and not self.queue.has_exclusions:
             return []
         grant = GrantBuilder(
             campaign=self.campaign,

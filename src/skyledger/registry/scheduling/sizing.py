@@ -28,6 +28,19 @@ MIN_LARGE_JOB_BYTES = 4 << 20
 SLOT_BYTES_PER_S = 50e6  # A shorter job counts as this slow, which bounds the bytes of a lease.
 MAX_RUN_JOBS = 64  # 8 x 8 patches fetch an image under twice, where single patches fetch it ten times.
 MAX_RUN_S = 600.0  # Unless the run is one job for each slot.
+MAX_PREFETCH_INTERVAL_S = 10.0
+
+
+def is_occupied(worker: WorkerState, durations: DurationModel) -> bool:
+    """Return whether every slot is busy, and slots become free too rarely for a lease ahead to matter.
+
+    This spares most polls of a large fleet a `WorkerBudget`.
+    """
+    if worker.unfinished_count < worker.slot_count:
+        return False
+    min_duration_s = MAX_PREFETCH_INTERVAL_S * worker.slot_count
+    estimates = (durations.estimate_duration(lease.block) for lease in worker.leases.values())
+    return all(estimate and estimate.mean_s > min_duration_s for estimate in estimates)
 
 
 class WorkerBudget:
