@@ -13,7 +13,7 @@ NO_BLOCK = -1
 RING_SIZE = 1 << 16
 
 
-class Message(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+class Message(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
     """Encoded by position: a later release may only append fields, with `AddedIn` and a default."""
 
 

@@ -11,8 +11,8 @@ from skyledger.registry.block_states import BlockState
 from skyledger.specs.stored import AddedIn, StoredArray
 
 
-class RowsLocation(StoredArray):
-    """Rows stay in the log entry that brought them."""
+class RowsLocation(StoredArray, gc=False):
+    """Rows stay in the log entry that brought them. Millions of these must not lengthen a collection."""
 
     log_index: int
     size: int
