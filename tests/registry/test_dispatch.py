@@ -1,68 +1,107 @@
-"""The leader and a front end agree on which workers are alive, whatever the order of their messages."""
+"""`DispatchMachine`, driven by events alone."""
 
 import itertools
 
-from skyledger.frontend.workers import WorkerTable
-from skyledger.protocol.frontend import PollBatch
-from skyledger.protocol.work import PollRequest
-from skyledger.registry.machine import RegistryMachine
-from skyledger.registry.scheduling.dispatch import DispatchMachine
-from tests.ledger.fixtures import LYRA
+import pytest
+from pyroaring import BitMap
 
-TIMEOUT_S = 10.0  # Above the worker timeout.
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.frontend import PollBatch, RelayedPoll, WorkerStatus
+from skyledger.protocol.work import HeldLease, PollRequest
+from skyledger.registry.entries import PlanHeld, WorkerChange
+from skyledger.registry.scheduling.dispatch import REVIEWS_PER_TICK, DispatchMachine
+from tests.ledger.fixtures import CAMPAIGN
+from tests.registry.fixtures import SiteHarness, decode_jobs
 
-
-class DispatchHarness:
-    def __init__(self):
-        self.front_end = WorkerTable()
-        self.leader = DispatchMachine(RegistryMachine(LYRA), itertools.count(), 0.0)
-        self.now = 0.0
-
-    def send_poll(self, sequence=1, slot_count=4):
-        self.front_end.record_poll(PollRequest("worker", sequence, slot_count, None, [], [], []), self.now)
-        self._relay_changes()
-
-    def expire_worker(self):
-        self.now += TIMEOUT_S
-        self.front_end.expire_workers(self.now)
-        self._relay_changes()
-
-    def deliver_replies(self):
-        for reply in self.session.take_replies(1):
-            self.front_end.record_reply(reply)
-
-    def _relay_changes(self):
-        batch = PollBatch("store", 1, True, True, self.front_end.take_changes(self.now), TIMEOUT_S)
-        self.session = self.leader.handle_batch(batch, self.now)
+TIMEOUT_S = 5.0
 
 
-def test_worker_whose_last_heartbeat_races_its_release_times_out_again():
-    harness = DispatchHarness()
-    harness.send_poll()
-    harness.expire_worker()
-    harness.send_poll()
-    harness.deliver_replies()
-    assert harness.leader.leases.slot_count == 4
-    harness.expire_worker()
-    harness.deliver_replies()
-    assert harness.leader.leases.workers == harness.front_end.records == {}
+class Leader:
+    def __init__(self, *registered_front_ends):
+        self.site = SiteHarness()
+        self.site.apply_entry(PlanHeld(CAMPAIGN))
+        for name in registered_front_ends:
+            self.site.apply_entry(WorkerChange(name, is_present=True))
+        self.machine = DispatchMachine(self.site.machine, itertools.count(100), 0.0)
+        self.machine.follow_campaign()
+
+    def build_poll(self, worker, sequence, leases=(), status=WorkerStatus.WAITING, first_sequence=None):
+        empty, version = BitMap().serialize(), self.site.campaign.ledger.pipeline.version
+        held = [HeldLease(item.lease_id, item.block, item.epoch, item.jobs, empty, 0.0) for item in leases]
+        fields = {"announced": (CAMPAIGN, version), "first_sequence": first_sequence or sequence}
+        return RelayedPoll(
+            PollRequest(worker, sequence, 1, CAMPAIGN, held, [], [], version, **fields), status
+        )
+
+    def send_batch(self, *polls, front_end="a", session=1, now=0.0, is_first=True):
+        """Return the leases in the replies, by worker."""
+        batch = PollBatch(front_end, session, is_first, True, list(polls), TIMEOUT_S)
+        replies = self.machine.handle_batch(batch, now).take_replies(session)
+        return {item.worker: item.reply.leases for item in replies if not isinstance(item.reply, str)}
 
 
-def test_worker_whose_last_poll_is_invalid_is_released():
-    harness = DispatchHarness()
-    harness.send_poll()
-    harness.send_poll(sequence=2, slot_count=-1)
-    harness.deliver_replies()
-    harness.expire_worker()
-    harness.deliver_replies()
-    assert harness.leader.leases.workers == harness.front_end.records == {}
+def list_jobs(leases):
+    return [(lease.block, job) for lease in leases for job in decode_jobs(lease)]
 
 
-def test_worker_that_polls_while_its_loss_is_committed_is_not_released():
-    harness = DispatchHarness()
-    harness.send_poll()
-    worker = harness.leader.leases.workers["worker"]
-    harness.leader.leases.mark_late(worker, 0.0)
-    harness.send_poll(sequence=2)
-    harness.leader.release_worker(worker, 0.0)
-    assert harness.leader.leases.slot_count == 4
+def test_a_revision_that_crosses_a_reply_neither_loses_nor_repeats_its_lease():
+    leader = Leader()
+    granted = leader.send_batch(leader.build_poll("w", 1))["w"]
+    assert leader.send_batch(leader.build_poll("w", 2, first_sequence=1)) == {}
+    assert list_jobs(leader.send_batch(leader.build_poll("other", 1))["other"]) != list_jobs(granted)
+
+
+def test_a_new_session_gets_the_jobs_of_a_lost_reply_again():
+    leader = Leader()
+    lost = leader.send_batch(leader.build_poll("w", 1))["w"]
+    assert list_jobs(leader.send_batch(leader.build_poll("w", 1), session=2)["w"]) == list_jobs(lost)
+    with pytest.raises(RpcError, match="session 1 of a has ended"):
+        leader.send_batch(is_first=False)
+
+
+def test_a_new_leader_leases_nothing_before_the_last_poll_of_the_last_front_end():
+    previous = Leader()
+    running = previous.send_batch(previous.build_poll("busy", 1))["busy"]
+    leader = Leader("a", "b")
+    assert leader.send_batch(leader.build_poll("early", 1)) == {}
+    replies = leader.send_batch(
+        leader.build_poll("idle", 1), leader.build_poll("busy", 2, running), front_end="b"
+    )
+    assert list(replies) == ["idle"] and list_jobs(replies["idle"]) != list_jobs(running)
+    leader.machine.offer_work(0.0)
+    assert list(leader.send_batch()) == ["early"]
+
+
+def test_a_new_leader_stops_waiting_for_a_dead_front_end():
+    leader = Leader("dead")
+    leader.machine.handle_tick(TIMEOUT_S - 1, can_checkpoint=True)
+    assert not leader.machine.knows_all_leases
+    leader.machine.handle_tick(TIMEOUT_S + 1, can_checkpoint=True)
+    assert leader.machine.knows_all_leases
+
+
+@pytest.mark.parametrize(("status", "is_released"), [(WorkerStatus.LATE, False), (WorkerStatus.LOST, True)])
+def test_only_a_late_worker_keeps_its_job(status, is_released):
+    leader = Leader()
+    running = leader.send_batch(leader.build_poll("w", 1))["w"]
+    leader.send_batch(leader.build_poll("w", 2, running))
+    leader.send_batch(leader.build_poll("w", 2, running, status))
+    assert leader.machine.leases.worker_count == 0
+    granted = leader.send_batch(leader.build_poll("other", 1))["other"]
+    assert (list_jobs(granted) == list_jobs(running)) is is_released
+
+
+def test_the_timeout_of_a_previous_front_end_is_ignored():
+    leader = Leader()
+    running = leader.send_batch(leader.build_poll("w", 1))["w"]
+    leader.send_batch(leader.build_poll("w", 3, running), front_end="b")
+    leader.send_batch(leader.build_poll("w", 2, running, WorkerStatus.LOST))
+    assert (leader.machine.leases.worker_count, leader.machine.leases.job_count) == (1, 1)
+
+
+def test_a_tick_reviews_a_bounded_number_of_workers():
+    leader = Leader()
+    leader.send_batch(*(leader.build_poll(f"w{index}", 1) for index in range(2 * REVIEWS_PER_TICK)))
+    for expected_count in (REVIEWS_PER_TICK, 0):  # The front end has timed out.
+        leader.machine.handle_tick(TIMEOUT_S + 1, can_checkpoint=True)
+        assert leader.machine.leases.worker_count == expected_count
