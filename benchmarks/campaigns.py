@@ -17,11 +17,18 @@ from skyledger.config.pipeline import PipelineConfig, StageConfig, resolve_pipel
 from skyledger.config.scenario import Scenario
 from skyledger.plan.plan import Plan
 from skyledger.protocol.operator import Status
+from skyledger.specs.pipeline import StageSpec
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.testbed.cluster import Testbed, open_testbed
 
 POLL_INTERVAL_S = 0.05
 STATUS_TIMEOUT_S = 120.0
+
+
+def build_stage_config(stage: StageSpec) -> StageConfig:
+    """Omit the fields that are derived at submission, such as the code digest."""
+    names = set(StageConfig.__struct_fields__) & set(stage.__struct_fields__)
+    return StageConfig(**{name: getattr(stage, name) for name in names})
 
 
 def replace_pipeline(scenario: Scenario, pipeline: PipelineConfig) -> Scenario:

@@ -14,9 +14,9 @@ from pathlib import Path
 
 import numpy as np
 import uvloop
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from benchmarks.campaigns import open_ready_testbed, replace_pipeline, wait_for_status
+from benchmarks.campaigns import build_stage_config, open_ready_testbed, replace_pipeline, wait_for_status
 from benchmarks.harness import Metrics, compare_contenders, create_parser, load_scaled_scenario
 from benchmarks.pipelines import START_DTYPE
 from skyledger.config.cluster import Role
@@ -30,7 +30,7 @@ def enable_start_log(scenario: Scenario, log_directory: Path) -> Scenario:
     def wrap_stage(stage: StageSpec) -> StageConfig:
         suffix = "_with_sleep" if stage.batch_function.endswith("_with_sleep") else ""
         return replace(
-            StageConfig(**asdict(stage)), batch_function=f"benchmarks.pipelines:run_logged_batch{suffix}"
+            build_stage_config(stage), batch_function=f"benchmarks.pipelines:run_logged_batch{suffix}"
         )
 
     spec = resolve_pipeline(scenario.campaign.pipeline)

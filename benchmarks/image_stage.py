@@ -16,12 +16,11 @@ from functools import partial
 from pathlib import Path
 
 import uvloop
-from msgspec.structs import asdict
 
 from benchmarks import peers, postgres
-from benchmarks.campaigns import isolate_image_stage, time_campaign
+from benchmarks.campaigns import build_stage_config, isolate_image_stage, time_campaign
 from benchmarks.harness import Metrics, compare_contenders, create_parser, load_scaled_scenario
-from skyledger.config.pipeline import StageConfig, resolve_pipeline
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan, encode_plan
@@ -63,7 +62,7 @@ def main() -> None:
     add("--only", nargs="+", choices=("skyledger", "parsl", "dask"), help="contenders to run")
     options = parser.parse_args()
     scenario = load_scaled_scenario(options.scenario, options.scale)
-    image = StageConfig(**asdict(resolve_pipeline(scenario.campaign.pipeline).image))
+    image = build_stage_config(resolve_pipeline(scenario.campaign.pipeline).image)
     scenario = isolate_image_stage(scenario, image, options.workers or max(1, options.cores * 3 // 4))
     plan = build_plan(scenario.campaign)
     contenders = {
