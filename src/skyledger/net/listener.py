@@ -1,4 +1,4 @@
-"""Accepts connections, with admission control for workers, whose handshakes cost about 1 ms each (R15).
+"""Accepts connections, with admission control for workers, whose handshakes cost 1 to 4 ms each (R15).
 
 The event loop's own server accepts one connection per iteration. Under load, the kernel's backlog then
 delays every caller beyond its timeout, and each handshake is computed for a client that has left.

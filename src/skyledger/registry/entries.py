@@ -43,7 +43,7 @@ class SlotsUsed(Message, frozen=True, tag="slots"):
 
 
 class WorkerChange(Message, frozen=True, tag="worker"):
-    """Tells the next leader whose leases to wait for."""
+    """Tells the next leader whose leases to wait for. `worker` names a front end."""
 
     worker: str
     is_present: bool
