@@ -44,3 +44,6 @@ In the simulation (67 jobs, 6 slots, about 1,740 s), the first version's estimat
 *remaining* time is not within 20% there: the whole campaign is six patch jobs long, and the estimate stands still between completions,
 because it does not know the ages of running jobs. Those would cost O(leases) per report. That run takes 100 s, so the suite runs it
 with jobs of 3 and 15 s.
+
+On real processes (29,280 jobs of 2 and 10 s, 600 slots), the estimated finish stayed between 120.7 and 123.1 s from 15% to 61% done,
+through a cut link. A site was then isolated and fenced. After its return the estimate was 133 to 143 s, and the campaign took about 140 s.

@@ -108,7 +108,8 @@ async def _get_explained_status(client: OperatorClient, campaign: str | None) ->
 
 
 def _create_table(first_header: str, *headers: str) -> Table:
-    return Table(first_header, *(Column(header, justify="right") for header in headers), box=None)
+    columns = (Column(header, justify="right") for header in headers)
+    return Table(Column(first_header, no_wrap=True), *columns, box=None, pad_edge=False)
 
 
 def _print_status(status: Status) -> None:
