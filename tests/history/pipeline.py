@@ -7,9 +7,11 @@ import random
 import signal
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 
 import skyledger
+from skyledger.formats.columns import convert_to_arrow, encode_strings
 from tests.history.checker.release import INPUT_COLUMNS
 
 FAILURE_RATE = 0.002
@@ -57,13 +59,20 @@ async def calibrate_image(job: skyledger.ImageJob) -> dict[str, bytes]:
 
 def list_inputs(job: skyledger.PatchJob) -> dict[str, bytes | pa.Table]:
     crash_process(job, f"patch-{job.patch}", PATCH_CRASH_PERIOD)
-    rows = [
-        (job.ra, job.dec, str(item.exposure_id), item.detector, hashlib.sha256(item.read("image")).digest())
-        for item in job.inputs
+    # `pyarrow.array` would import pandas in each of several hundred child processes.
+    row_count = len(job.inputs)
+    digests = b"".join(hashlib.sha256(item.read("image")).digest() for item in job.inputs)
+    columns = [
+        convert_to_arrow(np.full(row_count, job.ra)),
+        convert_to_arrow(np.full(row_count, job.dec)),
+        encode_strings(np.arange(row_count), [str(item.exposure_id) for item in job.inputs]),
+        convert_to_arrow(np.array([item.detector for item in job.inputs], np.int64)),
+        convert_to_arrow(np.frombuffer(digests, "V32")),
     ]
-    records = [dict(zip(CATALOG_SCHEMA.names, row, strict=True)) for row in rows]
-    catalog = pa.Table.from_pylist(records, CATALOG_SCHEMA)
+    catalog = pa.Table.from_arrays(columns, CATALOG_SCHEMA.names).cast(CATALOG_SCHEMA)
     if job.parameters.get("has_schema_conflicts"):  # The type differs between sites. Every value fits each.
-        count_type = {"lyra": pa.int16(), "westhaven": pa.int32()}.get(job.site, pa.int64())
-        catalog = catalog.append_column("input_count", pa.array([len(rows)] * len(rows), count_type))
+        count_type = {"lyra": np.int16, "westhaven": np.int32}.get(job.site, np.int64)
+        catalog = catalog.append_column(
+            "input_count", convert_to_arrow(np.full(row_count, row_count, count_type))
+        )
     return {"coadd": random.randbytes(16), "catalog": catalog}
