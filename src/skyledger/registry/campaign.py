@@ -55,6 +55,7 @@ class SiteCampaign:
         self.progress = state.progress
         self._undeclared_blocks = BitMap(state.receipts)  # A superset, which each listing prunes.
         reuse, pipeline = ledger.spec.reuse, ledger.spec.pipeline
+        # By stage: whether an ancestor ran it with the submitted fingerprint.
         self._is_reusable = [
             bool(reuse and reuse.list_reusable_versions(pipeline, stage)) for stage in STAGE_NAMES
         ]
@@ -76,13 +77,9 @@ class SiteCampaign:
         has_epoch = epoch is None or epoch == self.ledger.records[block].epoch
         return has_epoch and self.get_block_state(block) in ASSIGNED_STATES
 
-    def is_reusable(self, block: int) -> bool:
-        """Return whether an ancestor ran the block's stage with the submitted fingerprint."""
-        return self._is_reusable[self.graph.is_patch_block(block)]
-
     def awaits_reuse(self, block: int) -> bool:
         """Return whether a store must match an assigned block with the sources before its jobs may run."""
-        return self.is_reusable(block) and block not in self.state.matched_blocks
+        return self._is_reusable[self.graph.is_patch_block(block)] and block not in self.state.matched_blocks
 
     def can_match(self, block: int) -> bool:
         return self.awaits_reuse(block) and self.is_assigned(block) and self.get_inputs(block) is not None
@@ -193,8 +190,12 @@ class SiteCampaign:
 
     def exceeds_unaccepted_limit(self) -> bool:
         """Count only sealed blocks, because a checkpoint can always bring their number down."""
-        sealed_blocks = (block for block, progress in self.progress.items() if progress.seal)
-        return self.ledger.count_jobs(sealed_blocks) > self.policy.max_unaccepted_jobs
+        return sum(map(self.count_sealed_jobs, self.progress)) > self.policy.max_unaccepted_jobs
+
+    def count_sealed_jobs(self, block: int) -> int:
+        """Omit reused jobs: a successor seals them all at once, and they add no rows to the log."""
+        seal = self.get_local_seal(block)
+        return self.graph.job_counts[block] - seal.reused_job_count if seal else 0
 
     def describe_move(self, block: int, owner: str) -> Move:
         return Move(block, self.ledger.records[block].epoch, owner)

@@ -120,7 +120,7 @@ class CheckpointPlanner:
             if campaign.exceeds_unaccepted_limit():
                 schedule = ()  # The site starts no further shard.
                 if not shards:
-                    return set(seals)
+                    return set(filter(campaign.count_sealed_jobs, seals))
             if is_congested:
                 shards = self._select_short_frontier(seals, itertools.chain(schedule, shards))
             self._target = {block: seals.get(block) for block in shards}

@@ -167,6 +167,14 @@ class RunQueue:
             self._add_job_count(block, len(jobs))
             self._index_block(block)
 
+    def add_matched_block(self, block: int) -> None:
+        """An image block without a reused job waits for its turn, so that backpressure applies to it."""
+        if self.is_rebuilding or block not in self.ranks or not self._is_opened_lazily(block):
+            self.refresh_block(block)
+        else:
+            bisect.insort(self._unopened, block, key=self.ranks.__getitem__)
+            self.image_job_count += self._graph.job_counts[block]
+
     def remove_jobs(self, block: int, jobs: BitMap) -> None:
         if (previous := self.unleased.get(block)) is not None:
             remaining = self.unleased[block] = previous - jobs
@@ -237,7 +245,7 @@ class RunQueue:
     def _is_opened_lazily(self, block: int) -> bool:
         campaign = self._campaign
         return not (
-            self._graph.is_patch_block(block) or block in campaign.progress or campaign.is_reusable(block)
+            self._graph.is_patch_block(block) or block in campaign.progress or campaign.awaits_reuse(block)
         )
 
     def _is_runnable(self, block: int) -> bool:

@@ -74,7 +74,7 @@ class Scheduler:
             case BlockSealed(seal) | Receipt(seal) if seal.manifest.campaign == campaign.name:
                 self._refresh_blocks(campaign.graph.readers[seal.manifest.block])
             case BlockMatched(name, block) if name == campaign.name:
-                self.queue.refresh_block(block)
+                self.queue.add_matched_block(block)
             case PendingReassignment(name, moves) if name == campaign.name:
                 self._refresh_blocks(move.block for move in moves if move.block in self.queue.unleased)
             case LedgerDelta():
