@@ -26,6 +26,15 @@ def patch(job):
     (directory / "catalog").write_text(f"ra,dec\\n{job.ra},{job.dec}\\n")
     return {name: directory / name for name in ("coadd", "catalog")}
 """
+DELETING_FUNCTIONS = """
+from tests.worker.pipelines import calibrate_image as image, concatenate_inputs
+
+def patch(job):
+    outputs = concatenate_inputs(job)
+    for item in job.inputs:
+        item.get_path("image").unlink()
+    return outputs
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -77,6 +86,11 @@ def test_command_gets_links_until_it_changes_an_input(install_pipeline, statemen
     command = ("sh", "-ec", script, "{ra}", "{dec}", "{inputs.image}")
     run_patches(site := install_pipeline(FUNCTIONS, patch={"function": None, "command": command}))
     assert bool(site.cancelled_slot_seconds) == ("damage" in statement)
+
+
+def test_function_that_deletes_its_inputs_gets_copies(install_pipeline):
+    run_patches(site := install_pipeline(DELETING_FUNCTIONS))
+    assert site.cancelled_slot_seconds
 
 
 @pytest.mark.parametrize("min_cached_bytes", [3, sys.maxsize])

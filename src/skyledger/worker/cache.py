@@ -88,10 +88,10 @@ class InputCache:
 
     def check_entry(self, entry: _Entry) -> bool:
         """Return whether its file is as it was verified."""
-        if (version := _read_version(entry.path)) == entry.version:
+        if _read_version(entry.path) == entry.version:
             return True
-        if version is not None and self.is_shared:
-            logger.warning("a job changed one of its input files, so later jobs get copies of their inputs")
+        if self.is_shared:
+            logger.warning("a cached input file was changed or deleted, so later jobs get copies")
             self.is_shared = False
         return False
 
@@ -157,7 +157,8 @@ async def _create_file(path: Path, write: Callable[[BinaryIO], Awaitable[None]])
         with open(path, "xb") as file:
             await write(file)
         path.chmod(0o400)
-        os.utime(path, (0, path.stat().st_mtime - 1))  # A write within the clock's resolution changes it too.
+        modified_at = path.stat().st_mtime - 1  # A write within the clock's resolution changes it too.
+        os.utime(path, (modified_at, modified_at))
     except BaseException:
         _remove_files([path])
         raise
