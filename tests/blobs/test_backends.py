@@ -1,10 +1,14 @@
+import os
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
 from skyledger.blobs.backends import open_blob_store
+from skyledger.blobs.filesystem import SharedDisk
 from skyledger.config.storage import parse_storage_url
+from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 
 
@@ -38,6 +42,16 @@ def test_invalid_url_is_refused_without_repeating_it(url):
     with pytest.raises(ValueError, match='expected "file:///ABSOLUTE') as failure:
         parse_storage_url(url)
     assert "secret" not in str(failure.value)
+
+
+@pytest.mark.parametrize("disk_type", [LocalDisk, SharedDisk])
+def test_short_read_is_continued(tmp_path, monkeypatch, disk_type):
+    """Otherwise an intact file would fail its checksum, and be quarantined."""
+    (tmp_path / "key").write_bytes(b"0123456789")
+    pread = os.pread
+    monkeypatch.setattr(os, "pread", lambda descriptor, size, offset: pread(descriptor, min(size, 3), offset))
+    with closing(disk_type(tmp_path).open_file("key")) as file:
+        assert (file.read(1, 8), file.read(5, 20), file.read(10, 1)) == (b"12345678", b"56789", b"")
 
 
 def test_absent_directory_is_named_and_not_created(tmp_path):

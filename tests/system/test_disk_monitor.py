@@ -40,7 +40,7 @@ def test_hang_is_reported_until_the_call_returns(tmp_path, monkeypatch, function
             assert await changes.get() is None
 
     is_released = threading.Event()
-    monkeypatch.setattr(os, function, lambda *_: is_released.wait(20))
+    monkeypatch.setattr(os, function, lambda *_: bytes(is_released.wait(20)))
     asyncio.run(run_test())
 
 
@@ -56,7 +56,9 @@ def test_one_hung_call_is_reported_although_others_return(tmp_path, monkeypatch)
 
     is_released = threading.Event()
     monkeypatch.setattr(disk_monitor, "CALL_TIMEOUT_S", 0.6)
-    monkeypatch.setattr(os, "pread", lambda _descriptor, _size, offset: offset and is_released.wait(20))
+    monkeypatch.setattr(
+        os, "pread", lambda _descriptor, _size, offset: bytes([offset and is_released.wait(20)])
+    )
     asyncio.run(run_test())
 
 

@@ -113,7 +113,7 @@ class _CachedFile(LocalFile):
     """Leaves its pages cached: this is the site's only copy, which jobs on this machine may read next."""
 
     def read(self, offset: int, size: int) -> bytes:
-        return os.pread(self._descriptor, size, offset)
+        return self._read_range(offset, size)
 
     def sync(self) -> None:
         os.fsync(self._descriptor)

@@ -65,9 +65,16 @@ class LocalFile:
         self._descriptor = descriptor
 
     def read(self, offset: int, size: int) -> bytes:
-        data = os.pread(self._descriptor, size, offset)
+        data = self._read_range(offset, size)
         if size >= MIN_UNCACHED_READ_BYTES:
             os.posix_fadvise(self._descriptor, 0, offset + size, os.POSIX_FADV_DONTNEED)
+        return data
+
+    def _read_range(self, offset: int, size: int) -> bytes:
+        """A read is short also after a signal or before an I/O error, which must not look like corruption."""
+        data = os.pread(self._descriptor, size, offset)
+        while len(data) < size and (part := os.pread(self._descriptor, size - len(data), offset + len(data))):
+            data += part
         return data
 
     def write(self, offset: int, data: Buffer) -> None:
