@@ -63,8 +63,11 @@ def test_congested_link_skips_a_border_whose_last_reader_is_almost_done_until_it
 def test_frontier_goes_to_the_site_that_would_take_over_behind_it():
     graph = build_strip_graph(7)
     site = build_site(graph, [WESTHAVEN, *[NORTHMOOR] * 5, LYRA])
+    planner = CheckpointPlanner(site.campaign, dict.fromkeys(PEERS, 3))
+    site.seal_block(graph.readers.index((5, 6)))
+    planner.start_handoffs(PEERS, 0.0)  # This handoff stays open, so the links count as congested.
     seal_shards(site, [3])
-    handoffs = CheckpointPlanner(site.campaign, dict.fromkeys(PEERS, 3)).start_handoffs(PEERS, 0.0)
+    handoffs = planner.start_handoffs(PEERS, WINDOW_S + 1)
     assert describe_frontier(graph, handoffs) == {(2, 3): WESTHAVEN, (3, 4): LYRA}
 
 

@@ -126,7 +126,7 @@ class CheckpointPlanner:
             self._target = {block: seals.get(block) for block in shards}
             if shards:
                 self._selected_at = now
-                self._takeover_sites = self._takeover.predict_sites(self._target)
+                self._takeover_sites = self._takeover.predict_sites(self._target) if is_congested else {}
         return find_frontier(campaign, self._target)
 
     def _detect_congestion(self, now: float) -> bool:
