@@ -25,6 +25,7 @@ ABLATIONS: dict[str, dict[str, object]] = {
     "source-order": {"benchmarks.policies.site.sort_sources": lambda _, sites: sites},
     "greedy-sweep": {f"{_SCHEDULING}.ordering.MAX_GREEDY_SHARDS": 0},
     "import-penalty": {f"{_SCHEDULING}.ordering.IMPORT_PENALTY": 0.0},
+    "link-rate": {f"{_SCHEDULING}.link_rate.MIN_BACKLOG_S": math.inf},
     "takeover-site": {"skyledger.registry.frontier.MAX_LAGGING_SHARDS": -1},
     "short-frontier": {"skyledger.registry.checkpoints.CONGESTION_TIMEOUT_S": 0.0},
     "speed-noise": {f"{_BALANCING}.SPEED_NOISE_RATIO": 1.0},

@@ -162,7 +162,10 @@ class Site:
                 patch_seconds=scheduler.durations.patch_seconds,
             ),
             inbound_links={
-                source: {"input_bytes": int(sum(link.byte_counts.values()))}
+                source: {
+                    "input_bytes": int(sum(link.byte_counts.values())),
+                    "backlog_bytes": int(sum(item.size - item.received_bytes for item in link.downloads)),
+                }
                 for (source, target), link in self._model.links.items()
                 if target == self.name
             },

@@ -4,7 +4,8 @@ from msgspec.structs import replace
 from skyledger.plan.partition import assign_blocks
 from skyledger.protocol.sites import Capacity, SiteReport
 from skyledger.registry.scheduling.balancing import Balancer
-from tests.ledger.fixtures import CAMPAIGN, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness
+from skyledger.registry.scheduling.link_rate import LinkRateEstimator
+from tests.ledger.fixtures import CAMPAIGN, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness, build_seal
 from tests.registry.fixtures import SiteHarness, build_strip_graph
 
 GRAPH = build_strip_graph(100)
@@ -12,8 +13,11 @@ SHARD_OWNERS = [LYRA] * 40 + [NORTHMOOR] * 25 + [WESTHAVEN] * 35
 OWNERS = SHARD_OWNERS + [SHARD_OWNERS[readers[-1]] for readers in GRAPH.readers[100:]]
 
 
-def build_balancer(has_runnable_jobs=True, graph=GRAPH, **slot_counts):
-    site = SiteHarness(LedgerHarness(OWNERS, graph), LYRA)
+def build_balancer(has_runnable_jobs=True, graph=GRAPH, accepted_blocks=(), **slot_counts):
+    ledger = LedgerHarness(OWNERS, graph)
+    for block in accepted_blocks:
+        ledger.accept_blocks(OWNERS[block], build_seal(block, input_bytes=1 << 20))
+    site = SiteHarness(ledger, LYRA)
     reports = {
         name: SiteReport(
             name,
@@ -92,3 +96,16 @@ def test_no_move_goes_to_a_site_that_cannot_read_the_raw_images():
     ):
         assert moves and all(graph.can_run(move.block, move.owner) for move in moves)
         assert all(graph.can_run(100 + move.block, move.owner) for move in moves if move.block < 100)
+
+
+@pytest.mark.parametrize(("backlog_bytes", "has_moves"), [(0, True), (1000, False)])
+def test_nothing_moves_if_the_new_border_would_outlast_the_sites_work(backlog_bytes, has_moves):
+    estimator = LinkRateEstimator()
+    for now in (0, 5):
+        counters = {"input_bytes": now, "backlog_bytes": backlog_bytes}
+        estimator.record_report(SiteReport(LYRA, inbound_links={NORTHMOOR: counters}), now)
+    balancer, schedule = build_balancer(accepted_blocks=[199], lyra=30, westhaven=35, northmoor=35)
+    moves = balancer.plan_rebalance(
+        NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA, estimator.bytes_per_s
+    )
+    assert bool(moves) == has_moves

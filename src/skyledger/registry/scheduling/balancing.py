@@ -1,5 +1,6 @@
 """Which blocks should move between sites. Every move is a reassignment under R7."""
 
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -123,7 +124,11 @@ class Balancer:
         return self._backlogs[site].duration_s
 
     def plan_rebalance(
-        self, recipient: str, schedule: Sequence[int], is_unstarted: Callable[[int], bool]
+        self,
+        recipient: str,
+        schedule: Sequence[int],
+        is_unstarted: Callable[[int], bool],
+        link_bytes_per_s: float = math.inf,
     ) -> list[Move]:
         """Give `recipient` unstarted shards of `schedule`, so that the sites finish together."""
         if not self._is_gain_sufficient(recipient, 0.0):
@@ -145,6 +150,9 @@ class Balancer:
             return []
         borders = BorderModel(self._ledger, self._reports, movable)
         region, _ = min(regions, key=lambda item: borders.compute_cost({recipient: item[0]}) + item[1])
+        border_bytes = borders.count_queued_images({recipient: region}) * self._measure_image_bytes()
+        if border_bytes / link_bytes_per_s > self.estimate_remaining_seconds(self._campaign.site):
+            return []  # This site would finish before the new border had crossed the link.
         inputs = sorted({block for shard in region for block in graph.inputs[shard]} & movable)
         owners = borders.assign_image_blocks({recipient: region, self._campaign.site: region[:0]}, inputs)
         moved = [*region.tolist(), *(block for block in inputs if owners[block] == recipient)]
@@ -218,6 +226,12 @@ class Balancer:
             np.bincount(readers, parts, graph.shard_count)
             + self._patch_work * job_counts[: graph.shard_count]
         )
+
+    def _measure_image_bytes(self) -> float:
+        """Return the INPUT bytes per job of an accepted image block, or 0 if there is none."""
+        block = self._ledger.accepted_blocks.max() if self._ledger.accepted_blocks else 0
+        seal = self._ledger.records[block].seal
+        return seal.input_bytes / self._graph.job_counts[block] if seal else 0.0
 
     def _get_work_per_job(self, block: int) -> float:
         return self._patch_work if self._graph.is_patch_block(block) else 1.0

@@ -40,6 +40,11 @@ class BorderModel:
         """Return the norm of the links' loads, in images. The busiest links dominate it."""
         return float(np.linalg.norm(self._sum_loads(self._find_reader_sites(moves))))
 
+    def count_queued_images(self, moves: ShardMoves) -> float:
+        """Return the most inputs that would wait at a link whose load `moves` raise."""
+        before, after = (self._sum_loads(self._find_reader_sites(item)) for item in ({}, moves))
+        return float((after - self._frontier_loads).max(where=after > before, initial=0.0))
+
     def assign_image_blocks(self, moves: ShardMoves, blocks: Collection[int]) -> dict[int, str]:
         """Give each of the movable `blocks` to the site of `moves` that reads it and loads the links least.
 

@@ -16,6 +16,7 @@ from skyledger.registry.entries import PendingReassignment
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.scheduling import draining
 from skyledger.registry.scheduling.balancing import Balancer
+from skyledger.registry.scheduling.link_rate import LinkRateEstimator
 from skyledger.registry.scheduling.scheduler import Scheduler
 
 STALL_FENCE_RATIO = 2.0
@@ -61,6 +62,7 @@ class ReassignmentMachine:
         self._stall_count = (-1, 0)  # An `ownership_sequence`, and `_count_stalls` at that sequence.
         self._recipient: str | None = None
         self._recipient_since = 0.0
+        self._link_rate = LinkRateEstimator()
 
     @property
     def tracks_own_site(self) -> bool:
@@ -75,6 +77,7 @@ class ReassignmentMachine:
             return []
         report = event.reports[self._site]
         self._track_stall(campaign, report, now)
+        self._link_rate.record_report(report, now)
         withheld = frozenset(
             self._find_withheld_blocks(event.scheduler, report, now) if event.scheduler else ()
         )
@@ -190,7 +193,9 @@ class ReassignmentMachine:
                 return False
             return block not in campaign.progress  # A move would reset its failed attempts.
 
-        return balancer.plan_rebalance(recipient, list(scheduler.queue.ranks), is_unstarted)
+        return balancer.plan_rebalance(
+            recipient, list(scheduler.queue.ranks), is_unstarted, self._link_rate.bytes_per_s
+        )
 
     def _propose_pending_moves(self, campaign: SiteCampaign) -> list[Instruction]:
         modes = self._registry.ledger.site_modes
