@@ -14,7 +14,6 @@ ABLATIONS: dict[str, dict[str, object]] = {
     "none": {},
     "rebalancing": {f"{_BALANCING}.IMBALANCE_RATIO": 0.0},
     "persistence": {"skyledger.registry.scheduling.reassignment.PERSISTENCE_SHARE": 0.0},
-    "new-border": {f"{_BALANCING}.Balancer._list_new_border": lambda *_: []},
     "backlog-correction": {
         f"{_BALANCING}.Balancer._estimate_backlog": lambda self, report: _estimate_backlog(
             self, replace(report, capacity=replace(report.capacity, has_runnable_jobs=False))

@@ -74,13 +74,6 @@ def test_slow_site_gives_up_the_unstarted_shards_with_the_shortest_border():
     assert list_shards(moves, NORTHMOOR) == list(range(10))  # Shards 29 to 38 would add two borders.
 
 
-def test_border_blocks_make_up_a_fraction_of_a_shard():
-    balancer, schedule = build_balancer(lyra=61, westhaven=70, northmoor=69)
-    moves = balancer.plan_rebalance(NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA)
-    assert list_shards(moves, NORTHMOOR) == list(range(31, 40))
-    assert GRAPH.readers.index((30, 31)) in [move.block for move in moves]
-
-
 def test_no_move_goes_to_a_site_that_cannot_read_the_raw_images():
     site_sets = [(NORTHMOOR,), (LYRA, NORTHMOOR), (WESTHAVEN, NORTHMOOR), (LYRA,)]
     indexes = [

@@ -156,12 +156,6 @@ class Balancer:
         inputs = sorted({block for shard in region for block in graph.inputs[shard]} & movable)
         owners = borders.assign_image_blocks({recipient: region, self._campaign.site: region[:0]}, inputs)
         moved = [*region.tolist(), *(block for block in inputs if owners[block] == recipient)]
-        quota -= self._measure_work(moved)
-        # The new border crosses the link whichever side runs it, so it makes up the last fraction of a shard.
-        for block in self._list_new_border(owners):
-            if graph.job_counts[block] <= quota:
-                moved.append(block)
-                quota -= graph.job_counts[block]
         return [self._campaign.describe_move(block, recipient) for block in moved]
 
     def _compute_quota(self, recipient: str) -> float:
@@ -193,9 +187,6 @@ class Balancer:
         nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient))
         # A disc around one shard has a shorter border than a strip along the recipient's region.
         return order_by_affinity(graph, nearest, nearest[:1])
-
-    def _list_new_border(self, owners: Mapping[int, str]) -> list[int]:
-        return [block for block, site in owners.items() if site == self._campaign.site]
 
     def _select_awaited_blocks(self, blocks: Sequence[int], site: str) -> set[int]:
         shards, readers = set(self._ledger.list_shards(site)), self._graph.readers
