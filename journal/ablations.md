@@ -86,3 +86,23 @@ block runs with the site's own shard that reads it, or last if there is none, an
 Pushing early stays. On `edge-light` both variants move the same 348 MB, but on demand each slot waits 39 to 42 s for inputs,
 against 0.1 to 0.3 s. Without borders first it waits 16 to 17 s. Whether the push starts at a pack or at the block's seal
 makes no measurable difference with jobs of 0.2 s.
+
+## Again, with long jobs in virtual time
+
+At `bf343b8`: `python -m benchmarks.policies SCENARIO --ablations --time-scale 100 --depth-factor 2 --seeds 3`. Image jobs take 20 to 400 s,
+and a patch job's duration grows with its depth. [Link-aware scheduling](link-aware-scheduling.md) describes the model.
+Mean efficiencies; with three seeds, a difference of 0.02 can be noise.
+
+| Disabled | `outage-small` | `late-outage` | `uneven` | `edge` | Decision |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 0.773 | 0.851 | 0.955 | 0.694 | |
+| The link-delay rule | 0.773 | 0.851 | 0.955 | 0.694 | Deleted |
+| A doubled quota for the first shard | 0.777 | 0.882 | 0.953 | 0.694 | Deleted |
+| Border blocks make up a fraction of a shard | 0.748 | 0.799 | 0.950 | 0.694 | Deleted later: once borders went to the less loaded side, it gained at most 0.002 in five scenarios |
+| Running jobs count as half done | 0.767 | 0.845 | 0.946 | 0.694 | Kept: no mean was better without it |
+| An imbalance must persist | 0.772 | 0.848 | 0.941 | 0.685 | Kept |
+| Similar speeds count as equal | 0.764 | 0.852 | 0.956 | 0.694 | Kept, on weak evidence |
+| Deep fields first | 0.773 | 0.852 | 0.950 | 0.753 | Now only a preference in the greedy sweep, where it gave 0.600 against 0.564 on `polar` with `--depth-factor 3` |
+| Pushing before the seal | 0.773 | 0.861 | 0.948 | 0.673 | Deleted. Ten seeds near `9bc994a`: 0.833 against 0.831 without it on `polar`, and 0.911 against 0.922 on `late-outage` |
+
+The reserve of 2 s was deleted on the real runs above. With 250 s jobs it is less than one job for a worker of under 125 slots.
