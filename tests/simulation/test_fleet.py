@@ -103,3 +103,17 @@ async def test_an_idle_worker_stays_known_after_a_failed_report(cluster: Simulat
         await front_end.call_once(REPORT_WORK, ReportRequest([], [], 1.0), timeout_s=1)
     await asyncio.sleep(MIN_WORKER_TIMEOUT_S + 2)
     assert await count_workers(cluster) == 1
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 5})
+async def test_only_the_worker_repeats_a_report_whose_result_is_unknown(cluster: SimulatedCluster) -> None:
+    cluster.add_worker(LYRA, 1)
+    await cluster.submit_campaign()
+    relayed = await cluster.wait_for_event(lambda event: event.method is RELAY_REPORTS)
+    cluster.hosts[relayed.target].kill()
+    response = await cluster.wait_for_event(
+        lambda event: event.method is REPORT_WORK and event.kind == "reply"
+    )
+    assert response.error.code is ErrorCode.UNAVAILABLE
+    await cluster.wait_until(lambda: count_done_jobs(cluster), "the job is done")
+    assert count_starts_of_first_job(cluster) == 1

@@ -31,6 +31,7 @@ class ReportRelay:
         self._leader = leader
         self._queue: deque[_QueuedReport] = deque()
         self._queued_bytes = 0
+        self._has_leader = False
         self._has_reports = asyncio.Event()
         self.is_backlog_short = asyncio.Event()
         self.is_backlog_short.set()
@@ -73,18 +74,19 @@ class ReportRelay:
         return batch
 
     async def _send_batch(self, batch: list[_QueuedReport]) -> None:
+        """Send `batch` once. Only workers repeat reports, so each result describes one transmission."""
         try:
-            results = await self._leader.call(
-                RELAY_REPORTS,
-                [report.request for report in batch],
-                timeout_s=LEADER_TIMEOUT_S,
-                call_timeout_s=REPORT_TIMEOUT_S,
-                lane=FIRST_BULK_LANE,
-                probe=PROBE_LEADER,
+            if not self._has_leader:
+                await self._leader.call(PROBE_LEADER, None, timeout_s=LEADER_TIMEOUT_S, lane=FIRST_BULK_LANE)
+                self._has_leader = True
+            requests = [report.request for report in batch]
+            results = await self._leader.call_once(
+                RELAY_REPORTS, requests, timeout_s=REPORT_TIMEOUT_S, lane=FIRST_BULK_LANE
             )
         except RpcError as error:
-            while self._queue:  # Their workers may reach a leader through another front end.
+            while self._queue and not self._has_leader:  # Their workers may succeed at another front end.
                 batch += self._take_batch()
+            self._has_leader = False
             results = [ReportResult(None, (ErrorCode.UNAVAILABLE, str(error)))] * len(batch)
         for report, result in zip(batch, results, strict=True):
             if not report.result.done():
