@@ -36,6 +36,13 @@ def list_move_reasons(cluster: SimulatedCluster) -> list[MoveReason]:
     ]
 
 
+async def start_submission(cluster: SimulatedCluster) -> asyncio.Task[None]:
+    """Return once the ledger has the first campaign. Sites may act on it before the operator has a reply."""
+    submission = asyncio.create_task(cluster.submit_campaign())
+    await cluster.wait_for_event(lambda _: cluster.monitor.ledger.facts)
+    return submission
+
+
 async def start_campaign(cluster: SimulatedCluster, done_job_count: int = 12) -> None:
     await cluster.submit_campaign()
     await cluster.wait_until(lambda: count_done_jobs(cluster) >= done_job_count, "the first jobs are done")

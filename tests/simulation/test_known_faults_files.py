@@ -20,7 +20,13 @@ from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.invariants.files import get_site
 from tests.simulation.network import NetworkEvent
-from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign, wait_until_blocked
+from tests.simulation.scripting import (
+    list_move_reasons,
+    simulate_cluster,
+    start_campaign,
+    start_submission,
+    wait_until_blocked,
+)
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 from tests.simulation.test_outages import fence_northmoor
 
@@ -45,7 +51,7 @@ async def test_refused_reads_leave_no_hole_in_a_stack_and_use_no_attempt(cluster
 
 async def accept_input_without_its_reader(cluster: SimulatedCluster) -> tuple[BlockRecord, BlockRecord]:
     """Return an accepted image block, and a reader at a site whose stores refuse to fetch it."""
-    await cluster.submit_campaign()
+    await start_submission(cluster)
     records, readers = cluster.campaign.records, cluster.plan.graph.readers
     block, reader = next(
         (block, records[reader])

@@ -8,7 +8,7 @@ import pytest
 from skyledger.config.cluster import Role
 from skyledger.protocol.store import ENSURE_REPLICAS, SEAL_BLOCK
 from tests.simulation.invariants.violations import ViolationError
-from tests.simulation.scripting import simulate_cluster
+from tests.simulation.scripting import simulate_cluster, start_submission
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN
 
 
@@ -45,7 +45,7 @@ def assert_two_sites_hold_every_file(cluster):
 def test_store_whose_disk_hangs_during_a_call_is_bypassed_named_and_readmitted(method):
     @simulate_cluster()
     async def run_test(cluster):
-        await cluster.submit_campaign()
+        await start_submission(cluster)
         host = cluster.hosts[(await cluster.wait_for_event(lambda event: event.method is method)).target]
         with host.hang_disk():
             await cluster.wait_for_acceptance()
