@@ -68,4 +68,4 @@ The targets of 0.89 and 20% are missed. An earlier real run used half of each li
 The `edge.toml` run rebalanced 12,111 jobs, which raised its inputs to 501 MB, as [the old code did](ablations.md#rules-of-rebalancing) on
 saturated cores. The guess that short borders made link rates unnecessary was wrong. A move is now refused if its inputs would arrive after the owner
 would finish. Counting only the added images refused nothing; counting the link's queue too raised `edge-uneven` from 0.877 (0.737) to 0.892 (0.799)
-in the model. That rule has not been timed on real processes.
+in the model. One later run of `edge.toml`, on 32 cores at a load above 40, took 82.5 s and moved nothing; whether the rule acted is unknown.
