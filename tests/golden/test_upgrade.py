@@ -106,6 +106,7 @@ def check_successor_reuses_the_release(directory, run_json):
         (directory / "dr1.toml")
         .read_text()
         .replace('name = "dr1"', 'name = "dr3"\nreuse_from = "dr1"')
+        .replace("[pipeline.patch]", '[pipeline.patch]\nreuse_versions = ["1"]')
         .replace(
             'camera.name = "lsstcam"',
             'camera = { path = "camera.csv", angle_unit = "rad", parity = "x_east" }',

@@ -62,7 +62,11 @@ def test_changed_setting_is_never_waived(tmp_path, earlier, fields, expected):
 
 def test_version_without_stage_digests_needs_equal_code_or_a_waiver(tmp_path, earlier):
     unsplit = replace(SPEC, code_digest=earlier.code_digest)
-    assert compare_stages(earlier, unsplit) == [[], []]
+    assert compare_stages(earlier, unsplit) == [[], ["catalog encoding"]]
+    assert compare_stages(earlier, unsplit, ("patch",)) == [[], []]
     (tmp_path / "fingerprint_patch.py").write_text("# changed")
-    assert compare_stages(pin_pipeline(SPEC, tmp_path), unsplit, ("image",)) == [[], ["code"]]
-    assert compare_stages(SPEC, SPEC) == [["code"], ["code"]]
+    assert compare_stages(pin_pipeline(SPEC, tmp_path), unsplit, ("image",)) == [
+        [],
+        ["catalog encoding", "code"],
+    ]
+    assert compare_stages(SPEC, SPEC) == [["code"], ["catalog encoding", "code"]]

@@ -67,6 +67,10 @@ def list_differences(pipeline: PipelineSpec, origin: Origin, stage: StageName) -
     earlier = origin.pipeline
     settings, earlier_settings = _encode_settings(pipeline, stage), _encode_settings(earlier, stage)
     differences = [name for name in settings if settings[name] != earlier_settings[name]]
+    # Version 1 lost or changed the rows of some catalogs that a correct pipeline returned (CHANGELOG.md).
+    has_version_1_leaves = stage == "patch" and "catalog" in earlier.patch.outputs and not _is_split(earlier)
+    if has_version_1_leaves and stage not in origin.waived_stages:
+        differences.append("catalog encoding")
     if pipeline.code_digest and pipeline.code_digest == earlier.code_digest and not _is_split(earlier):
         return differences
     if not (stage in origin.waived_stages or has_same_code(pipeline, earlier, stage)):
