@@ -2,12 +2,16 @@
 
 import contextlib
 import json
+import subprocess
+from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
+import requests
 from msgspec.structs import replace
 
 from skyledger.config.cluster import load_cluster, write_cluster
+from skyledger.deploy.processes import SKYLEDGER_COMMAND
 from skyledger.net.certificates import create_certificates
 from skyledger.plan.plan import decode_plan
 from skyledger.system.version import get_max_cluster_version
@@ -61,6 +65,7 @@ def test_stopped_cluster_upgrades_and_loses_nothing(directory, run_json):
     assert run_json("cluster", "upgrade") == {"stamped": [], "cluster_version": get_max_cluster_version()}
 
     check_release_is_unchanged(directory, run_json)
+    check_release_is_served(directory / "export")
     # The built-in camera has been corrected since, so the same file now describes another campaign.
     assert (
         "differs from campaign dr2 in [camera],"
@@ -77,6 +82,20 @@ def check_release_is_unchanged(directory, run_json):
     run_json("release", "verify", "--campaign=dr1", f"--root-digest={root_digest}")
     run_json("release", "export", "--campaign=dr1", "--output=dr1")
     assert read_files(directory / "dr1") == read_files(directory / "export")
+
+
+def check_release_is_served(export):
+    command = [*SKYLEDGER_COMMAND, "release", "serve", "--port=0", "--processes=1", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            url = json.loads(process.stdout.readline())["releases"][0]["url"]
+            for path in (export / "release.json", *filter(Path.is_file, export.glob("catalog/**/*"))):
+                assert requests.get(f"{url}/{path.relative_to(export)}").content == path.read_bytes()
+            object_id = pq.read_table(export / "catalog/dataset")["object_id"][0]
+            for page_url in (url, f"{url}/object?id={object_id}"):
+                assert "Exposures" in requests.get(page_url, headers={"Accept": "text/html"}).text
+        finally:
+            process.kill()
 
 
 def check_campaign_keeps_its_done_jobs(directory, run_json):

@@ -76,6 +76,7 @@ def test_child_processes_give_the_same_export_or_their_error(campaign, intact_re
         asyncio.run(export.export_release(campaign, tmp_path / "release", open_client=open_client))
 
     monkeypatch.setattr(export, "MIN_COST_PER_PROCESS", 1)
+    monkeypatch.setattr(export, "MIN_BYTES_PER_SHARE", 1)
     monkeypatch.setattr(export, "count_cores", lambda: 2)
     asyncio.run(publish_release(campaign))
     with pytest.raises(RpcError, match="no store has"):

@@ -135,7 +135,7 @@ def serve_releases(
             create_listeners(host, port, server_count),
             open_server,
             print_json if as_json else _print_urls,
-            partial(shutil.rmtree, directory, ignore_errors=True),
+            partial(_remove_directory, Path(directory)),
         )
 
 
@@ -171,6 +171,12 @@ async def _open_releases(
         await watcher.update_releases()
         tasks.create_task(watcher.run())
         yield watcher.releases
+
+
+def _remove_directory(directory: Path) -> None:
+    """After the rename, no thread or other process can add a file."""
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(directory.rename(f"{directory}.removed"), ignore_errors=True)
 
 
 def _parse_origin(text: str) -> str:

@@ -35,6 +35,7 @@ from skyledger.system.process_pool import ProcessPool
 
 MAX_PROCESS_COUNT = 8
 MAX_COPYING_PROCESSES = 4  # Each holds up to 200 MB.
+MIN_BYTES_PER_SHARE = 256 << 20  # A process that copies must also connect to the stores.
 MIN_COST_PER_PROCESS = 64 << 20  # In bytes. Less takes less time than starting a process.
 
 
@@ -101,7 +102,7 @@ async def _write_files(
     collection, total_bytes = exporter.collection, sum(map(get_block_bytes, blocks))
     cost = total_bytes + sum(table.scan_cost for table in collection.tables.values())
     process_count = min(count_cores(), MAX_PROCESS_COUNT, cost // MIN_COST_PER_PROCESS)
-    share_count = min(process_count, MAX_COPYING_PROCESSES, total_bytes // MIN_COST_PER_PROCESS)
+    share_count = min(process_count, MAX_COPYING_PROCESSES, total_bytes // MIN_BYTES_PER_SHARE)
     shares = _divide_blocks(blocks, share_count if share_count and exporter.open_client else 1)
 
     async def copy_share(share: list[AcceptedBlock]) -> list[BatchLines]:

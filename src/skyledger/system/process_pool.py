@@ -20,11 +20,9 @@ StateT = TypeVar("StateT")
 ArgumentT = TypeVar("ArgumentT")
 ResultT = TypeVar("ResultT")
 
-_child_state: list[Any] = []
-
 
 class ProcessPool(Generic[StateT]):
-    """Starts its processes on demand. With a `process_count` of 0, tasks run in the caller's event loop."""
+    """With a `process_count` of 0, tasks run in the caller's event loop."""
 
     def __init__(self, state: StateT, process_count: int) -> None:
         self._state = state
@@ -33,9 +31,11 @@ class ProcessPool(Generic[StateT]):
         if process_count:
             context = multiprocessing.get_context("spawn")  # Forking is unsafe once there are threads.
             receiver, sender = context.Pipe(duplex=False)
-            self._executor = ProcessPoolExecutor(process_count, context, _start_child, (state, receiver))
+            self._executor = ProcessPoolExecutor(process_count, context, _start_child, (receiver,))
             for resource in (receiver, self._executor, sender):
                 self._cleanup.push(resource)
+            for _ in range(process_count):  # Start them now, so that the imports overlap the caller's work.
+                self._executor.submit(_import_class, type(state))
 
     async def run_task(
         self, function: Callable[[StateT, ArgumentT], Coroutine[Any, Any, ResultT]], argument: ArgumentT
@@ -43,8 +43,7 @@ class ProcessPool(Generic[StateT]):
         if self._executor is None:
             return await function(self._state, argument)
         try:
-            # Starting a process blocks until it has read the state.
-            future = await asyncio.to_thread(self._executor.submit, _run_in_child, function, argument)
+            future = self._executor.submit(_run_in_child, function, self._state, argument)
             result: ResultT = await asyncio.wrap_future(future)
             return result
         except BrokenProcessPool as error:
@@ -55,16 +54,19 @@ class ProcessPool(Generic[StateT]):
         self._cleanup.close()
 
 
-def _start_child(state: object, receiver: Connection) -> None:
+def _start_child(receiver: Connection) -> None:
     def exit_on_close() -> None:
         receiver.poll(None)
         os._exit(0)
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent receives it too.
     tune_process()
-    _child_state.append(state)
     threading.Thread(target=exit_on_close, daemon=True).start()
 
 
-def _run_in_child(function: Callable[[Any, Any], Coroutine[Any, Any, Any]], argument: object) -> Any:
-    return uvloop.run(function(_child_state[0], argument))
+def _import_class(_state_type: type) -> None:
+    """Unpickling the argument imports its module."""
+
+
+def _run_in_child(function: Callable[[Any, Any], Coroutine[Any, Any, Any]], *arguments: object) -> Any:
+    return uvloop.run(function(*arguments))

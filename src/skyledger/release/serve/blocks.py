@@ -1,6 +1,6 @@
 """Holds columns of one type in one array, so that a query's work does not grow with the column count."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -25,10 +25,22 @@ class ColumnBlock(NamedTuple):
 
 def build_blocks(table: pa.Table, columns: Sequence[int]) -> list[ColumnBlock]:
     """`columns` has the index of each column of `table` in the catalog's schema."""
-    groups: dict[int, tuple[list[int], list[pa.Array]]] = {}
-    for index, column in zip(columns, table.columns, strict=True):
-        is_plain = type(column.type) is pa.DataType  # Its id identifies it.
-        indexes, arrays = groups.setdefault(column.type.id if is_plain else -1 - index, ([], []))
-        indexes.append(index)
-        arrays += column.chunks
-    return [ColumnBlock(np.array(indexes), pa.concat_arrays(arrays)) for indexes, arrays in groups.values()]
+    chunks = (
+        column.chunk(0) if column.num_chunks == 1 else column.combine_chunks() for column in table.columns
+    )
+    return merge_blocks(map(ColumnBlock, np.array(columns)[:, None], chunks))
+
+
+def merge_blocks(blocks: Iterable[ColumnBlock]) -> list[ColumnBlock]:
+    """Join the blocks of each type. They have the same rows."""
+    groups: dict[int, list[ColumnBlock]] = {}
+    for index, block in enumerate(blocks):
+        is_plain = type(block.values.type) is pa.DataType  # Its id identifies it.
+        groups.setdefault(block.values.type.id if is_plain else -1 - index, []).append(block)
+    return [
+        ColumnBlock(
+            np.concatenate([block.columns for block in group]),
+            pa.concat_arrays([block.values for block in group]),
+        )
+        for group in groups.values()
+    ]

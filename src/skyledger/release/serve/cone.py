@@ -15,7 +15,7 @@ from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.healpix import compute_cell_side
 from skyledger.plan.search import compute_separations, find_cone_cells
 from skyledger.protocol.release import OBJECTS_PER_PATCH
-from skyledger.release.serve.blocks import ColumnBlock
+from skyledger.release.serve.blocks import ColumnBlock, merge_blocks
 from skyledger.release.serve.catalog import Catalog
 from skyledger.release.serve.leaves import ColumnWindow, LeafFile, LeafReader
 from skyledger.release.serve.projection import select_columns
@@ -191,7 +191,7 @@ class ConeSearcher:
     async def _read_rows(self, match: _Match, windows: list[ColumnWindow]) -> list[ColumnBlock]:
         reads = (self._leaves.read_rows(match.leaf, match.group, window, match.rows) for window in windows)
         await run_pipelined(reads, match.blocks.extend)
-        return match.blocks
+        return merge_blocks(match.blocks) if windows else match.blocks
 
 
 async def _open_leaf(catalog: Catalog, patch: int) -> LeafFile | None:

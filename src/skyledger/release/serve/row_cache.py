@@ -34,7 +34,7 @@ class RowCache:
         self._sizes: dict[Hashable, int] = {}  # Least recently used first.
 
     def read_rows(self, key: Hashable, rows: IntArray, columns: list[int]) -> list[ColumnBlock] | None:
-        """Return these columns and ascending rows of the blocks under `key`, if they are cached."""
+        """Return these ascending rows and columns of the blocks under `key`, if they are cached."""
         batch_indexes, batch_numbers = np.unique(rows // BATCH_ROWS, return_inverse=True)
         try:
             with pa.OSFile(str(self._get_path(key))) as file:
@@ -45,9 +45,11 @@ class RowCache:
         if key in self._sizes:
             self._sizes[key] = self._sizes.pop(key)
         rows, blocks = batch_numbers * BATCH_ROWS + rows % BATCH_ROWS, []
+        requested = np.array(columns)
         for index, field in enumerate(reader.schema):
             stored_columns = np.frombuffer(bytes.fromhex(field.name), np.int64)
-            if len(selected := np.flatnonzero(np.isin(stored_columns, columns))):
+            nearest = requested.take(requested.searchsorted(stored_columns), mode="clip")
+            if len(selected := np.flatnonzero(nearest == stored_columns)):
                 values = pa.concat_arrays([batch.column(index).values for batch in batches])
                 indexes = convert_to_arrow((selected[:, None] + rows * len(stored_columns)).ravel())
                 blocks.append(ColumnBlock(stored_columns[selected], values.take(indexes)))

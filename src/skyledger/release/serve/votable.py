@@ -41,7 +41,7 @@ _DATATYPES = {
 }
 _SPECIAL_VALUES = {"nan": "NaN", "inf": "+Inf", "-inf": "-Inf", "true": "T", "false": "F"}
 _NON_XML_CHARACTERS = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ud800-\udfff\ufffe\uffff]")
-_CHUNK_VALUES = 1 << 13  # Encoding this many blocks the event loop for a few milliseconds.
+_CHUNK_VALUES = 1 << 14  # Encoding this many blocks the event loop for a few milliseconds.
 _EPILOGUE = b"</TABLEDATA></DATA>\n</TABLE>\n</RESOURCE>\n</VOTABLE>\n"
 
 
