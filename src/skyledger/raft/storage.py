@@ -25,7 +25,7 @@ from skyledger.system.disk import Disk
 from skyledger.system.errors import InputError
 
 SCRUB_BATCH_BYTES = 16 << 20
-SCRUB_MIN_FRAME_BYTES = 64 << 10  # Charged for a smaller frame, which bounds the frames per batch.
+SCRUB_MIN_FRAME_BYTES = 512 << 10  # Charged for a smaller frame, which bounds the frames per batch.
 INITIAL_RECORD = LogRecord(0, 0, HardState(), 0, 0, 0, 0, [])
 
 

@@ -18,6 +18,8 @@ def start_relocation(context: LeaderContext) -> None:
 
 
 async def relocate_old_rows(context: LeaderContext) -> None:
+    if context.group.log_bytes < MIN_GARBAGE_BYTES:  # One-slot workers leave a location for every job.
+        return
     group, rows = context.group, list(context.machine.iterate_rows())
     max_log_bytes = MIN_GARBAGE_BYTES + MAX_LOG_TO_ROWS_RATIO * sum(item.size for item in rows)
     if not rows or group.log_bytes < max_log_bytes:
