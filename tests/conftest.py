@@ -4,11 +4,20 @@ import os
 import pytest
 
 GC_THRESHOLD = 50_000
+# The tests that use one of these run on the same pytest worker, so that it is set up once.
+EXPENSIVE_FIXTURES = ("snapshots", "exports", "table_campaign", "campaign_template", "intact_release")
 
 # Set before numpy is imported: its idle BLAS threads spin on the cores of the other pytest workers.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # lsdb would spend about 20 s in each pytest worker compiling functions that then run for milliseconds.
 os.environ.setdefault("NUMBA_DISABLE_JIT", "1")
+
+
+@pytest.hookimpl(tryfirst=True)  # Before pytest-xdist reads the groups.
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if name := next((name for name in EXPENSIVE_FIXTURES if name in item.fixturenames), None):
+            item.add_marker(pytest.mark.xdist_group(name))
 
 
 def pytest_collection_finish():
