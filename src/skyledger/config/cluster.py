@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
-import tomlkit
 
 from skyledger.config.hosts import expand_ranges, split_address, validate_address, validate_host
 from skyledger.config.loading import load_toml
@@ -160,6 +159,8 @@ def load_cluster(path: str | Path) -> ClusterConfig:
 
 
 def write_cluster(cluster: ClusterConfig, path: str | Path) -> None:
+    import tomlkit  # Deferred, because nodes and most commands only read the file.
+
     Path(path).write_text(tomlkit.dumps(msgspec.json.decode(msgspec.json.encode(cluster))), encoding="utf-8")
 
 

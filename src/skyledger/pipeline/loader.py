@@ -61,7 +61,8 @@ def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], direct
         check_permission(name, config, allowed)
     code = InstalledCode(spec, directory)
     code.verify_digest()
-    _unload_modules({str(path) for path in code.files.values() if path.suffix == ".py"})
+    if sources := {str(path) for path in code.files.values() if path.suffix == ".py"}:
+        _unload_modules(sources)
     stages = {name: load_stage(name, config, directory) for name, config in spec.stages.items()}
     code.verify_digest()  # An installation may have been in progress.
     return Pipeline(spec, code, stages)
