@@ -21,7 +21,8 @@ from pyroaring import BitMap
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.scenario import load_scenario
 from skyledger.frontend.server import FrontEnd
-from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import Method
 from skyledger.plan.builder import build_plan
 from skyledger.plan.partition import assign_blocks

@@ -20,7 +20,8 @@ from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
 from skyledger.formats.sealing import build_manifest
 from skyledger.formats.table_leaves import encode_table_leaf
-from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.state import Ledger
 from skyledger.ledger.view import build_status
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.builder import build_plan

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from pathlib import Path
 
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 from skyledger.net.http import create_listeners, open_http_server
 from skyledger.release.serve.exported import ExportedRelease
 from skyledger.release.serve.server import build_application

@@ -128,7 +128,7 @@ MUTATIONS = {
     "no_r8_readers": {_DESCRIBE_RETENTION: _drop_inputs_of_unaccepted_readers},
     "no_r8_timeout": {_DESCRIBE_RETENTION: _treat_unaccepted_as_revoked},
     "no_r9_epochs": {
-        "skyledger.ledger.state.Campaign.iterate_done_blocks": lambda campaign, report: [
+        "skyledger.ledger.campaign.Campaign.iterate_done_blocks": lambda campaign, report: [
             (block, job_count)
             for block, _, job_count in report.done_blocks
             if not campaign.records[block].seal

@@ -2,8 +2,8 @@
 
 import msgspec
 
+from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.replicas import REQUIRED_SITES, Reports, find_underreplicated_blocks
-from skyledger.ledger.state import Campaign
 from skyledger.protocol.operator import Status
 from skyledger.protocol.problems import Severity
 

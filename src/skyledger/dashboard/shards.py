@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.sites import AgedReport
 
 

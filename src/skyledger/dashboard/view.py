@@ -8,7 +8,7 @@ from skyledger.dashboard.checklist import Check
 from skyledger.dashboard.links import Link
 from skyledger.dashboard.rates import RateHistory
 from skyledger.dashboard.shards import ShardStates
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.operator import NodeStatus, Status
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import MoveReason

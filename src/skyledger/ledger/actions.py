@@ -2,7 +2,8 @@
 
 from collections.abc import Sequence
 
-from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.state import Ledger
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import control
 from skyledger.protocol.codec import decode_jobs

@@ -7,7 +7,7 @@ exclusions while the failures suggest a broken pipeline or site (journal/expecte
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import SiteReport
 

@@ -5,7 +5,8 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from skyledger.ledger import actions, rules, succession
-from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.state import Ledger
 from skyledger.protocol import control
 from skyledger.protocol.codec import Codec, read_version
 from skyledger.protocol.control import AuditRecord, CommitAction

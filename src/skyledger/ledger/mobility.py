@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from pyroaring import BitMap
 
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 
 
 def find_movable_blocks(campaign: Campaign, owner: str, sites: Iterable[str]) -> BitMap:

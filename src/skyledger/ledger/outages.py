@@ -2,9 +2,10 @@
 
 from collections.abc import Iterator, Mapping
 
+from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.mobility import split_unaccepted_blocks
 from skyledger.ledger.replicas import Reports, find_underreplicated_blocks
-from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.state import Ledger
 from skyledger.protocol.operator import FenceCost, SiteStatus
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import SiteReport

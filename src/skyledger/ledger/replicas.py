@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.operator import SiteStatus
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import AgedReport

@@ -5,7 +5,8 @@ from collections import defaultdict
 
 from pyroaring import BitMap
 
-from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.state import Ledger
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import CampaignRetention, RetainedFiles, Retention, RetentionUpdate
 from skyledger.protocol.store import PACK_KINDS

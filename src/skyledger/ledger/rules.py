@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.ledger import CheckpointBlock, Move
 from skyledger.protocol.records import BlockRecord

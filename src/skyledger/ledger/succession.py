@@ -1,8 +1,9 @@
 """The conditions for creating a campaign, which may be a successor (R17.1 to R17.3)."""
 
 from skyledger.ledger.actions import find_invalid_jobs
+from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.exclusions import list_operator_exclusions
-from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.state import Ledger
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.protocol.ledger import CreateCampaign
 

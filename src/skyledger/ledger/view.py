@@ -3,9 +3,10 @@
 from collections.abc import Iterator, Mapping
 
 from skyledger.ledger import outages, replicas
+from skyledger.ledger.campaign import Campaign, SiteTotals
 from skyledger.ledger.exclusion_limits import find_release_problems, find_suspensions
 from skyledger.ledger.results import ResultTotals
-from skyledger.ledger.state import Campaign, Ledger, SiteTotals
+from skyledger.ledger.state import Ledger
 from skyledger.ledger.succession import find_source_refusal
 from skyledger.protocol.files import Message
 from skyledger.protocol.ledger import CampaignHeader

@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 from pyroaring import BitMap
 
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import Action, LedgerEvent, RetryJobs, SitePause, UpdatePipeline
 from skyledger.protocol.files import FileRef, Seal, hash_manifests

@@ -7,8 +7,8 @@ from collections.abc import Collection, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
+from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.mobility import sort_sources
-from skyledger.ledger.state import Campaign
 
 FRONTIER_SHARE = 0.15  # The images that a site's checkpoints would send, per unaccepted job.
 

@@ -4,7 +4,7 @@ import asyncio
 
 from skyledger.client.operator import OperatorClient
 from skyledger.formats.catalog import CATALOG_OUTPUT
-from skyledger.ledger.state import Campaign
+from skyledger.ledger.campaign import Campaign
 from skyledger.release.accepted import get_release
 from skyledger.release.candidate import ReleaseRoot
 from skyledger.release.layout import format_candidate_name

@@ -16,7 +16,8 @@ from skyledger.client.polling import update_ledger
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest, OutputLocations
-from skyledger.ledger.state import Campaign, Ledger
+from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import RpcError
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.search import find_shard_cells
