@@ -127,7 +127,8 @@ class RecordingNetwork:
                     "release": _get_root_digest(reply.release),
                 }
             case [operator.CampaignListing(), *_]:
-                return {"campaigns": [item.name for item in reply]}
+                names = [item.name for item in reply if item.state not in ("cancelled", "superseded")]
+                return {"campaigns": names}  # Those that a submission may repeat.
             case list():  # Of `FailureGroup`.
                 return {"exhausted": _decode_job_sets(item for group in reply for item in group.exhausted)}
         return {}

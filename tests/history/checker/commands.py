@@ -97,6 +97,8 @@ def _list_writes(history: History, command: Call) -> list[Call]:
 
 
 def _is_repeated_submission(history: History, command: Call) -> bool:
+    if _derive_request(command) != {"method": "campaign.submit"}:
+        return False
     name = _parse_output(command.reply.data).get("campaign")
     replies = (call.reply.data for call in history.process_calls[command.request.process] if call.reply)
     return any(name in reply.get("campaigns", ()) for reply in replies)
