@@ -220,6 +220,28 @@ the command line. It found no violation of P1 to P4, and these defects, each now
 A table with only `visit`, `ra` and `dec` is still planned as `lsstcam`, with a warning. The stall checks accept any other
 problem, whether or not it names the stall's cause. A lease is dated at its grant only if its leader and worker share a machine.
 
+## Check of successors, site storage and the input cache
+
+Another model that wrote none of these features read their source against R5, R6, R8, R16 and R17. It found no schedule in which
+pruning, cancellation or a sweep deletes a pack that a release names. It reproduced these defects, each now fixed with a test:
+
+| Defect | Fix |
+| --- | --- |
+| A successor inherited the schema of other code after a revert, after a `pipeline update` that made no leaf, or with a `rerun` of the patch stage. Every patch job then failed | It inherits only from a source with a block of reusable leaves |
+| With unchanged code, a successor reused the leaves of a5ad806, which stored some catalogs wrongly | They need `reuse_versions` |
+| While a store was down, one failed read stopped the readers of a reused block whose unread outputs were absent | Readers do not wait for those packs |
+| Reused jobs counted towards `max_unaccepted_jobs`, so a successor copied reused images to other sites. The image jobs that it ran were not limited | Only jobs that ran count, and blocks without a reused job wait their turn |
+| A function that deleted a cached input ran again for ever, without a failed attempt | A deletion makes the worker give copies, as a change does |
+| A short `pread`, which POSIX allows, counted as corruption, and two would quarantine a site's only copy | Reads continue to the end of the file |
+
+| Run | Result |
+| --- | --- |
+| Five campaigns on real processes, one site on a shared directory, with `tables`, external inputs, a changed input margin, `on_exhausted` and pruning | After both ancestors were pruned, the 682 data files of a successor's release equalled those of a run from scratch |
+| Simulation seeds with successors | 62 passed before the fixes, and 84 after those to schemas, repair and the limit. None had found these defects |
+
+A partly reused image block is still exempt from `max_unaccepted_jobs`. An external input that is replaced at its path does not prevent reuse.
+On a new cluster with site storage, a `submit` in the first seconds can fail with `marker is missing`, and must be repeated.
+
 ## Not covered
 
 Random histories and whole-cluster simulation seeds include no schema conflict, crashing function or replaced machine.
