@@ -9,16 +9,19 @@ from skyledger.handoff.link import InboundLink
 from skyledger.protocol.files import FileKind
 from skyledger.registry.outbound import IDLE_TIMEOUT_S
 from tests.simulation.cluster import SimulatedCluster, run_cluster
+from tests.simulation.invariants.files import get_site
 from tests.simulation.loop import get_current_process
-from tests.simulation.settings import LYRA, ONLY_LYRA, WESTHAVEN, Settings
+from tests.simulation.settings import LYRA, ONLY_LYRA, Settings
 
 
-@pytest.mark.parametrize("name_prefix", ["westhaven-store-0", WESTHAVEN])
-def test_stuck_receiver_does_not_block_acceptance(name_prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("scope", ["store", "site"])
+def test_stuck_receiver_does_not_block_acceptance(scope: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def fetch_or_hang(link, file, *arguments):
-        if file.kind != FileKind.DOCUMENT and get_current_process().name.startswith(name_prefix):
-            stuck_files.append(file)
-            await asyncio.Event().wait()
+        if file.kind != FileKind.DOCUMENT:
+            store = get_current_process().name
+            receivers.append(store if scope == "store" else get_site(store))
+            if receivers[-1] == receivers[0]:  # A fixed one might never be chosen.
+                await asyncio.Event().wait()
         return await fetch_file(link, file, *arguments)
 
     async def run_script(cluster: SimulatedCluster) -> None:
@@ -27,7 +30,7 @@ def test_stuck_receiver_does_not_block_acceptance(name_prefix: str, monkeypatch:
         await cluster.submit_campaign()
         await cluster.wait_for_acceptance()
 
-    fetch_file, stuck_files = InboundLink.fetch_file, []
+    fetch_file, receivers = InboundLink.fetch_file, []
     monkeypatch.setattr(InboundLink, "fetch_file", fetch_or_hang)
     settings = Settings(
         worker_count=0,
@@ -37,4 +40,4 @@ def test_stuck_receiver_does_not_block_acceptance(name_prefix: str, monkeypatch:
         pipeline={"job_seconds": 0.1},
     )
     run_cluster(run_script, settings)
-    assert stuck_files
+    assert len(set(receivers)) > 1
