@@ -87,6 +87,7 @@ def test_only_a_late_worker_keeps_its_job(status, is_released):
     leader.send_batch(leader.build_poll("w", 2, running))
     leader.send_batch(leader.build_poll("w", 2, running, status))
     assert leader.machine.leases.worker_count == 0
+    leader.machine.handle_tick(TIMEOUT_S, can_checkpoint=True)
     granted = leader.send_batch(leader.build_poll("other", 1))["other"]
     assert (list_jobs(granted) == list_jobs(running)) is is_released
 

@@ -5,7 +5,6 @@ import asyncio
 from skyledger.protocol.frontend import RELAY_POLLS
 from skyledger.protocol.store import PUT_PIECES
 from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, POLL_WORK, REPORT_WORK
-from skyledger.system.clock import get_time
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, ONLY_LYRA
@@ -69,9 +68,7 @@ async def test_a_worker_that_restarts_under_its_name_strands_no_job(cluster: Sim
         worker_ids.add(poll.request.worker)
         worker.kill()
         worker.start()
-    restarted_at = get_time()
     await cluster.wait_for_acceptance()
-    await asyncio.sleep(restarted_at + MIN_WORKER_TIMEOUT_S + 0.5 - get_time())
     site = (await cluster.operators[LYRA].get_status()).sites[LYRA]
     assert (site.worker_count, site.slot_count) == (1, 4)
 

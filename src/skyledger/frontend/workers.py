@@ -20,12 +20,12 @@ class WorkerRecord:
     received_at: float
     deadline: float = 0.0  # Of its next poll or heartbeat.
     is_connected: bool = True
-    has_timed_out: bool = False
+    is_silent: bool = False
     reply: PollReply | None = None
 
     @property
     def status(self) -> WorkerStatus:
-        if self.has_timed_out:
+        if self.is_silent:
             return WorkerStatus.LATE if self.is_connected else WorkerStatus.LOST
         return WorkerStatus.ANSWERED if self.reply else WorkerStatus.WAITING
 
@@ -56,18 +56,18 @@ class WorkerTable:
             if record.reply and record.reply.sequence < request.first_sequence:
                 record.reply = None
             self.changed_at.setdefault(name, now)
-        elif record.has_timed_out:
+        elif record.is_silent:
             self.changed_at.setdefault(name, now)
-        record.is_connected, record.has_timed_out = not request.is_final, request.is_final
+        record.is_connected, record.is_silent = not request.is_final, request.is_final
         self._set_deadline(
             record, now + compute_worker_timeout(min(max(request.hold_s, self.hold_s), MAX_HOLD_S))
         )
         return record
 
     def record_disconnection(self, record: WorkerRecord, now: float) -> None:
-        """A live worker reconnects soon, here or to another front end."""
-        record.is_connected = False
-        self._set_deadline(record, now + max(compute_worker_timeout(MIN_HOLD_S), self.hold_s))
+        """Tell the leader at once, so that the news survives this front end."""
+        record.is_connected, record.is_silent = False, True
+        self.changed_at.setdefault(record.request.worker, now)
 
     def record_reply(self, relayed: RelayedReply) -> bool:
         """Return whether the reply concerns the worker's open poll."""
@@ -76,7 +76,7 @@ class WorkerTable:
         if isinstance(relayed.reply, str):
             is_current = relayed.sequence == record.request.sequence
             # The leader may have received a later heartbeat, and must then also receive the next timeout.
-            if is_current and record.has_timed_out and relayed.worker not in self.changed_at:
+            if is_current and record.is_silent and relayed.worker not in self.changed_at:
                 del self.records[relayed.worker]
         elif is_current := relayed.sequence >= record.request.first_sequence:
             record.reply = relayed.reply
@@ -86,7 +86,7 @@ class WorkerTable:
         while self._deadlines and self._deadlines[0][0] <= now:
             deadline, name = heapq.heappop(self._deadlines)
             if (record := self.records.get(name)) and record.deadline == deadline:
-                record.has_timed_out = True
+                record.is_silent = True
                 self.changed_at.setdefault(name, now)
 
     def start_session(self, now: float) -> None:

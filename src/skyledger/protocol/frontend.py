@@ -15,7 +15,7 @@ class WorkerStatus(enum.IntEnum):
     WAITING = 0  # Its poll is open.
     ANSWERED = 1  # The front end has the reply, and the next poll has not arrived.
     LATE = 2  # It is silent, and may still be running its jobs.
-    LOST = 3  # It has left, or its connection was closed and not reopened.
+    LOST = 3  # It has left, or its connection has closed.
 
 
 class RelayedPoll(Message, frozen=True):

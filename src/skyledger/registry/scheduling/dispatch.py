@@ -14,7 +14,7 @@ from skyledger.protocol.ledger import LedgerDelta
 from skyledger.protocol.resources import (
     Resources,
 )
-from skyledger.protocol.work import Failure, Lease, PollReply, PollRequest
+from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, Failure, Lease, PollReply, PollRequest
 from skyledger.registry.entries import Entry, PlanHeld
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
@@ -155,7 +155,10 @@ class DispatchMachine:
                 scheduler.update_leases(worker, request.leases, now - poll.age_s)
         if is_silent:
             self._record_silence(worker, now)
-            worker.is_lost = poll.status is WorkerStatus.LOST
+        if poll.status is WorkerStatus.LOST:
+            worker.reconnect_timeout_s = (
+                0.0 if request.is_final else max(MIN_WORKER_TIMEOUT_S, request.hold_s)
+            )
         return worker
 
     def _find_refusal(
@@ -180,7 +183,8 @@ class DispatchMachine:
             self._answer_poll(worker, now)
             return
         scheduler = self.scheduler
-        grace_s = scheduler.compute_grace_period(worker) if scheduler and not worker.is_lost else 0.0
+        if (grace_s := worker.reconnect_timeout_s) is None:
+            grace_s = scheduler.compute_grace_period(worker) if scheduler else 0.0
         if worker.is_expired or now - late_since < grace_s or not self.knows_all_leases:
             return
         worker.is_expired = True

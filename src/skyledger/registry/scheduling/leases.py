@@ -55,7 +55,7 @@ class WorkerState:
     answered_sequence: int = -1
     is_idle: bool = False  # It is in the queue of those that wait for work.
     late_since: float | None = None
-    is_lost: bool = False
+    reconnect_timeout_s: float | None = None  # Replaces the grace period once its connection has closed.
     is_expired: bool = False  # Its loss is being recorded.
 
 
@@ -88,7 +88,7 @@ class LeaseTable:
         worker.sequence, worker.slot_count = request.sequence, request.slot_count
         worker.resources = request.resources
         worker.pipeline_version, worker.problem = request.pipeline_version, request.problem
-        worker.late_since, worker.is_lost, worker.is_expired = None, False, False
+        worker.late_since, worker.reconnect_timeout_s, worker.is_expired = None, None, False
         self.live_workers.setdefault((worker.problem, worker.pipeline_version), {})[worker.name] = None
         if worker.slot_count and worker.problem is None:
             self.usable_workers[worker.name] = worker.slot_count
