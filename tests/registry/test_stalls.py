@@ -86,6 +86,20 @@ def test_new_leader_reports_a_long_silence_at_once(is_frozen):
     assert "northmoor has been silent for 50 s" in problem.cause
 
 
+@pytest.mark.parametrize(
+    ("has_quorum", "expected_kinds"), [(True, ["silent_site", "silent_site"]), (False, ["no_quorum"])]
+)
+def test_two_silent_sites_are_reported(has_quorum, expected_kinds):
+    ledger, detector = LedgerHarness((*SITES, LYRA, LYRA)), StallDetector(dict.fromkeys(SITES, 2))
+    reports = {site: AgedReport(SiteReport(site, (1, 1)), 50.0) for site in SITES}
+    capacity = Capacity(worker_count=2, slot_count=2, store_count=3)
+    reports[LYRA] = AgedReport(SiteReport(LYRA, (1, 1), capacity=capacity), 0.0)
+    status = build_status(ledger.machine.ledger, ledger.campaign, reports, LYRA, 0)
+    status.stale, activities = not has_quorum, dict.fromkeys(SITES, Activity())
+    assert detector.update_problems(status, activities, 0) == []
+    assert [problem.kind for problem in detector.update_problems(status, activities, 10)] == expected_kinds
+
+
 def test_jobs_that_are_revoked_and_redone_are_no_progress():
     time_s, cause = find_first_problem(lambda now: describe_done_jobs(now % 40 // 10), HOUR_S)
     assert time_s == 180 and "northmoor's results were revoked 4 times" in cause

@@ -84,6 +84,8 @@ class StallDetector:
             remedy = f"restore the registry of another site, and its link to {status.observer}"
             yield _Condition("quorum", OUTAGE_TIMEOUT_S, Problem(ProblemKind.NO_QUORUM, cause, remedy))
         is_isolated = len(activities) == 1
+        # After a partition, the ledger quorum may return before the other sites' reports do.
+        timeout_s = OUTAGE_TIMEOUT_S if is_isolated else 0.0
         for name, site in status.sites.items():
             revocations = self._revocations.setdefault((status.campaign, name), _RevocationCounter())
             revocations.record_status(site)
@@ -95,12 +97,14 @@ class StallDetector:
                 )
             if (
                 site.age_s >= OUTAGE_TIMEOUT_S
-                and not (is_isolated or site.fenced)
+                and not (site.fenced or (is_isolated and status.stale))
                 and _has_unaccepted_jobs(site)
             ):
                 cause = f"{name} has been silent for {site.age_s:.0f} s, and owns unaccepted jobs"
                 remedy = f"restore it, run `skyledger site fence {name}`, or wait for policy.fence_after_s"
-                yield _Condition(("silence", name), 0.0, Problem(ProblemKind.SILENT_SITE, cause, remedy))
+                yield _Condition(
+                    ("silence", name), timeout_s, Problem(ProblemKind.SILENT_SITE, cause, remedy)
+                )
             elif not (site.stale or site.fenced):
                 yield from self._find_missing_nodes(name, site)
                 yield from _find_stalled_blocks(status, name, activities[name])
