@@ -240,7 +240,17 @@ pruning, cancellation or a sweep deletes a pack that a release names. It reprodu
 | Simulation seeds with successors | 62 passed before the fixes, and 84 after those to schemas, repair and the limit. None had found these defects |
 
 A partly reused image block is still exempt from `max_unaccepted_jobs`. An external input that is replaced at its path does not prevent reuse.
-On a new cluster with site storage, a `submit` in the first seconds can fail with `marker is missing`, and must be repeated.
+
+## Seeds 2190 and 2915, and an early `submit`
+
+| Defect | Fix |
+| --- | --- |
+| Seed 2190: a site that had no reports from both others suppressed `silent_site`, expecting `no_quorum`. But a site without a registry leader still votes in the ledger, so neither was reported | It is suppressed only without a ledger quorum |
+| Seed 2915: a store copied a staged file to site storage unverified, so corruption of its own disk became the site's only copy | The upload verifies each chunk's checksum |
+| On a new cluster with site storage, `submit` failed with `marker is missing` | It retries the plan's upload for 10 s |
+
+Replays of seed 2915 passed, for an unknown reason: its `corrupt_disk` fault came 5 ms before that store staged the reported manifest.
+Corrupting that staged file gave the reported violation.
 
 ## Not covered
 

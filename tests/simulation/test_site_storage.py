@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from random import Random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,13 +13,14 @@ from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
 from skyledger.node.store import run_store
-from skyledger.protocol.files import FileKind
+from skyledger.protocol.files import FileKind, describe_document
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.storage import Availability
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.store.client import StoreClient
+from skyledger.store.site_inventory import SiteInventory
 from skyledger.system.errors import NodeRefusedError, unwrap_exception_groups
-from tests.simulation.cluster import SimulatedCluster, run_cluster
+from tests.simulation.cluster import CAMPAIGN, SimulatedCluster, run_cluster
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.loop import START_TIMESTAMP
 from tests.simulation.mount import LOOKUP_CACHE_S
@@ -214,3 +216,31 @@ async def test_direct_read_of_corrupt_bytes_fails_and_the_release_still_verifies
         )
     assert any("/quarantine/" in path for path in disk.list_files())
     assert (await verify_stored_release(cluster.operators[LYRA]))[0].problems == []
+
+
+@simulate_cluster(storage_sites=(LYRA,), worker_count=0)
+async def test_corrupt_staged_file_is_not_uploaded(cluster: SimulatedCluster) -> None:
+    commit_files, disk = SiteInventory.commit_files, cluster.filesystems[LYRA].disk
+    offsets = [16, 50]  # In the checksums, and in the contents. The third store's copy stays intact.
+
+    async def corrupt_and_commit_files(inventory, staged):
+        if offsets:
+            inventory._staging_disk.flip_bytes(staged[0][1], offsets.pop())
+        return await commit_files(inventory, staged)
+
+    await asyncio.sleep(4)
+    stores, contents = cluster.operators[LYRA].stores, bytes(100)
+    file = describe_document(CAMPAIGN, contents)
+    with mock.patch.object(SiteInventory, "commit_files", corrupt_and_commit_files):
+        await stores.put_files([(file, contents)])
+    assert not offsets and await stores.read_file(file) == contents
+    assert not any("/.tmp-" in path for path in disk.list_files())
+
+
+@simulate_cluster(storage_sites=SITES, worker_count=0)
+async def test_submit_waits_for_the_marker_with_a_timeout(cluster: SimulatedCluster) -> None:
+    operator, config = cluster.operators[LYRA], cluster.settings.build_campaign_config(CAMPAIGN)
+    await operator.submit_campaign(config, cluster.plan)
+    assert (await operator.get_status()).campaign == CAMPAIGN
+    with inject_fault(cluster, "unmounted"), pytest.raises(RpcError, match="marker is missing"):
+        await operator.submit_campaign(config, cluster.plan)

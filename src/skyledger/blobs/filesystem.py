@@ -56,7 +56,7 @@ class _FilesystemBlobStore:
                 file.sync()
             self._disk.rename_file(temporary_path, key)
             self._disk.sync_directory(directory)
-        except OSError:
+        except Exception:  # Iterating over `parts` may raise too.
             with suppress(OSError):
                 self._disk.remove_file(temporary_path)
             raise

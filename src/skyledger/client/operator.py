@@ -26,12 +26,13 @@ from skyledger.protocol.control import (
     UpdatePipeline,
 )
 from skyledger.protocol.deployment import DESCRIBE_NODE
-from skyledger.protocol.files import describe_document
+from skyledger.protocol.files import FileRef, describe_document
 from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import CampaignSpec
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError
 
 # Modules that import numpy or pyarrow are imported on use, so that `status` starts quickly.
@@ -43,6 +44,8 @@ if TYPE_CHECKING:
 COMMAND_TIMEOUT_S = 24 * 3600.0  # Publication rereads the release. Keepalives detect a dead leader.
 LEADER_TIMEOUT_S = 10.0
 NODE_TIMEOUT_S = 2.0
+STORES_TIMEOUT_S = 10.0
+UPLOAD_RETRY_DELAY_S = 0.5
 
 
 class UnknownCampaignError(RpcError):
@@ -110,8 +113,19 @@ class OperatorClient:
     ) -> None:
         """A successor, or a campaign that supersedes another, needs the `ancestry` from `read_ancestry`."""
         request, contents = await self.build_submission(config, plan, ancestry)
-        await self.stores.put_files([(request.spec.plan, contents)])
+        await self._upload_plan(request.spec.plan, contents)
         await self.call_leader(operator.SUBMIT_CAMPAIGN, request, call_timeout_s=COMMAND_TIMEOUT_S)
+
+    async def _upload_plan(self, file: FileRef, contents: bytes) -> None:
+        """Retry for STORES_TIMEOUT_S: a new site's stores take seconds to create its storage's marker."""
+        deadline = get_time() + STORES_TIMEOUT_S
+        while True:
+            try:
+                return await self.stores.put_files([(file, contents)])
+            except RpcError as error:
+                if error.code != ErrorCode.UNAVAILABLE or get_time() >= deadline:
+                    raise
+            await asyncio.sleep(UPLOAD_RETRY_DELAY_S)
 
     async def build_submission(
         self, config: CampaignConfig, plan: "Plan", ancestry: "Ancestry | None"

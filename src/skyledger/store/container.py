@@ -94,10 +94,19 @@ class Container:
             parts[index] = source[offset - data_offset : offset - data_offset + size]
         return parts
 
+    def _iterate_contents(self) -> Iterator[bytes]:
+        for start in range(0, self._chunk_count, SCAN_CHUNK_COUNT):
+            yield self.read_chunks(range(start, min(start + SCAN_CHUNK_COUNT, self._chunk_count)))
+
+    def iterate_verified_parts(self) -> Iterator[bytes]:
+        """Yield the bytes of a copy of the container. Raises `CorruptFileError` at a corrupt chunk."""
+        yield encode_header(VERSION) + self.handle.read(_HEADER.size, CHECKSUM_BYTES * self._chunk_count)
+        yield from self._iterate_contents()
+
     def compute_digest(self) -> bytes:
         digest = hashlib.sha256()
-        for start in range(0, self._chunk_count, SCAN_CHUNK_COUNT):
-            digest.update(self.read_chunks(range(start, min(start + SCAN_CHUNK_COUNT, self._chunk_count))))
+        for part in self._iterate_contents():
+            digest.update(part)
         return digest.digest()
 
     def iterate_missing_chunks(self) -> Iterator[int]:

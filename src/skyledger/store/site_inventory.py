@@ -7,7 +7,6 @@ memory.
 import asyncio
 import logging
 from collections.abc import Callable, Sequence
-from contextlib import closing
 from functools import partial
 from random import Random
 from typing import TypeVar
@@ -18,6 +17,7 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import NO_BLOCK, FileRef
 from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState, StorageAddress
+from skyledger.store.container import open_container
 from skyledger.store.inventory import Inventory
 from skyledger.store.placement import Placement, get_block_key
 from skyledger.store.site_monitor import StorageMonitor
@@ -31,7 +31,6 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 MAINTAINER_COUNT = 2  # For each block, so that deletion continues while one store is down.
-UPLOAD_PART_BYTES = 1 << 20
 MAX_MISSING_FILES = 100_000
 MISSING_FILE_LIFETIME_S = 3600.0
 
@@ -83,10 +82,8 @@ class SiteInventory(Inventory):
         return [FileState.REFUSED if self.retention.is_refused(file) else FileState.HELD for file in files]
 
     def _upload_file(self, file: FileRef, path: str) -> None:
-        with closing(self._staging_disk.open_file(path)) as source:
-            size = source.get_size()
-            parts = (source.read(offset, UPLOAD_PART_BYTES) for offset in range(0, size, UPLOAD_PART_BYTES))
-            self._storage.put_container(file, parts, size)
+        with open_container(self._staging_disk, path, file) as source:
+            self._storage.put_container(file, source.iterate_verified_parts(), source.handle.get_size())
         self._monitor.record_progress("sync")
         self._staging_disk.remove_file(path)
 
