@@ -3,9 +3,8 @@ import time
 
 import pytest
 
-from skyledger.config.cluster import Role
 from skyledger.net.liveness import CONGESTION_FACTOR, DECAY_TICKS, SILENCE_TICKS, TICK_S, PathHealth
-from skyledger.net.rpc import ErrorCode, Method
+from skyledger.net.rpc import ErrorCode
 from tests.net.harness import NOTIFY, SILENCE_TIMEOUT_S, WAIT, expect_error, run_on_loop, wait_until
 
 
@@ -45,16 +44,6 @@ async def test_slow_handler_and_stalled_loop_are_not_timeouts(harness, short_tim
     assert not call.done()
     server.may_finish.set()
     await call
-
-
-@pytest.mark.parametrize("poll_timeout_s", [3, 20])
-@run_on_loop
-async def test_worker_waits_for_every_store_as_long_as_for_its_poll(harness, poll_timeout_s):
-    poll = Method("test.echo", bytes, bytes, (Role.WORKER,), is_held=True)
-    worker, _ = await harness.start_processes("a-worker", "a-store-0")
-    await worker.start_call("a-store-0", poll, timeout_s=poll_timeout_s)
-    health = worker.network._dialer.get_health(harness.cluster.nodes["a-store-1"])
-    assert health.get_timeout_ticks(0) * TICK_S == poll_timeout_s
 
 
 @run_on_loop

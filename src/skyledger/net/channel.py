@@ -112,7 +112,7 @@ class Channel:
 
     async def _wait_for_dial(self) -> None:
         """The dial outlives a caller's timeout, so even a very slow one serves a later call."""
-        timeout_ticks = max(self._health.get_timeout_ticks(get_time()), self._health.min_timeouts.dial_ticks)
+        timeout_ticks = max(self._health.get_timeout_ticks(get_time()), self._health.min_dial_ticks)
         if self._fallback_site or self._via_site:
             timeout_ticks += RELAY_DELAY_TICKS
         dial_ended = self._dial_ended

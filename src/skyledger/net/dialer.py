@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
 from skyledger.net.admission import Admission
-from skyledger.net.liveness import WORKER_DIAL_TICKS, MinTimeouts, PathHealth
+from skyledger.net.liveness import WORKER_DIAL_TICKS, PathHealth
 from skyledger.net.outbound import OutboundConnection
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.net.sockets import Connector, DialError
@@ -25,9 +25,9 @@ class Dialer:
         self._cluster = cluster
         self._credentials = credentials
         self._connector = connector
-        self.min_timeouts = MinTimeouts(WORKER_DIAL_TICKS if credentials.identity.role == Role.WORKER else 0)
+        dial_ticks = WORKER_DIAL_TICKS if credentials.identity.role == Role.WORKER else 0
         self._health: defaultdict[tuple[str, str | None], PathHealth] = defaultdict(
-            lambda: PathHealth(self.min_timeouts)
+            lambda: PathHealth(dial_ticks)
         )
         self._relays: dict[tuple[str, Role], list[str]] = {}
 

@@ -5,7 +5,6 @@ tick, and ticks lengthen when the machine is short of CPU.
 """
 
 import math
-from dataclasses import dataclass
 
 TICK_S = 0.25
 PING_TICKS = 2
@@ -16,19 +15,11 @@ CONGESTION_FACTOR = 4
 WORKER_DIAL_TICKS = 60  # A worker's handshake may wait in the server's queue.
 
 
-@dataclass
-class MinTimeouts:
-    """Lower bounds for all paths of one caller."""
-
-    dial_ticks: int = 0
-    silence_ticks: int = 0
-
-
 class PathHealth:
     """Timeout state shared by all connections that take one route to one target."""
 
-    def __init__(self, min_timeouts: MinTimeouts | None = None) -> None:
-        self.min_timeouts = min_timeouts or MinTimeouts()
+    def __init__(self, min_dial_ticks: int = 0) -> None:
+        self.min_dial_ticks = min_dial_ticks
         self.received_at = -math.inf
         self._timed_out_at: float | None = None
         self._doubling_count = 0
@@ -41,13 +32,13 @@ class PathHealth:
         return self._timed_out_at is not None
 
     def get_timeout_ticks(self, now: float) -> int:
-        return max(SILENCE_TICKS << self._count_doublings(now), self.min_timeouts.silence_ticks)
+        return SILENCE_TICKS << self._count_doublings(now)
 
     def has_timed_out(self, now: float, silent_ticks: int, *, is_handshake: bool) -> bool:
         timeout_ticks = self.get_timeout_ticks(now)
         if is_handshake:
             timeout_ticks = max(
-                timeout_ticks, self.min_timeouts.dial_ticks, SILENCE_TICKS << self._handshake_doubling_count
+                timeout_ticks, self.min_dial_ticks, SILENCE_TICKS << self._handshake_doubling_count
             )
         if now - self.received_at < timeout_ticks * TICK_S / 2:
             # Another connection still receives bytes, so this one is probably losing packets to it.

@@ -17,7 +17,6 @@ from skyledger.net.dispatch import Dispatcher
 from skyledger.net.frames import FrameKind
 from skyledger.net.inbound import InboundConnection, ServerState
 from skyledger.net.listener import Listener
-from skyledger.net.liveness import TICK_S
 from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
@@ -88,10 +87,6 @@ class TlsNetwork:
     ) -> ReplyT:
         if self._is_closed:
             raise RpcError(ErrorCode.UNREACHABLE, f"cannot call {target}: the network is closed")
-        if method.is_held and self.identity.role == Role.WORKER:
-            # A poll's timeout grows with the fleet. Workers that left a slow store sooner would
-            # keep it overloaded with their handshakes.
-            self._dialer.min_timeouts.silence_ticks = int(timeout_s / TICK_S)
         channel = self._use_channel(target, lane, via_site)
         connection = channel.connection
         if connection is None or connection.is_queue_full:
