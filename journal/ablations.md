@@ -4,7 +4,7 @@
 
 ## Method
 
-The branch `experiment/ablations` at `1c62d0a` is `1c3faa4` with one switch per feature, and is not for merging:
+The code was `1c3faa4` with one switch per feature. The switches were not kept, so the command below no longer applies them:
 
 ```sh
 SKYLEDGER_ABLATION=rebalancing skyledger run scenarios/ablations/uneven.toml --output output/ablation
