@@ -4,6 +4,8 @@ import asyncio
 import contextvars
 import heapq
 import itertools
+import os
+import traceback
 from collections.abc import Callable, Coroutine
 from random import Random
 from typing import Any, TypeVar
@@ -42,6 +44,17 @@ class _Handle(msgspec.Struct, eq=False):
 
     def cancelled(self) -> bool:
         return self.is_cancelled
+
+
+class _Task(asyncio.Task):
+    """Hashes by creation order instead of by address, so that a set of tasks has a reproducible order."""
+
+    def __init__(self, coroutine: Coroutine, sequence_number: int, **options: Any) -> None:
+        self._sequence_number = sequence_number
+        super().__init__(coroutine, **options)
+
+    def __hash__(self) -> int:
+        return self._sequence_number
 
 
 class SimulatedProcess:
@@ -113,6 +126,7 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         self._busy_iterations = 0
         self._timers: list[tuple[float, int, _Handle]] = []
         self._timer_sequence = itertools.count()  # Timers with equal deadlines fire in creation order.
+        self._task_sequence = itertools.count()
         # Strong references, so that the garbage collector never decides when a `finally` block runs.
         self._tasks: dict[asyncio.Task, SimulatedProcess | None] = {}
         self._failed_tasks: dict[asyncio.Task, SimulatedProcess | None] = {}
@@ -145,7 +159,7 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         return timer
 
     def create_task(self, coro, *, context=None, **options):
-        task = super().create_task(coro, context=context, **options)
+        task = _Task(coro, next(self._task_sequence), loop=self, context=context, **options)
         process = get_current_process() if context is None else context.get(_current_process)
         self._tasks[task] = process
         task.add_done_callback(self._finish_task, context=context)
@@ -266,30 +280,22 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         """There is no selector for `call_soon_threadsafe` to wake."""
 
 
-class _OrderedSet(dict):
-    def add(self, item: object) -> None:
-        self[item] = None
-
-    def discard(self, item: object) -> None:
-        self.pop(item, None)
-
-
-class _OrderedTaskGroup(asyncio.TaskGroup):
-    """Cancels its tasks in creation order. The order of the standard `set` depends on memory addresses."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._tasks = _OrderedSet()
+def _format_frame(_stack: traceback.StackSummary, frame: traceback.FrameSummary, **_options: object) -> str:
+    """Omit paths and line numbers: the size of a message with a traceback determines virtual times."""
+    return f'  File "{os.path.basename(frame.filename)}", in {frame.name}\n'
 
 
 def run_simulation(
     coroutine: Coroutine[Any, Any, ResultT], seed: int = 0, *, timeout_s: float = 7 * 86_400
 ) -> ResultT:
     """Return the result of `coroutine`, or raise the first unhandled exception of any task or callback."""
-    loop = SimulatedLoop(seed, timeout_s)
+    loop, draw_bytes = SimulatedLoop(seed, timeout_s), Random(f"urandom-{seed}").randbytes
     with (
         mock.patch("time.time", lambda: START_TIMESTAMP + loop.time()),
-        mock.patch("asyncio.TaskGroup", _OrderedTaskGroup),
+        mock.patch("time.monotonic", loop.time),
+        mock.patch("os.urandom", draw_bytes),
+        mock.patch("random._urandom", draw_bytes),  # The source of `secrets`.
+        mock.patch("traceback.StackSummary.format_frame_summary", _format_frame),
     ):
         try:
             return loop.run_until_complete(coroutine)

@@ -1,6 +1,7 @@
 """A quick fixed set of random seeds. `python -m tests.simulation.run` runs any range."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -8,9 +9,9 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.run import measure_seed
-from tests.simulation.seeds import run_seed
+from tests.simulation.seeds import draw_settings, run_seed
 
-REPLAYED_SEED = 0
+REPLAYED_SEEDS = range(3, 28, 24)
 
 
 @pytest.mark.parametrize("seed", [*range(1, 11), 13, 14, 16])
@@ -18,14 +19,26 @@ def test_seed_keeps_every_invariant_and_publishes(seed: int) -> None:
     assert run_seed(seed).campaign.release is not None
 
 
-def test_a_seed_gives_the_same_trace_again_and_in_another_process() -> None:
-    first, second = measure_seed(REPLAYED_SEED), measure_seed(REPLAYED_SEED)
-    assert first.failure is None
-    assert first.trace == second.trace
+@pytest.mark.slow
+def test_seeds_replay_in_a_copied_tree(tmp_path: Path) -> None:
+    """The copy has another path, temporary directory, hash seed and memory allocator."""
+    assert all(draw_settings(seed).pipeline["failure_rate"] for seed in REPLAYED_SEEDS)
+    assert any(draw_settings(seed).storage_sites for seed in REPLAYED_SEEDS)
+    checkout = tmp_path / ("checkout" * 20)
+    for name in ("src", "tests"):
+        shutil.copytree(Path(__file__).parents[2] / name, checkout / name)
+    environment = {
+        "PYTHONPATH": str(checkout / "src"),
+        "PYTHONHASHSEED": "12345",
+        "PYTHONMALLOC": "malloc",
+        "TMPDIR": str(checkout),
+    }
+    seeds = f"{REPLAYED_SEEDS.start}:{REPLAYED_SEEDS.stop}:{REPLAYED_SEEDS.step}"
     output = subprocess.check_output(
-        [sys.executable, "-m", "tests.simulation.run", "--seeds", str(REPLAYED_SEED), "--traces"],
-        cwd=Path(__file__).parents[2],
-        env=os.environ | {"PYTHONHASHSEED": "12345"},
+        [sys.executable, "-m", "tests.simulation.run", "--seeds", seeds, "--traces"],
+        cwd=checkout,
+        env=os.environ | environment,
         text=True,
     )
-    assert f"seed {REPLAYED_SEED}: trace {first.trace}" in output
+    for seed in reversed(REPLAYED_SEEDS):  # The other order shows state that a seed leaves in the process.
+        assert f"seed {seed}: trace {measure_seed(seed).trace}" in output
