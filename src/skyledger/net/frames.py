@@ -7,7 +7,7 @@ from typing import NamedTuple
 from skyledger.net.rpc import MAX_MESSAGE_BYTES
 
 MAGIC = b"SL"
-VERSION = 2
+VERSION = 3
 HEADER = struct.Struct("!2sBBQBI")  # Magic, version, kind, call id, name size, body size.
 
 

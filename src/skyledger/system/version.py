@@ -6,13 +6,13 @@ from pathlib import Path
 from skyledger.system.errors import NodeRefusedError
 
 VERSION = "0.1.0"
-# A cluster has this version until its ledger commits a later one. Version 1 is read, and never written.
-INITIAL_CLUSTER_VERSION = 2
+# A cluster has this version until its ledger commits a later one. Earlier versions are only read.
+INITIAL_CLUSTER_VERSION = 3
 
 
 def get_max_cluster_version() -> int:
     """Return the latest version of the entries and snapshots that this build can apply (R14)."""
-    return 2
+    return 3
 
 
 def check_cluster_version(subject: str, version: int) -> None:
