@@ -74,8 +74,12 @@ class Replicator:
     async def _replicate_group(self, blocks: list[BlockFiles]) -> dict[BlockFiles, Availability]:
         """Hold the manifests of blocks with equal options in one call, then their packs in another."""
         options = blocks[0].options
-        manifest_results = await self._client.ensure_replicas([block.manifest for block in blocks], options)
-        expansions = await gather_results(map(self._expand_block, blocks, manifest_results))
+        manifests = [block.manifest for block in blocks if not block.origin]
+        manifest_results = iter(await self._client.ensure_replicas(manifests, options))
+        expansions = await gather_results(
+            self._expand_origin(block) if block.origin else self._expand_block(block, next(manifest_results))
+            for block in blocks
+        )
         pack_results = iter(
             await self._client.ensure_replicas([pack for _, packs in expansions for pack in packs], options)
         )
@@ -83,6 +87,15 @@ class Replicator:
             block: max([availability, *map(partial(_judge_pack, block.manifest), packs, pack_results)])
             for block, (availability, packs) in zip(blocks, expansions, strict=True)
         }
+
+    async def _expand_origin(self, block: BlockFiles) -> tuple[Availability, list[FileRef]]:
+        try:
+            packs = await self._pack_lists.list_packs(block.manifest, at_any_site=True)
+        except RpcError:
+            return Availability.UNREACHABLE, []
+        return Availability.HELD, [
+            pack for pack in packs if pack.kind in block.kinds and (pack.campaign, pack.block) == block.origin
+        ]
 
     async def _expand_block(
         self, block: BlockFiles, availability: Availability

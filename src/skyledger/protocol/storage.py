@@ -46,6 +46,8 @@ class BlockFiles(Message, frozen=True):
     manifest: FileRef
     kinds: tuple[FileKind, ...]
     options: FetchOptions
+    # If set, only the packs that this earlier block wrote are held. The manifest may be at any site.
+    origin: BlockKey | None = None
 
 
 class SealRequest(Message, frozen=True):

@@ -49,6 +49,10 @@ class Placement:
     def get_home(self, store: str) -> int:
         return int(self._homes[self.stores.index(store)])
 
+    def get_mount(self, store: str) -> str:
+        """Stores of one host share a view of site storage. A site with one host has no better witness."""
+        return self._hosts[store] if self._host_count > 1 else store
+
     def _rank_stores(self, key: PlacementKey) -> Sequence[str]:
         if isinstance(key, int):
             scores = np.minimum((self._homes - key) % RING_SIZE, (key - self._homes) % RING_SIZE)

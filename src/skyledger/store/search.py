@@ -6,7 +6,7 @@ from typing import NamedTuple
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES, CheckReply, FileState
 from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
-from skyledger.store.placement import get_file_key
+from skyledger.store.placement import Placement, get_file_key
 from skyledger.system.concurrency import process_items
 
 SEARCH_BATCH_SIZE = 12  # The number of stores that one search asks at a time.
@@ -50,14 +50,21 @@ async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> lis
         unresolved = [
             file
             for file in unresolved
-            if not any(map(_ends_search, answers[file].values()))
+            if not _ends_search(answers[file], placement)
             and (answers[file] or site == peers.site)  # Otherwise that site is cut off.
         ]
-    return [_summarize_answers(answers[file], len(placement.stores)) for file in files]
+    return [_summarize_answers(answers[file], placement) for file in files]
 
 
-def _ends_search(answer: _Answer) -> bool:
-    return answer.is_site_wide or answer.state in (FileState.HELD, FileState.REFUSED)
+def _ends_search(answers: _Answers, placement: Placement) -> bool:
+    if any(answer.state in (FileState.HELD, FileState.REFUSED) for answer in answers.values()):
+        return True
+    return _spans_two_mounts([store for store in answers if answers[store].is_site_wide], placement)
+
+
+def _spans_two_mounts(stores: list[str], placement: Placement) -> bool:
+    """R16.4: one host's view of site storage proves nothing."""
+    return len(set(map(placement.get_mount, stores))) > 1
 
 
 async def _ask_stores(
@@ -72,14 +79,16 @@ async def _ask_stores(
     await process_items(ask_store, by_store, SEARCH_BATCH_SIZE)
 
 
-def _summarize_answers(answers: _Answers, store_count: int) -> SearchResult:
+def _summarize_answers(answers: _Answers, placement: Placement) -> SearchResult:
     stores = sorted(answers)
     states = [answers[store].state for store in stores]
     holders = [store for store in stores if answers[store].state == FileState.HELD]
-    tokens = [answers[store].contents_token for store in stores if answers[store].state == FileState.ABSENT]
-    if any(answer.is_site_wide for answer in answers.values()):
-        store_count = len(answers)  # A silent store has no files of its own.
+    absent_stores = [store for store in stores if answers[store].state == FileState.ABSENT]
+    tokens = [answers[store].contents_token for store in absent_stores]
+    store_count, is_proven = len(placement.stores), bool(tokens)
+    if any(answer.is_site_wide for answer in answers.values()):  # A silent store has no files of its own.
+        store_count, is_proven = len(answers), _spans_two_mounts(absent_stores, placement)
     missing_count = len(tokens) + states.count(FileState.NOT_VISIBLE)
     is_complete = FileState.REFUSED in states or len(holders) + missing_count == store_count
-    is_absent = missing_count == store_count and bool(tokens) and None not in tokens
+    is_absent = missing_count == store_count and is_proven and None not in tokens
     return SearchResult(holders, is_complete, tokens if is_absent else None, FileState.IN_FLIGHT in states)

@@ -7,8 +7,9 @@ from collections.abc import Iterable, Iterator
 
 from pyroaring import BitMap
 
+from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.replicas import find_underreplicated_blocks, format_campaign
-from skyledger.protocol.files import FileRef, Seal
+from skyledger.protocol.files import FileKind, FileRef, Seal
 from skyledger.protocol.ledger import Reassign, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import MoveReason
@@ -209,14 +210,25 @@ class Repairer:
             self._missing_blocks[campaign].discard(block)
         else:
             self._missing_blocks[campaign].add(block)
-        keeps_intermediates = (
-            campaign.policy.keep_intermediates
-            and not campaign.ledger.is_pruned
-            and record.owner == campaign.site
-        )
-        if keeps_intermediates and record.seal and await self._repair_packs(record.seal) not in SETTLED:
-            return max(availability, Availability.DEGRADED)
+        if record.owner == campaign.site and (files := self._list_intermediates(campaign, block)):
+            results = await self._context.stores.ensure_block_replicas(files)
+            if not set(results).issubset(SETTLED):
+                return max(availability, Availability.DEGRADED)
         return availability
+
+    def _list_intermediates(self, campaign: SiteCampaign, block: int) -> list[BlockFiles]:
+        """An INTERMEDIATE pack stays at the site that wrote it, whichever site reuses it."""
+        if not campaign.ledger.is_pruned:
+            seal = _get_seal_with_intermediates(campaign.ledger, block)
+            return [BlockFiles(seal.manifest, PACK_KINDS, LOCAL_FETCH_OPTIONS)] if seal else []
+        origin = campaign.name, block
+        return [
+            BlockFiles(seal.manifest, (FileKind.INTERMEDIATE,), LOCAL_FETCH_OPTIONS, origin)
+            for successor in self._context.machine.ledger.campaigns.values()
+            for reusing_block in sorted(successor.reusing_blocks.get(origin, ()))
+            if successor.records[reusing_block].owner != campaign.site
+            and (seal := _get_seal_with_intermediates(successor, reusing_block))
+        ]
 
     async def _repair_shared_files(self, campaign: SiteCampaign, block: int) -> Availability:
         """Restore the files that R6 requires at two sites, if this site is one of them."""
@@ -259,3 +271,8 @@ class Repairer:
         return max(
             await self._context.stores.ensure_replicas(packs, LOCAL_FETCH_OPTIONS), default=Availability.HELD
         )
+
+
+def _get_seal_with_intermediates(campaign: Campaign, block: int) -> Seal | None:
+    keeps_intermediates = campaign.spec.policy.keep_intermediates and not campaign.is_pruned
+    return campaign.records[block].seal if keeps_intermediates else None

@@ -1,0 +1,44 @@
+"""Every pack that an unpruned campaign names has a site that repairs it."""
+
+import asyncio
+from itertools import pairwise
+
+import pytest
+
+from skyledger.config.cluster import Role
+from skyledger.protocol.control import Prune, ResumeSite
+from skyledger.protocol.files import FileKind
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, NORTHMOOR
+from tests.simulation.successors import submit_plan
+from tests.simulation.test_operations import drain_site
+from tests.simulation.test_successors import FAST, start_first_campaign
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("names", ["ab", "abc"])
+def test_writer_repairs_reused_packs_of_a_pruned_campaign(names: str) -> None:
+    @simulate_cluster(**FAST)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        plan = await start_first_campaign(cluster)
+        await cluster.publish_release()
+        await drain_site(cluster, NORTHMOOR)
+        for source, name in pairwise(names):
+            await submit_plan(cluster, name, plan, reuse_from=source)
+            await cluster.wait_for_acceptance()
+            await cluster.publish_release()
+        await cluster.operators[NORTHMOOR].commit_action(None, ResumeSite(NORTHMOOR))
+        for name in names[:-1]:
+            await cluster.operators[LYRA].commit_action(name, Prune())
+        await asyncio.sleep(10)
+        stores = cluster.list_hosts(NORTHMOOR, Role.STORE)
+        packs = [file for file in stores[0].disk.list_intact_files() if file.kind == FileKind.INTERMEDIATE]
+        assert {pack.campaign for pack in packs} == {"a"}
+        for store in stores:
+            store.wipe_disk()
+            store.start()
+            await asyncio.sleep(10)
+            assert [pack for pack in packs if not store.disk.has_intact_copy(pack)] == []
+
+    run_script()
