@@ -14,16 +14,23 @@ _Amount = Annotated[int, Meta(ge=0)]
 
 
 class Resources(Message, frozen=True):
-    """Of a worker, or of one job. A job has 0 for what its stage does not declare."""
+    """Of a worker, or of one job. A job has 0 for what is not declared or observed."""
 
     cores: _Amount = 0
     memory_mib: _Amount = 0
+    # A worker's time limit, or 0 if it has none. A job needs time only after a time limit has interrupted it.
+    time_limit_s: _Amount = 0
 
     def can_hold(self, job: "Resources") -> bool:
-        return job.cores <= self.cores and job.memory_mib <= self.memory_mib
+        has_time = not self.time_limit_s or job.time_limit_s <= self.time_limit_s
+        return job.cores <= self.cores and job.memory_mib <= self.memory_mib and has_time
 
     def __str__(self) -> str:
-        parts = {"cores": self.cores, "memory_gb": round(self.memory_mib / MIB_PER_GB, 2)}
+        parts = {
+            "cores": self.cores,
+            "memory_gb": round(self.memory_mib / MIB_PER_GB, 2),
+            "time_limit_s": self.time_limit_s,
+        }
         return " and ".join(f"{name} = {value:g}" for name, value in parts.items() if value)
 
 
@@ -70,4 +77,4 @@ class WorkerCapacity:
 
 
 def count_concurrent_jobs(slot_count: int, total: Resources, job: Resources) -> int:
-    return int(WorkerCapacity(slot_count, total).count_fitting_jobs(job))
+    return int(WorkerCapacity(slot_count, total).count_fitting_jobs(job)) if total.can_hold(job) else 0

@@ -41,6 +41,7 @@ class Lease(Message, frozen=True):
     exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
     loss_count: int = 0  # The most workers that were lost while holding one of these jobs.
     resources: Resources = NO_RESOURCES  # Of each job.
+    is_probe: bool = False  # The job is already done, and tests the machine. Only a sample reports it (R20).
 
 
 class HeldLease(Message, frozen=True):
@@ -73,6 +74,7 @@ class DurationSample(Message, frozen=True):
     block: int
     slot_seconds: float
     job_count: int
+    lease_id: int = 0  # The highest among the jobs' leases.
 
 
 class PollRequest(Message, frozen=True):
@@ -97,6 +99,9 @@ class PollRequest(Message, frozen=True):
     is_final: bool = False  # The worker is leaving.
     resources: Resources = NO_RESOURCES  # Of the whole worker.
     memory_requests: tuple[MemoryRequest, ...] = ()  # Since the last poll.
+    machine: str = ""  # Workers with the same `machine` share their health (R20).
+    remaining_s: float | None = None  # The time until the worker's time limit, if it has one.
+    is_draining: bool = False  # The worker was told to stop, so its loss says nothing about its jobs.
 
 
 class PollReply(Message, frozen=True):

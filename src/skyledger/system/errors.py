@@ -43,6 +43,10 @@ class NodeReplacedError(NodeRefusedError):
         )
 
 
+class InfrastructureError(Exception):
+    """An attempt ended for a cause that is not the job's own. The job is leased again (R20)."""
+
+
 def find_first_error(error: BaseException) -> BaseException:
     """Return the failure that ended a task group, however deeply the groups are nested."""
     while isinstance(error, BaseExceptionGroup):

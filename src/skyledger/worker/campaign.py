@@ -19,6 +19,7 @@ from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
+from skyledger.worker.failures import is_infrastructure_error
 from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.fetching import UnreadableInputError
 from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable, encode_jobs
@@ -125,10 +126,16 @@ class CampaignRunner:
             self._return_indexes(lease, results.indexes)
             self._return_unstarted_jobs()  # They may have been given the same files.
             return
-        self._table.finish_jobs(lease, results.indexes)
-        self._outbox.add_results(lease, results, job_seconds)
+        if message := next(filter(is_infrastructure_error, results.failures.values()), None):
+            self._context.faults.suspend_worker(message.partition("\n")[0])
+        if message or lease.grant.is_probe:
+            self._table.return_jobs(lease, results.indexes)
+            self._outbox.add_cancelled_seconds(job_seconds * len(results.indexes))
+        else:
+            self._table.finish_jobs(lease, results.indexes)
+            self._outbox.add_results(lease, results, job_seconds)
         if success_count := len(results.indexes) - len(results.failures) - len(results.exclusions):
-            self._durations.add_jobs(lease.grant.block, job_seconds + JOB_OVERHEAD_S, success_count)
+            self._durations.add_jobs(lease.grant, job_seconds + JOB_OVERHEAD_S, success_count)
         self._announce_progress(lease)
 
     def enqueue_jobs(self, group: JobGroup, *, is_first: bool) -> None:

@@ -3,6 +3,7 @@
 import traceback
 
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
+from skyledger.system.errors import InfrastructureError as InfrastructureError
 from skyledger.system.text import truncate_text
 
 MAX_CAUSE_LENGTH = 400
@@ -22,6 +23,11 @@ class ProcessError(Exception):
 
 class OutOfMemoryError(ProcessError):
     """The supervisor killed the process for its memory, or a SIGKILL suggests that the kernel did."""
+
+
+def is_infrastructure_error(message: str) -> bool:
+    """Return whether `message`, a result of `format_failure`, describes an `InfrastructureError`."""
+    return message.startswith(f"{InfrastructureError.__name__}: ")
 
 
 def format_failure(error: object) -> str:

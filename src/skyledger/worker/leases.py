@@ -174,16 +174,20 @@ class DurationHistogram:
     """Job durations since the last poll, by block and logarithmic bucket."""
 
     def __init__(self) -> None:
-        self._totals: dict[tuple[int, int], tuple[float, int]] = {}
+        self._totals: dict[tuple[int, int], tuple[float, int, int]] = {}
 
-    def add_jobs(self, block: int, job_seconds: float, job_count: int) -> None:
-        key = (block, round(_BUCKETS_PER_OCTAVE * math.log2(job_seconds)))
-        total_seconds, total_count = self._totals.get(key, (0.0, 0))
-        self._totals[key] = (total_seconds + job_seconds * job_count, total_count + job_count)
+    def add_jobs(self, grant: Lease, job_seconds: float, job_count: int) -> None:
+        key = (grant.block, round(_BUCKETS_PER_OCTAVE * math.log2(job_seconds)))
+        total_seconds, total_count, lease_id = self._totals.get(key, (0.0, 0, 0))
+        self._totals[key] = (
+            total_seconds + job_seconds * job_count,
+            total_count + job_count,
+            max(lease_id, grant.lease_id),
+        )
 
     def take_samples(self) -> list[DurationSample]:
         totals, self._totals = self._totals, {}
         return [
-            DurationSample(block, total_seconds / job_count, job_count)
-            for (block, _), (total_seconds, job_count) in totals.items()
+            DurationSample(block, total_seconds / job_count, job_count, lease_id)
+            for (block, _), (total_seconds, job_count, lease_id) in totals.items()
         ]

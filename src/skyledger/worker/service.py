@@ -1,8 +1,10 @@
 """The worker's main loop: polls the registry leader, and follows the campaign that it names."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
+import math
 from pathlib import Path
 from random import Random
 
@@ -20,6 +22,7 @@ from skyledger.protocol.work import PollReply, PollRequest
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.client import StoreClient
 from skyledger.system.backoff import Backoff
+from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError, unwrap_exception_groups
 from skyledger.worker.campaign import CampaignRunner
 from skyledger.worker.context import WorkerContext
@@ -32,6 +35,9 @@ logger = logging.getLogger(__name__)
 
 PLAN_RETRY_DELAYS_S = (1.0, 8.0)
 DRAIN_CHECK_INTERVAL_S = 0.1
+DRAIN_START_SHARE = (
+    0.98  # A worker drains after this share of its time limit, to deliver its results in time.
+)
 
 
 async def run_worker(
@@ -46,10 +52,13 @@ async def run_worker(
     loader: CampaignLoader | None = None,
     pipeline_path: Path | None = None,
     resources: Resources = NO_RESOURCES,
+    machine: str | None = None,
 ) -> None:
     """Run jobs until cancelled. Once `drain` is set, give back queued jobs, report running ones, and return.
 
     `pipeline_path` is the absolute path of a directory with pipeline code, and must be in `sys.path`.
+    `machine` defaults to `name`. The worker also drains shortly before `resources.time_limit_s`, and gives
+    back the jobs that still run at that limit.
     """
     if slot_count < 1:
         raise InputError(f"slot_count = {slot_count} must be at least 1")
@@ -76,12 +85,14 @@ async def run_worker(
     )
     with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:
-            await _Worker(context, tasks).run(drain or asyncio.Event())
+            await _Worker(context, tasks, machine or name).run(drain or asyncio.Event())
 
 
 class _Worker:
-    def __init__(self, context: WorkerContext, tasks: asyncio.TaskGroup) -> None:
+    def __init__(self, context: WorkerContext, tasks: asyncio.TaskGroup, machine: str) -> None:
         self._context = context
+        self._machine = machine
+        self._deadline = get_time() + (context.resources.time_limit_s or math.inf)
         self._tasks = tasks
         self._announced: tuple[str, str] | None = None
         self._plan_file: FileRef | None = None
@@ -91,12 +102,14 @@ class _Worker:
 
     async def run(self, drain: asyncio.Event) -> None:
         polling_task = self._tasks.create_task(self._context.poller.run(self._build_poll, self._apply_reply))
-        await drain.wait()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_START_SHARE * self._context.resources.time_limit_s or None):
+                await drain.wait()
         logger.info("%s is draining", self._context.worker_id)
         self._is_draining = True
         if self._runner is not None:
             self._runner.start_drain()
-        while self._runner is not None and self._runner.has_leases:
+        while self._runner is not None and self._runner.has_leases and get_time() < self._deadline:
             await asyncio.sleep(DRAIN_CHECK_INTERVAL_S)
         polling_task.cancel()
         await self._context.poller.leave_site(self._build_poll())
@@ -126,6 +139,9 @@ class _Worker:
             problem=problem,
             announced=self._announced,
             resources=self._context.resources,
+            machine=self._machine,
+            remaining_s=max(0.0, self._deadline - get_time()) if self._deadline < math.inf else None,
+            is_draining=self._is_draining,
         )
         return self._runner.build_poll(request) if self._runner else request
 

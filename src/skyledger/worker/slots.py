@@ -16,7 +16,7 @@ from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.external_inputs import CheckedCall, FileHasher
-from skyledger.worker.failures import OutOfMemoryError
+from skyledger.worker.failures import InfrastructureError, OutOfMemoryError
 from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.function_calls import TIME_SLICE_S, AsyncCall
 from skyledger.worker.leases import LeaseState
@@ -202,6 +202,8 @@ class SlotPool:
             return_jobs = self._listener.request_memory
         except CodeMismatchError:
             self._listener.reject_pipeline(group.pipeline)
+        except InfrastructureError as error:
+            self._context.faults.suspend_worker(str(error))
         except OSError as error:
             self._context.faults.suspend_worker(
                 f"cannot start a job under {describe_temporary_directory(error)}"
