@@ -5,7 +5,7 @@ import threading
 import pytest
 
 from skyledger.config.cluster import Role
-from skyledger.net import inbound, outbound, transport
+from skyledger.net import transport
 from skyledger.net.channel import BACKOFF_RANGE_S
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.net.stream import WRITE_BYTES
@@ -72,19 +72,6 @@ async def test_handler_error_reaches_the_caller(harness, caplog, error, code, le
     assert ("Traceback" in caplog.text) == (code == ErrorCode.INTERNAL)
 
 
-@run_on_loop
-async def test_handler_outlives_the_timeout_and_the_caller(harness):
-    client, server = await harness.start_processes("a-worker", "a-store-0")
-    await client.check_echo("a-store-0")
-    with expect_error(ErrorCode.UNREACHABLE, "no reply"):
-        await client.start_call("a-store-0", WAIT, timeout_s=0.05)
-    await client.check_echo("a-store-0")
-    await client.stop()
-    await asyncio.sleep(0.05)
-    server.may_finish.set()
-    await wait_until(lambda: server.finished_count == 1)
-
-
 @pytest.mark.parametrize("client_name", ["a-worker", "b-store-0"])
 @run_on_loop
 async def test_stopped_target_fails_fast_and_is_reached_after_its_restart(harness, client_name):
@@ -134,21 +121,6 @@ async def test_only_idle_connections_are_closed(harness, short_timeouts, monkeyp
     server.may_finish.set()
     await call
     await client.check_echo("b-store-0", lane=1)
-
-
-@run_on_loop
-async def test_back_pressure_delays_calls_without_failing_them(harness, short_timeouts, monkeypatch):
-    monkeypatch.setattr(inbound, "MAX_RUNNING_REQUESTS", 2)
-    monkeypatch.setattr(outbound, "MAX_QUEUED_BYTES", 1 << 20)
-    client, server = await harness.start_processes("a-worker", "a-store-0")
-    calls = [client.start_call("a-store-0", WAIT, bytes(1 << 20)) for _ in range(64)]
-    await wait_until(lambda: server.started_count >= 2)
-    await asyncio.sleep(2 * SILENCE_TIMEOUT_S)
-    assert server.started_count == 2
-    client.network.send("a-store-0", NOTIFY, 1)
-    server.may_finish.set()
-    await asyncio.gather(*calls)
-    assert server.messages == []
 
 
 @run_on_loop

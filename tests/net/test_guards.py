@@ -7,14 +7,24 @@ from cryptography.hazmat.primitives import hashes, serialization
 
 from skyledger.config.cluster import Role
 from skyledger.net import certificates, codec
-from skyledger.net.frames import HEADER, MAGIC, VERSION, FrameDecoder, FrameKind, encode_prefix
+from skyledger.net.frames import (
+    HEADER,
+    MAGIC,
+    VERSION,
+    FrameDecoder,
+    FrameKind,
+    encode_prefix,
+    encode_request_name,
+)
 from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Identity, Method
 from skyledger.net.tls import AUTHORITY, Credentials, format_dns_name, get_certificate_path, get_key_path
 from tests.net.harness import ECHO, NOTIFY, TIMEOUT_S, expect_error, run_on_loop
 
 SERVER = "a-store-0"
 WORKER = Identity("a", Role.WORKER)
-ECHO_FRAME = encode_prefix(FrameKind.REQUEST, 1, ECHO.name.encode(), 2) + codec.encode_body(b"")
+ECHO_FRAME = encode_prefix(
+    FrameKind.REQUEST, 1, encode_request_name(ECHO.name.encode(), TIMEOUT_S), 2
+) + codec.encode_body(b"")
 
 
 async def exchange_bytes(harness, data, context=None):

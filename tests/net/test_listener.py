@@ -1,7 +1,4 @@
-"""Admission control for workers, and held calls (R15)."""
-
-import asyncio
-import dataclasses
+"""Admission control for workers' connections (R15)."""
 
 from skyledger.net import listener
 from skyledger.net.rpc import ErrorCode
@@ -31,18 +28,3 @@ async def test_the_connection_limit_closes_idle_connections_and_spares_busy_ones
     assert len(server.connections) == 2
     store.may_finish.set()
     await call
-
-
-@run_on_loop
-async def test_only_a_held_call_is_cancelled_when_its_caller_disconnects(harness):
-    worker, store = await harness.start_processes("a-worker", STORE)
-    held_method = dataclasses.replace(WAIT, name="test.held", is_held=True)
-    store.network.register_handler(held_method, store._wait_for_event)
-    calls = [worker.start_call(STORE, method) for method in (WAIT, held_method)]
-    await wait_until(lambda: store.started_count == 2)
-    await worker.stop()
-    await asyncio.gather(*calls, return_exceptions=True)
-    await wait_until(lambda: not store.network._server.connections)
-    store.may_finish.set()
-    await wait_until(lambda: store.finished_count)
-    assert store.finished_count == 1

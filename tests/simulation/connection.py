@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
+from skyledger.net.dispatch import ServerCall
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.system.clock import get_time
 from tests.simulation.links import Route, Stream, schedule_callback
@@ -26,7 +27,7 @@ class Connection:
         self.server = fabric.endpoints.get(target)
         self.is_closed = False
         self.pending_calls: dict[asyncio.Future[bytes | RpcError], None] = {}
-        self.held_calls: dict[asyncio.Task, None] = {}  # The server's handlers.
+        self.server_calls: dict[asyncio.Future, ServerCall] = {}  # By the client's future.
         self._fabric = fabric
         self._via_site = via_site
         self._sites = (client.identity.site, fabric.cluster.nodes[target].site)
@@ -39,6 +40,17 @@ class Connection:
     @property
     def queued_bytes(self) -> int:
         return self._streams[REQUEST].queued_bytes
+
+    @property
+    def is_silent(self) -> bool:
+        return self._keepalive_timer is not None
+
+    def send_cancellation(self, future: asyncio.Future) -> None:
+        def cancel_call() -> None:
+            if call := self.server_calls.pop(future, None):
+                call.cancel()
+
+        self.send_frame(REQUEST, 1, cancel_call)
 
     def send_frame(self, direction: int, size: int, deliver: Callable[[], None]) -> None:
         if not self.is_closed:
@@ -69,7 +81,7 @@ class Connection:
         for stream in self._streams:
             stream.is_closed = True
         if self._find_route(REQUEST):  # Otherwise the server does not learn of the close.
-            for call in self.held_calls:
+            for call in self.server_calls.values():
                 call.cancel()
         for future in self.pending_calls:
             if not future.done():

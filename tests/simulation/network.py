@@ -11,10 +11,13 @@ import msgspec
 from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig
-from skyledger.net.admission import Admission, Hello
+from skyledger.net.codec import decode_error, encode_error
+from skyledger.net.endpoint import Endpoint
 from skyledger.net.expiry import ExpiryTracker
 from skyledger.net.rpc import CONTROL_LANE, MAX_MESSAGE_BYTES, ErrorCode, Identity, Method, RpcError
+from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.clock import get_time
+from skyledger.system.deadlines import get_deadline
 from tests.simulation.connection import REPLY, REQUEST, Connection
 from tests.simulation.links import DETOUR_DELAY_S, Topology, schedule_callback
 from tests.simulation.loop import SimulatedProcess, get_current_process, raise_if_killed
@@ -44,25 +47,12 @@ def _encode_message(method: Method, message: object) -> bytes:
     return payload
 
 
-async def _call_handler(handler: Callable, caller: Identity, request: object) -> object:
-    """As the TLS transport does, answer UNAVAILABLE if `handler` awaited a future that was cancelled."""
-    try:
-        return await handler(caller, request)
-    except asyncio.CancelledError:
-        if asyncio.current_task().cancelling():
-            raise
-        raise RpcError(ErrorCode.UNAVAILABLE, "the call was cancelled") from None
-
-
-class SimulatedNetwork:
+class SimulatedNetwork(Endpoint):
     def __init__(self, fabric: "SimulatedFabric", name: str, identity: Identity) -> None:
-        self.name = name
-        self.identity = identity
-        self.admission = Admission(identity.site, identity.role)
+        super().__init__(name, identity, PeerValidator(identity.site, identity.role))
         self.expiry_tracker = ExpiryTracker(name)
         self.process: SimulatedProcess | None = None
         self._fabric = fabric
-        self._handlers: dict[str, tuple[Method, Callable]] = {}
 
     @property
     def is_dead(self) -> bool:
@@ -80,7 +70,7 @@ class SimulatedNetwork:
 
     def register_handler(self, method: Method, handler: Callable) -> None:
         self.bind_process(get_current_process())
-        self._handlers[method.name] = (method, handler)
+        super().register_handler(method, handler)
 
     def register_receiver(self, method: Method, receiver: Callable) -> None:
         self.register_handler(method, receiver)
@@ -90,7 +80,7 @@ class SimulatedNetwork:
         routes = (self._fabric.topology.find_route(*pair, None) for pair in (sites, sites[::-1]))
         return any(route and len(route) > 1 for route in routes)
 
-    async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE, via_site=None):
+    async def _send_request(self, target, method, request, timeout_s, lane, via_site):
         raise_if_killed()
         future = asyncio.get_running_loop().create_future()
         connection = self._fabric.open_connection(self, target, lane, via_site)
@@ -99,32 +89,42 @@ class SimulatedNetwork:
             raise RpcError(ErrorCode.UNREACHABLE, f"{target}: endpoint {self.name} is disconnected")
         connection.pending_calls[future] = None
         try:
-            self._send_request(connection, method, request, future)
+            self._transmit_request(
+                connection, method, request, future, min(timeout_s, get_deadline() - get_time())
+            )
             async with asyncio.timeout(timeout_s):
                 outcome = await future
         except TimeoutError:
-            raise RpcError(ErrorCode.UNREACHABLE, f"{target}: {method.name} exceeded {timeout_s=}") from None
+            code = ErrorCode.UNREACHABLE if connection.is_silent else ErrorCode.EXPIRED
+            raise RpcError(code, f"{target}: {method.name} exceeded {timeout_s=}") from None
         finally:
             del connection.pending_calls[future]
+            if future.cancelled():
+                connection.send_cancellation(future)
         if isinstance(outcome, RpcError):
-            raise RpcError(outcome.code, str(outcome), leader=outcome.leader)
+            raise decode_error(encode_error(outcome))
         return _get_decoder(method.reply_type).decode(outcome)
 
     def send(self, target, method, message, *, lane=CONTROL_LANE) -> None:
         raise_if_killed()
         connection = self._fabric.open_connection(self, target, lane, None)
         if connection.queued_bytes < MAX_QUEUED_BYTES:
-            self._send_request(connection, method, message, None)
+            self._transmit_request(connection, method, message, None)
 
-    def _send_request(
-        self, connection: Connection, method: Method, request: object, future: asyncio.Future | None
+    def _transmit_request(
+        self,
+        connection: Connection,
+        method: Method,
+        request: object,
+        future: asyncio.Future | None,
+        timeout_s: float = 0.0,
     ) -> None:
-        hello, payload = self.admission.hello, _encode_message(method, request)
+        hello, payload = self.validator.hello, _encode_message(method, request)
 
         def deliver_request() -> None:
             if server := connection.server:
                 context = server.process.context.copy() if server.process else contextvars.Context()
-                call = (server._dispatch_request, connection, hello, method.name, payload, future)
+                call = (server._dispatch_request, connection, hello, method.name, payload, future, timeout_s)
                 if server.is_paused:
                     asyncio.get_running_loop().call_soon(*call, context=context)
                 else:
@@ -142,70 +142,64 @@ class SimulatedNetwork:
         method_name: str,
         payload: bytes,
         future: asyncio.Future | None,
+        timeout_s: float,
     ) -> None:
         if self.is_dead:
             return
-        caller = connection.client.identity
-        try:
-            method, handler = self._find_handler(method_name, caller, hello)
-        except RpcError as error:
-            if future is not None:
-                self._send_reply(connection, future, error, None)
-            return
-        request = _get_decoder(method.request_type).decode(payload)
-        kind = "message" if future is None else "request"
-        event = NetworkEvent(kind, connection.client.name, self.name, method, request)
-        self._fabric.notify_observers(event)
-        if future is None:
-            handler(caller, request)
-        else:
-            call = asyncio.create_task(self._run_handler(connection, handler, event, future))
-            if method.is_held:
-                connection.held_calls[call] = None
-                call.add_done_callback(connection.held_calls.pop)
+        caller, dispatcher, method = connection.client.identity, self._dispatcher, None
 
-    def _find_handler(self, method_name: str, caller: Identity, hello: Hello) -> tuple[Method, Callable]:
-        if method_name not in self._handlers:
-            raise RpcError(ErrorCode.UNREACHABLE, f"{self.name} has no handler for {method_name}")
-        method, handler = self._handlers[method_name]
-        if not method.is_allowed(caller, self.identity.site):
-            raise RpcError(ErrorCode.FORBIDDEN, f"{caller.role} of {caller.site} may not call {method_name}")
-        if mismatch := self.admission.check_request(method, caller.site, hello):
-            raise RpcError(ErrorCode.UNREACHABLE, f"{self.name} refuses {method_name}: {mismatch}")
-        return method, handler
+        def respond(outcome: bytes | RpcError) -> None:
+            connection.server_calls.pop(future, None)
+            if future is not None and not self.is_dead:  # An observer may have killed the process.
+                self._send_reply(connection, future, outcome, method)
+
+        try:
+            method, handler = dispatcher.find_entry(dispatcher.handlers, caller, hello, method_name.encode())
+            request = _get_decoder(method.request_type).decode(payload)
+            kind = "message" if future is None else "request"
+            event = NetworkEvent(kind, connection.client.name, self.name, method, request)
+            self._fabric.notify_observers(event)
+            if future is None:
+                handler(caller, request)
+            else:
+                entry = (method, functools.partial(self._run_handler, handler, event))
+                connection.server_calls[future] = dispatcher.start_call(
+                    entry, caller, payload, timeout_s, respond
+                )
+        except RpcError as error:
+            respond(error)
 
     async def _run_handler(
-        self, connection: Connection, handler: Callable, event: NetworkEvent, future: asyncio.Future
-    ) -> None:
+        self, handler: Callable, event: NetworkEvent, caller: Identity, request: object
+    ) -> bytes | RpcError:
         try:
             if refusal := self._fabric.find_refusal(event):
                 raise refusal
-            reply = await _call_handler(handler, connection.client.identity, event.request)
+            reply = await handler(caller, request)
             outcome, event = _encode_message(event.method, reply), replace(event, kind="reply", reply=reply)
         except RpcError as error:
             outcome, event = error, replace(event, kind="reply", error=error)
         except Exception as error:
             message = f"Unhandled exception in handler {event.method.name} of {self.name}"
             asyncio.get_running_loop().call_exception_handler({"message": message, "exception": error})
-            return
+            raise
         if not self.is_dead:
             self._fabric.notify_observers(event)
-        if not self.is_dead:  # An observer may have killed the process.
-            self._send_reply(connection, future, outcome, event.method)
+        return outcome
 
     def _send_reply(
         self, connection: Connection, future: asyncio.Future, outcome: bytes | RpcError, method: Method | None
     ) -> None:
-        hello, admission = self.admission.hello, connection.client.admission
+        hello, validator = self.validator.hello, connection.client.validator
 
         def deliver_reply() -> None:
             if self._fabric.draw_loss():
                 connection.close("reply lost")
             elif not future.done():
                 if isinstance(outcome, RpcError):
-                    admission.record_error(self.identity.site, hello)
+                    validator.record_error(self.identity.site, hello)
                 else:
-                    admission.record_reply(method, self.identity.site, self.identity.role, hello)
+                    validator.record_reply(method, self.identity.site, self.identity.role, hello)
                 future.set_result(outcome)
 
         size = HEADER_BYTES + (len(outcome) if isinstance(outcome, bytes) else 0)

@@ -85,7 +85,7 @@ def test_handler_exception_fails_the_simulation():
 
 @simulate_test
 async def test_handler_finishes_after_the_timeout(harness):
-    await harness.check_call(UNREACHABLE, 5, b"slow", timeout_s=5)
+    await harness.check_call(ErrorCode.EXPIRED, 5, b"slow", timeout_s=5)
     await asyncio.sleep(6)
     assert harness.received == [b"slow"]
 

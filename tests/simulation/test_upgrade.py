@@ -51,7 +51,7 @@ def builds(monkeypatch):
     builds, run_process = Builds(), Host._run_process
 
     async def run_process_of_build(host, network, random):
-        network.admission.update_hello(max_cluster_version=builds.get_max_version())
+        network.validator.update_hello(max_cluster_version=builds.get_max_version())
         await run_process(host, network, random)
 
     for name, module in list(sys.modules.items()):
@@ -145,7 +145,7 @@ def test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced(build
         await wait_for_new_version(cluster)
         await cluster.finish_campaign()
 
-        cluster.operators[LYRA]._network.admission.update_hello(max_cluster_version=OLD_VERSION)
+        cluster.operators[LYRA]._network.validator.update_hello(max_cluster_version=OLD_VERSION)
         with pytest.raises(RpcError, match=f"the caller's build supports versions up to {OLD_VERSION}"):
             await cluster.operators[LYRA].get_status(timeout_s=1)
 

@@ -30,7 +30,7 @@ class LedgerServer:
         self._machine = machine
         network.register_handler(PROPOSE_COMMAND, self._propose_command)
         network.register_handler(READ_SEQUENCE, self._read_sequence)
-        machine.on_upgrade = lambda version: network.admission.update_hello(cluster_version=version)
+        machine.on_upgrade = lambda version: network.validator.update_hello(cluster_version=version)
         ClusterUpgrader(cluster, network, group, machine).register_handlers()
 
     async def run(self) -> None:

@@ -19,6 +19,7 @@ class _ErrorBody(msgspec.Struct, array_like=True):
     code: ErrorCode
     message: str
     leader: str | None
+    retry_after_s: float
 
 
 def encode_body(value: object) -> bytes:
@@ -41,7 +42,7 @@ def decode_body(body: memoryview, value_type: type[ValueT]) -> ValueT:
 
 def encode_error(error: RpcError) -> bytes:
     message = truncate_text(str(error), MAX_ERROR_CHARACTERS)
-    return _encode(_ErrorBody(error.code, message, error.leader))
+    return _encode(_ErrorBody(error.code, message, error.leader, error.retry_after_s))
 
 
 def decode_error(body: memoryview) -> RpcError:
@@ -49,7 +50,7 @@ def decode_error(body: memoryview) -> RpcError:
         decoded = decode_body(body, _ErrorBody)
     except RpcError as error:
         return error
-    return RpcError(decoded.code, decoded.message, leader=decoded.leader)
+    return RpcError(decoded.code, decoded.message, leader=decoded.leader, retry_after_s=decoded.retry_after_s)
 
 
 @functools.cache

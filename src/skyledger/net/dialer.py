@@ -5,12 +5,12 @@ import random
 from collections import defaultdict
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
-from skyledger.net.admission import Admission
 from skyledger.net.liveness import WORKER_DIAL_TICKS, PathHealth
 from skyledger.net.outbound import OutboundConnection
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.net.sockets import Connector, DialError
 from skyledger.net.tls import Credentials
+from skyledger.net.validation import PeerValidator
 
 CONNECT_TIMEOUT_S = 10.0
 RELAY_CONNECT_TIMEOUT_S = 1.5
@@ -19,9 +19,9 @@ MAX_RELAY_ATTEMPTS = 5  # For one dial. The next dial continues with the remaini
 
 class Dialer:
     def __init__(
-        self, cluster: ClusterConfig, credentials: Credentials, admission: Admission, connector: Connector
+        self, cluster: ClusterConfig, credentials: Credentials, validator: PeerValidator, connector: Connector
     ) -> None:
-        self._admission = admission
+        self._validator = validator
         self._cluster = cluster
         self._credentials = credentials
         self._connector = connector
@@ -52,7 +52,7 @@ class Dialer:
         self, transport: asyncio.Transport, target: Node, via_site: str | None
     ) -> OutboundConnection:
         connection = OutboundConnection(
-            self._credentials, self._admission, target, self.get_health(target, via_site)
+            self._credentials, self._validator, target, self.get_health(target, via_site)
         )
         await connection.perform_handshake(transport)
         return connection

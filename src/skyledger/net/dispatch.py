@@ -1,73 +1,129 @@
-"""Authorizes and decodes incoming requests, and runs their handlers."""
+"""Authorizes, admits and runs incoming calls. No I/O: the simulated network uses it too."""
 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, TypeVar
 
-from skyledger.net.admission import Admission, Hello
-from skyledger.net.codec import decode_body, encode_body, encode_error
-from skyledger.net.frames import Frame, FrameKind
+from skyledger.net.codec import decode_body
 from skyledger.net.limited_log import RateLimitedLog
+from skyledger.net.limiter import AdmissionQueue, Limiter, Permits
 from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError
+from skyledger.net.tasks import TaskSet
+from skyledger.net.validation import Hello, PeerValidator
+from skyledger.system.clock import get_time
+from skyledger.system.deadlines import get_deadline, set_deadline
 
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
-MethodTable = dict[bytes, tuple[Method[Any, Any], Callable[[Identity, Any], ResultT]]]  # By method name.
+MethodEntry = tuple[Method[Any, Any], Callable[[Identity, Any], ResultT]]
+Responder = Callable[[Any], None]  # Takes the reply or an `RpcError`.
+
+
+class ServerCall:
+    """A call from its admission until its handler ends."""
+
+    task: asyncio.Task[None]
+
+    def __init__(self, method: Method[Any, Any], respond: Responder) -> None:
+        self.method = method
+        self._respond: Responder | None = respond
+        self._has_started = False
+
+    def cancel(self) -> None:
+        """Send no response. A handler that has started and is not cancellable finishes, with its permits."""
+        self._respond = None
+        if self.method.is_cancellable or self.method.is_long_poll or not self._has_started:
+            self.task.cancel()
+
+    def send_response(self, outcome: object) -> None:
+        if self._respond:
+            self._respond(outcome)  # If the reply cannot be encoded, `run` sends that error instead.
+            self._respond = None
+
+    async def run(self, permits: Permits, call_handler: Callable[[], Awaitable[object]]) -> None:
+        name = self.method.name
+        try:
+            await permits.granted
+            if get_time() > get_deadline():
+                raise RpcError(ErrorCode.EXPIRED, f"the deadline of {name} passed before it could start")
+            self._has_started = True
+            self.send_response(await call_handler())
+        except RpcError as error:
+            self.send_response(error)
+        except asyncio.CancelledError:
+            if self.task.cancelling():
+                raise
+            # The handler awaited a future that its owner cancelled. The caller still needs a response.
+            self.send_response(RpcError(ErrorCode.UNAVAILABLE, f"{name} was cancelled"))
+        except Exception as error:
+            logger.exception("handler of %s failed", name)
+            self.send_response(RpcError(ErrorCode.INTERNAL, f"{name} failed: {error!r}"))
 
 
 class Dispatcher:
-    def __init__(self, name: str, site: str, admission: Admission) -> None:
+    def __init__(self, name: str, site: str, validator: PeerValidator, tasks: TaskSet) -> None:
         self._name = name
-        self._admission = admission
+        self._validator = validator
         self._site = site
+        self._tasks = tasks
         self._drop_log = RateLimitedLog(logger)
-        self.handlers: MethodTable[Awaitable[Any]] = {}
-        self.receivers: MethodTable[None] = {}
+        self.limiter = Limiter(name)
+        self.handlers: dict[bytes, MethodEntry[Awaitable[Any]]] = {}  # By method name, like `receivers`.
+        self.receivers: dict[bytes, MethodEntry[None]] = {}
 
-    async def answer_request(self, caller: Identity, hello: Hello, frame: Frame) -> tuple[FrameKind, bytes]:
-        """Return the kind and the body of the response."""
-        try:
-            return FrameKind.REPLY, encode_body(
-                await self._invoke_method(self.handlers, caller, hello, frame)
-            )
-        except RpcError as error:
-            return FrameKind.ERROR, encode_error(error)
-        except asyncio.CancelledError:
-            if (task := asyncio.current_task()) and task.cancelling():
-                raise
-            # The handler awaited a future that its owner cancelled. The caller still needs a response.
-            failure = RpcError(ErrorCode.UNAVAILABLE, f"{frame.name.decode()} was cancelled")
-        except Exception as error:
-            logger.exception("handler of %s failed", frame.name.decode())
-            failure = RpcError(ErrorCode.INTERNAL, f"{frame.name.decode()} failed: {error!r}")
-        return FrameKind.ERROR, encode_error(failure)
+    def get_queue(self, method: Method[Any, Any], caller: Identity) -> AdmissionQueue:
+        remote_site = None if caller.site == self._site else caller.site
+        return self.limiter.get_queue(method.classify_call(caller), remote_site)
 
-    def deliver_message(self, caller: Identity, hello: Hello, frame: Frame) -> None:
+    def start_call(
+        self,
+        entry: MethodEntry[Awaitable[Any]],
+        caller: Identity,
+        body: memoryview,
+        timeout_s: float,
+        respond: Responder,
+    ) -> ServerCall:
+        """Raise `RpcError` if the call is refused. OVERLOADED costs neither decoding nor a task."""
+        method, handler = entry
+        queue = self.get_queue(method, caller)
+        queue.admit_request(len(body))
+        request = decode_body(body, method.request_type)
+        permits = queue.reserve_permits(len(body), len(request) if isinstance(request, list) else 1)
+        call = ServerCall(method, respond)
+        call.task = self._tasks.start_task(call.run(permits, partial(handler, caller, request)))
+        call.task.add_done_callback(lambda _: queue.release_permits(permits))
+        set_deadline(call.task, get_time() + timeout_s)
+        return call
+
+    def deliver_message(self, caller: Identity, hello: Hello, name: bytes, body: memoryview) -> None:
         try:
-            self._invoke_method(self.receivers, caller, hello, frame)
+            method, receiver = self.find_entry(self.receivers, caller, hello, name)
+            receiver(caller, decode_body(body, method.request_type))
         except RpcError as error:
             # A starting node listens before it has registered its receivers.
-            log = self._drop_log.log_warning if frame.name in self.receivers else logger.debug
+            log = self._drop_log.log_warning if name in self.receivers else logger.debug
             log("dropped a one-way message from %s-%s: %s", caller.site, caller.role, error)
         except Exception:
-            logger.exception("receiver of %s failed", frame.name.decode())
+            logger.exception("receiver of %s failed", name.decode())
 
-    def _invoke_method(
-        self, table: MethodTable[ResultT], caller: Identity, hello: Hello, frame: Frame
-    ) -> ResultT:
-        if (entry := table.get(frame.name)) is None:
+    def find_entry(
+        self, table: dict[bytes, MethodEntry[ResultT]], caller: Identity, hello: Hello, name: bytes
+    ) -> MethodEntry[ResultT]:
+        """Raise `RpcError` unless `caller` may use the method `name`."""
+        if (entry := table.get(name)) is None:
             # A node that waits for its disk or its cluster id listens too. Its callers must try another.
-            name = frame.name.decode(errors="replace")
-            raise RpcError(ErrorCode.UNREACHABLE, f"method {name!r} is not registered at {self._name}")
-        method, function = entry
+            message = f"method {name.decode(errors='replace')!r} is not registered at {self._name}"
+            raise RpcError(ErrorCode.UNREACHABLE, message)
+        method, _ = entry
         if not method.is_allowed(caller, self._site):
             raise RpcError(
                 ErrorCode.FORBIDDEN,
                 f"role {caller.role} of site {caller.site} may not call {method.name} at site {self._site}",
             )
-        if mismatch := self._admission.check_request(method, caller.site, hello):
+        if mismatch := self._validator.check_request(method, caller.site, hello):
             # To its caller, a node of another cluster is a node that is down.
             raise RpcError(ErrorCode.UNREACHABLE, f"{self._name} refuses {method.name}: {mismatch}")
-        return function(caller, decode_body(frame.body, method.request_type))
+        return entry

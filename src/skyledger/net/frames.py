@@ -9,6 +9,7 @@ from skyledger.net.rpc import MAX_MESSAGE_BYTES
 MAGIC = b"SL"
 VERSION = 3
 HEADER = struct.Struct("!2sBBQBI")  # Magic, version, kind, call id, name size, body size.
+_TIMEOUT = struct.Struct("!f")  # The seconds until a request's deadline, which precede its method's name.
 
 
 class FrameKind(enum.IntEnum):
@@ -20,6 +21,8 @@ class FrameKind(enum.IntEnum):
     PONG = 6
     TUNNEL = 7  # Asks the server to relay this connection to the named node.
     HELLO = 8  # The sender's `Hello`, which holds for its later frames.
+    CANCEL = 9  # The caller no longer waits for this call id.
+    CREDIT = 10  # Asks whether the server admits a large request to the named method. The body is its size.
 
 
 _KINDS = {kind.value: kind for kind in FrameKind}
@@ -39,6 +42,16 @@ class FrameError(Exception):
 def encode_prefix(kind: FrameKind, call_id: int, name: bytes, body_size: int) -> bytes:
     """Return all of a frame but its body, which may be too large to copy."""
     return HEADER.pack(MAGIC, VERSION, kind, call_id, len(name), body_size) + name
+
+
+def encode_request_name(method_name: bytes, timeout_s: float) -> bytes:
+    return _TIMEOUT.pack(timeout_s) + method_name
+
+
+def decode_request_name(name: bytes) -> tuple[bytes, float]:
+    if len(name) < _TIMEOUT.size:
+        raise FrameError(f"request name {name!r} has no timeout")
+    return name[_TIMEOUT.size :], _TIMEOUT.unpack_from(name)[0]
 
 
 class FrameDecoder:

@@ -1,19 +1,18 @@
-"""The server end of a connection: runs requests with bounded concurrency, and proves that it is alive."""
+"""The server end of a connection: passes requests to the dispatcher, and proves that it is alive."""
 
 import asyncio
 import logging
 import math
 import resource
 import ssl
-from collections import deque
 from dataclasses import dataclass, field
+from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.net import liveness
-from skyledger.net.admission import Admission, Hello
-from skyledger.net.codec import encode_error
-from skyledger.net.dispatch import Dispatcher
-from skyledger.net.frames import Frame, FrameError, FrameKind
+from skyledger.net.codec import decode_body, encode_body, encode_error
+from skyledger.net.dispatch import Dispatcher, ServerCall
+from skyledger.net.frames import Frame, FrameError, FrameKind, decode_request_name
 from skyledger.net.limited_log import RateLimitedLog
 from skyledger.net.listener import HANDSHAKE_TIMEOUT_S
 from skyledger.net.relay import Relay
@@ -21,6 +20,7 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.net.stream import FrameStream
 from skyledger.net.tasks import TaskSet
 from skyledger.net.tls import Credentials
+from skyledger.net.validation import PeerValidator
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
@@ -28,10 +28,7 @@ logger = logging.getLogger(__name__)
 CONNECTION_DESCRIPTOR_SHARE = 0.8  # The rest is for files, and for callers other than workers.
 EVICTION_INTERVAL_S = 1.0
 EVICTION_SHARE = 0.125
-# A connection starts no further request while it is at one of these limits.
-MAX_RUNNING_REQUESTS = 1024
-MAX_RUNNING_REQUEST_BYTES = 128 << 20
-MAX_QUEUED_REPLY_BYTES = 32 << 20
+MAX_QUEUED_REPLY_BYTES = 32 << 20  # A connection with more unsent bytes reads no further request.
 
 
 def _compute_connection_limit() -> int:
@@ -43,7 +40,7 @@ class ServerState:
     """What all inbound connections of a node share."""
 
     credentials: Credentials
-    admission: Admission
+    validator: PeerValidator
     dispatcher: Dispatcher
     relay: Relay
     tasks: TaskSet
@@ -79,13 +76,10 @@ class InboundConnection(FrameStream):
     _handshake_timer: asyncio.TimerHandle
 
     def __init__(self, server: ServerState) -> None:
-        super().__init__(server.credentials, server.admission)
+        super().__init__(server.credentials, server.validator)
         self._server = server
-        self._waiting_requests: deque[tuple[Hello, Frame]] = deque()
-        self._held_calls: set[asyncio.Task[None]] = set()
-        self._running_count = 0
-        self._running_bytes = 0
-        self._pause_timer: asyncio.TimerHandle | None = None  # Set while reading is paused.
+        self._calls: dict[int, ServerCall] = {}  # By call id, until the response.
+        self._is_reading_paused = False
         self._responded_at = self.active_at = self._loop.time()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -96,7 +90,7 @@ class InboundConnection(FrameStream):
     @property
     def is_idle_worker(self) -> bool:
         is_worker = self.peer is not None and self.peer.role == Role.WORKER
-        return is_worker and not (self._running_count or self.queued_bytes)
+        return is_worker and not (self._calls or self.queued_bytes)
 
     def resume_writing(self) -> None:
         super().resume_writing()
@@ -107,10 +101,13 @@ class InboundConnection(FrameStream):
         if self.peer is None:
             return
         for frame in frames:
-            if frame.kind is FrameKind.REQUEST:
-                self._waiting_requests.append((self.peer_hello, frame))
+            if frame.kind is FrameKind.REQUEST or frame.kind is FrameKind.CREDIT:
+                self._receive_request(self.peer, frame)
+            elif frame.kind is FrameKind.CANCEL:
+                if call := self._calls.pop(frame.call_id, None):
+                    call.cancel()
             elif frame.kind is FrameKind.MESSAGE:
-                self._server.dispatcher.deliver_message(self.peer, self.peer_hello, frame)
+                self._server.dispatcher.deliver_message(self.peer, self.peer_hello, frame.name, frame.body)
             elif frame.kind is FrameKind.HELLO:
                 self._receive_hello(frame.body)
             elif frame.kind is FrameKind.PING:
@@ -120,23 +117,21 @@ class InboundConnection(FrameStream):
             else:
                 raise FrameError(f"unexpected {frame.kind.name} frame from a client")
             self.has_received_frame = True
-        self._start_requests()
-        has_only_held_calls = frames and 0 < self._running_count == len(self._held_calls)
-        if not has_only_held_calls:
+        last_call = self._calls.get(frames[-1].call_id) if frames else None
+        if not (last_call and last_call.method.is_long_poll and len(self._calls) == 1):
             self._send_keepalive()
+        self._handle_flush()
 
     def _handle_flush(self) -> None:
-        if self._waiting_requests:
-            self._start_requests()
+        if self._is_reading_paused != (self.queued_bytes >= MAX_QUEUED_REPLY_BYTES):
+            self._is_reading_paused = not self._is_reading_paused
+            (self.transport.pause_reading if self._is_reading_paused else self.transport.resume_reading)()
 
     def _handle_close(self, reason: str) -> None:
         self._server.connections.discard(self)
-        self._waiting_requests.clear()
         self._handshake_timer.cancel()
-        for call in self._held_calls:
-            call.cancel()
-        if self._pause_timer is not None:
-            self._pause_timer.cancel()
+        while self._calls:
+            self._calls.popitem()[1].cancel()
 
     def _reject_peer(self, error: ssl.SSLError | FrameError) -> None:
         address = self.transport.get_extra_info("peername")
@@ -150,37 +145,29 @@ class InboundConnection(FrameStream):
         if self.peer is None:
             self.close(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
 
-    def _start_requests(self) -> None:
-        """Start requests up to the limits, and read from the socket only while none is waiting."""
-        assert self.peer is not None
-        while (
-            self._waiting_requests
-            and self._running_count < MAX_RUNNING_REQUESTS
-            and self._running_bytes < MAX_RUNNING_REQUEST_BYTES
-            and self.queued_bytes < MAX_QUEUED_REPLY_BYTES
-        ):
-            hello, frame = self._waiting_requests.popleft()
-            self._running_count += 1
-            self._running_bytes += len(frame.body)
-            call = self._server.tasks.start_task(self._serve_request(self.peer, hello, frame))
-            if (entry := self._server.dispatcher.handlers.get(frame.name)) and entry[0].is_held:
-                self._held_calls.add(call)
-                call.add_done_callback(self._held_calls.discard)
-        if self._waiting_requests and self._pause_timer is None:
-            self.transport.pause_reading()
-            self._repeat_keepalive()
-        elif not self._waiting_requests and self._pause_timer is not None:
-            self._pause_timer.cancel()
-            self._pause_timer = None
-            self.transport.resume_reading()
+    def _receive_request(self, caller: Identity, frame: Frame) -> None:
+        dispatcher, respond = self._server.dispatcher, partial(self._send_response, frame.call_id)
+        name, timeout_s = decode_request_name(frame.name)
+        try:
+            entry = dispatcher.find_entry(dispatcher.handlers, caller, self.peer_hello, name)
+            if frame.kind is FrameKind.CREDIT:
+                dispatcher.get_queue(entry[0], caller).grant_credit(max(decode_body(frame.body, int), 0))
+                respond(None)
+            else:
+                self._calls[frame.call_id] = dispatcher.start_call(
+                    entry, caller, frame.body, timeout_s, respond
+                )
+        except RpcError as error:
+            respond(error)
 
-    async def _serve_request(self, caller: Identity, hello: Hello, frame: Frame) -> None:
-        kind, body = await self._server.dispatcher.answer_request(caller, hello, frame)
-        self._running_count -= 1
-        self._running_bytes -= len(frame.body)
+    def _send_response(self, call_id: int, outcome: object) -> None:
+        self._calls.pop(call_id, None)
         self._responded_at = self._loop.time()
         self._write_changed_hello()
-        self.write_frame(kind, frame.call_id, b"", body)
+        if isinstance(outcome, RpcError):
+            self.write_frame(FrameKind.ERROR, call_id, body=encode_error(outcome))
+        else:
+            self.write_frame(FrameKind.REPLY, call_id, body=encode_body(outcome))
 
     async def _open_tunnel(self, frame: Frame) -> None:
         assert self.peer is not None
@@ -194,12 +181,6 @@ class InboundConnection(FrameStream):
             self._server.relay.splice_transports(
                 self.detach_transport(), self.peer.site, target_transport, target
             )
-
-    def _repeat_keepalive(self) -> None:
-        if not self._is_writing_paused:  # The client is waiting for this node, so it is not idle.
-            self.active_at = self._loop.time()
-        self._send_keepalive()
-        self._pause_timer = self._loop.call_later(liveness.TICK_S, self._repeat_keepalive)
 
     def _send_keepalive(self) -> None:
         """Send an unsolicited pong, because the client's ping may be queued behind megabytes of requests."""

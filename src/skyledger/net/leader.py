@@ -6,10 +6,17 @@ from collections.abc import Sequence
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
+from skyledger.system.deadlines import get_deadline
 
 RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 0.25
-RETRYABLE_CODES = (ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE, ErrorCode.UNAVAILABLE)
+RETRYABLE_CODES = (
+    ErrorCode.NOT_LEADER,
+    ErrorCode.UNREACHABLE,
+    ErrorCode.UNAVAILABLE,
+    ErrorCode.OVERLOADED,
+    ErrorCode.EXPIRED,
+)
 
 
 class LeaderClient:
@@ -76,7 +83,9 @@ class LeaderClient:
                     method, request, timeout_s=call_timeout_s or deadline - get_time(), lane=lane
                 )
             except RpcError as error:
-                if error.code not in RETRYABLE_CODES or get_time() + delay_s + RETRY_DELAY_S >= deadline:
+                delay_s = max(delay_s, error.retry_after_s)
+                is_late = get_time() + delay_s + RETRY_DELAY_S >= min(deadline, get_deadline())
+                if error.code not in RETRYABLE_CODES or is_late:
                     raise
             await asyncio.sleep(delay_s)
             delay_s = backoff.record_failure()

@@ -6,16 +6,19 @@ import itertools
 import socket
 import struct
 from collections.abc import Callable
+from typing import Any
 
 from skyledger.config.cluster import Node
 from skyledger.net import liveness
-from skyledger.net.admission import Admission
-from skyledger.net.codec import decode_error
-from skyledger.net.frames import Frame, FrameError, FrameKind
-from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.net.codec import decode_error, encode_body
+from skyledger.net.frames import Frame, FrameError, FrameKind, encode_request_name
+from skyledger.net.limiter import LARGE_BODY_BYTES
+from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError
 from skyledger.net.sockets import DialError
 from skyledger.net.stream import FrameStream
 from skyledger.net.tls import Credentials
+from skyledger.net.validation import PeerValidator
+from skyledger.system.deadlines import get_deadline
 
 MAX_QUEUED_BYTES = 64 << 20
 TUNNEL_TIMEOUT_S = 10.0
@@ -25,14 +28,14 @@ _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 class OutboundConnection(FrameStream):
     def __init__(
-        self, credentials: Credentials, admission: Admission, target: Node, health: liveness.PathHealth
+        self, credentials: Credentials, validator: PeerValidator, target: Node, health: liveness.PathHealth
     ) -> None:
-        super().__init__(credentials, admission, Identity(target.site, target.role))
+        super().__init__(credentials, validator, Identity(target.site, target.role))
         self._target = target
         self._health = health
         self._call_ids = itertools.count(1)
         self._calls: dict[int, asyncio.Future[memoryview]] = {}
-        self._held_count = 0
+        self._long_polls: set[int] = set()  # The ids of calls whose reply is not due yet.
         self._handshake_ended = asyncio.Event()
         self._queue_drained = asyncio.Event()
         self._tick_timer: asyncio.TimerHandle | None = None
@@ -71,31 +74,48 @@ class OutboundConnection(FrameStream):
         """Return the socket, spliced by the server to `node`. On failure the connection is closed."""
         self._is_opening_tunnel = True  # The server would forward a ping to `node`.
         try:
-            await self.send_request(FrameKind.TUNNEL, node.encode(), b"", TUNNEL_TIMEOUT_S)
+            await self._exchange_frames(FrameKind.TUNNEL, node, b"", self._loop.time() + TUNNEL_TIMEOUT_S)
             return self.detach_transport()
         finally:
             self.close("tunnel request failed")
 
-    async def send_request(
-        self, kind: FrameKind, name: bytes, body: bytes, timeout_s: float, *, is_held: bool = False
-    ) -> memoryview:
+    async def send_request(self, method: Method[Any, Any], body: bytes, timeout_s: float) -> memoryview:
         """Return the body of the reply, or raise `RpcError`."""
-        call_id = next(self._call_ids)
+        deadline = self._loop.time() + timeout_s
+        if len(body) > LARGE_BODY_BYTES:
+            await self._exchange_frames(FrameKind.CREDIT, method.name, encode_body(len(body)), deadline)
+        return await self._exchange_frames(
+            FrameKind.REQUEST, method.name, body, deadline, method.is_long_poll
+        )
+
+    async def _exchange_frames(
+        self, kind: FrameKind, name: str, body: bytes, deadline: float, is_long_poll: bool = False
+    ) -> memoryview:
+        if self.close_reason is not None:
+            raise build_unreachable_error(self._target, self.close_reason)
+        call_id, now, frame_name = next(self._call_ids), self._loop.time(), name.encode()
         reply: asyncio.Future[memoryview] = self._loop.create_future()
         self._calls[call_id] = reply
-        if kind is FrameKind.REQUEST:  # A relay forwards bytes for any cluster.
+        if kind is not FrameKind.TUNNEL:  # A relay forwards bytes for any cluster.
             self._write_changed_hello()
-        self.write_frame(kind, call_id, name, body)
-        self._held_count += is_held
-        if not is_held:
+            frame_name = encode_request_name(frame_name, min(deadline, get_deadline()) - now)
+        self.write_frame(kind, call_id, frame_name, body)
+        timers = [self._loop.call_at(deadline, self._expire_call, call_id, name, now)]
+        if is_long_poll:  # Keepalives start late, but in time to tell a busy server from a silent one.
+            self._long_polls.add(call_id)
+            watch_at = deadline - liveness.SILENCE_TICKS * liveness.TICK_S
+            timers.append(self._loop.call_at(watch_at, self._watch_call, call_id))
+        else:
             self._start_ticks()
-        timer = self._loop.call_later(timeout_s, self._expire_call, reply, name, timeout_s)
         try:
             return await reply
         finally:
-            timer.cancel()
+            for timer in timers:
+                timer.cancel()
             del self._calls[call_id]
-            self._held_count -= is_held
+            self._long_polls.discard(call_id)
+            if reply.cancelled():
+                self.write_frame(FrameKind.CANCEL, call_id)
 
     def send_message(self, name: bytes, body: bytes) -> None:
         if not self.is_queue_full:
@@ -129,7 +149,7 @@ class OutboundConnection(FrameStream):
             elif kind is FrameKind.ERROR:
                 if call_id == 0:
                     raise FrameError(f"the server rejected the connection: {decode_error(body)}")
-                self._admission.record_error(self._target.site, self.peer_hello)
+                self._validator.record_error(self._target.site, self.peer_hello)
                 if reply is not None and not reply.done():
                     reply.set_exception(decode_error(body))
             elif kind is FrameKind.HELLO:
@@ -151,11 +171,20 @@ class OutboundConnection(FrameStream):
         if self.on_close is not None:
             self.on_close(self)
 
-    def _expire_call(self, reply: asyncio.Future[memoryview], name: bytes, timeout_s: float) -> None:
-        self._fail_call(reply, f"no reply to {name.decode()} within {timeout_s:.3g} s")
-        if self._held_count:  # No keepalive has checked this connection.
-            self._has_unconfirmed_message = True
-            self._start_ticks()
+    def _watch_call(self, call_id: int) -> None:
+        self._long_polls.discard(call_id)
+        self._start_ticks()
+
+    def _expire_call(self, call_id: int, name: str, sent_at: float) -> None:
+        reply, now = self._calls[call_id], self._loop.time()
+        reason = f"no reply to {name} within {now - sent_at:.3g} s"
+        if self._health.received_at <= max(sent_at, now - liveness.SILENCE_TICKS * liveness.TICK_S):
+            self._fail_call(reply, reason)
+        elif not reply.done():
+            reply.set_exception(RpcError(ErrorCode.EXPIRED, f"{self._target.name} is busy: {reason}"))
+        self.write_frame(FrameKind.CANCEL, call_id)
+        self._has_unconfirmed_message = True
+        self._start_ticks()
 
     def _fail_call(self, reply: asyncio.Future[memoryview], reason: str) -> None:
         if not reply.done():
@@ -170,7 +199,7 @@ class OutboundConnection(FrameStream):
         """Run once per tick, and only while input is expected, so an idle connection costs nothing."""
         self._tick_timer = None
         now, is_handshake = self._loop.time(), self.peer is None
-        has_calls = len(self._calls) > self._held_count
+        has_calls = len(self._calls) > len(self._long_polls)
         if not (is_handshake or has_calls or self._has_unconfirmed_message or self.queued_bytes):
             if self._is_draining:
                 self.transport.close()

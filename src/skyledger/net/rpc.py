@@ -3,12 +3,16 @@
 import enum
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Generic, Protocol, TypeVar
+from typing import TYPE_CHECKING, Generic, Protocol, TypeVar
 
 from skyledger.config.cluster import Role
-from skyledger.net.admission import Admission
 from skyledger.net.expiry import ExpiryTracker
+from skyledger.net.validation import PeerValidator
 from skyledger.system.errors import SkyledgerError
+
+if TYPE_CHECKING:
+    from skyledger.net.limiter import Limiter
+    from skyledger.net.retries import RetryBudget
 
 RequestT = TypeVar("RequestT")
 ReplyT = TypeVar("ReplyT")
@@ -25,6 +29,17 @@ class Identity:
     role: Role
 
 
+class TrafficClass(enum.StrEnum):
+    """The queue in which a call waits at an overloaded server."""
+
+    # CONTROL calls never wait. Handlers that call other nodes belong here, or two could wait for each other.
+    CONTROL = "control"
+    FINISHING = "finishing"  # Seals, handoffs and checkpoints, without which no done job is accepted.
+    UPLOAD = "upload"
+    READ = "read"
+    REPAIR = "repair"
+
+
 @dataclass(frozen=True)
 class Method(Generic[RequestT, ReplyT]):
     """A named call with msgspec-encodable request and reply types.
@@ -37,9 +52,11 @@ class Method(Generic[RequestT, ReplyT]):
     reply_type: type[ReplyT]
     local_roles: tuple[Role, ...] = ()
     remote_roles: tuple[Role, ...] = ()
-    # The server holds the call by design. The caller sends no keepalives for it, and its handler is
-    # cancelled when the connection closes.
-    is_held: bool = False
+    traffic_class: TrafficClass = TrafficClass.CONTROL
+    # If true, a running handler is cancelled when its caller leaves, so it must be safe at every `await`.
+    is_cancellable: bool = False
+    # The server delays the reply by design. The call is cancellable, and needs no keepalives meanwhile.
+    is_long_poll: bool = False
     is_diagnostic: bool = False  # It describes one node, which also answers a caller of another cluster.
     allows_readers: bool = False  # Readers may call it wherever operators may. It must change nothing.
 
@@ -49,11 +66,19 @@ class Method(Generic[RequestT, ReplyT]):
             return self.allows_readers and Role.OPERATOR in roles
         return caller.role in roles
 
+    def classify_call(self, caller: Identity) -> TrafficClass:
+        """Nodes upload and read only to finish work that workers have done."""
+        is_transfer = self.traffic_class in (TrafficClass.UPLOAD, TrafficClass.READ)
+        is_node = caller.role in (Role.STORE, Role.REGISTRY)
+        return TrafficClass.FINISHING if is_transfer and is_node else self.traffic_class
+
 
 class ErrorCode(enum.StrEnum):
-    UNREACHABLE = "unreachable"  # Timeout or connection failure: the call may or may not have run.
+    UNREACHABLE = "unreachable"  # The target is silent or disconnected. The call may or may not have run.
+    OVERLOADED = "overloaded"  # The target, or a node that it called, asks for a retry after `retry_after_s`.
+    EXPIRED = "expired"  # The deadline passed although the target is alive. The call may or may not have run.
     NOT_LEADER = "not_leader"
-    UNAVAILABLE = "unavailable"  # A transient condition, such as overload or a full disk.
+    UNAVAILABLE = "unavailable"  # A transient condition, such as a full disk.
     THROTTLED = "throttled"  # A link cap delayed the call for too long. The caller may retry at once.
     FORBIDDEN = "forbidden"
     INVALID = "invalid"
@@ -65,10 +90,18 @@ class ErrorCode(enum.StrEnum):
 class RpcError(SkyledgerError):
     """A failed call. One that a handler raises reaches the caller unchanged."""
 
-    def __init__(self, code: ErrorCode, message: str, *, leader: str | None = None) -> None:
+    def __init__(
+        self, code: ErrorCode, message: str, *, leader: str | None = None, retry_after_s: float = 0.0
+    ) -> None:
         super().__init__(message)
         self.code = code
         self.leader = leader
+        self.retry_after_s = retry_after_s
+
+    @property
+    def is_overload(self) -> bool:
+        """Whether the target is only busy. That never justifies a failover, a search or a repair (R15)."""
+        return self.code in (ErrorCode.OVERLOADED, ErrorCode.EXPIRED)
 
     def __reduce__(self) -> tuple[object, ...]:
         return RpcError, (self.code, str(self)), vars(self)
@@ -85,10 +118,16 @@ class Network(Protocol):
     def identity(self) -> Identity: ...
 
     @property
-    def admission(self) -> Admission: ...
+    def validator(self) -> PeerValidator: ...
 
     @property
     def expiry_tracker(self) -> ExpiryTracker: ...
+
+    @property
+    def limiter(self) -> "Limiter": ...
+
+    @property
+    def retry_budget(self) -> "RetryBudget": ...
 
     async def call(
         self,
@@ -103,7 +142,8 @@ class Network(Protocol):
         """Make one attempt, or raise `RpcError`. `via_site` forces the route through that site.
 
         The call fails with UNREACHABLE before `timeout_s` if the target stops answering keepalives.
-        The handler runs to its end even if the caller is gone.
+        A handler's call also ends at that handler's deadline. After a timeout, a cancellation or a
+        disconnection, the server drops the call unless it has started and is not `is_cancellable`.
         """
 
     def is_rerouted(self, target: str, lane: int) -> bool:

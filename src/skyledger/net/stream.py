@@ -12,11 +12,11 @@ from typing import cast
 
 import msgspec
 
-from skyledger.net.admission import INITIAL_HELLO, Admission, Hello
 from skyledger.net.expiry import Expiry, describe_certificate
 from skyledger.net.frames import Frame, FrameDecoder, FrameError, FrameKind, encode_prefix
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials, format_dns_name
+from skyledger.net.validation import INITIAL_HELLO, Hello, PeerValidator
 
 TLS_RECORD_BYTES = 16 << 10
 WRITE_BYTES = 2 << 20  # The unit of encryption. Each one must reacquire the GIL from other threads.
@@ -28,12 +28,12 @@ class FrameStream(asyncio.Protocol, abc.ABC):
     transport: asyncio.Transport
 
     def __init__(
-        self, credentials: Credentials, admission: Admission, server_identity: Identity | None = None
+        self, credentials: Credentials, validator: PeerValidator, server_identity: Identity | None = None
     ) -> None:
         """A client passes the `server_identity` that it requires; a server passes none."""
         self._loop = asyncio.get_running_loop()
         self._credentials = credentials
-        self._admission = admission
+        self._validator = validator
         self._server_identity = server_identity
         self._tracked_expiry: Expiry | None = None
         self._sent_hello = self.peer_hello = INITIAL_HELLO
@@ -84,7 +84,7 @@ class FrameStream(asyncio.Protocol, abc.ABC):
 
     def _write_changed_hello(self) -> None:
         """Call before a request, a message or a response. The hello shares that frame's TLS record."""
-        if (hello := self._admission.hello) != self._sent_hello:
+        if (hello := self._validator.hello) != self._sent_hello:
             self._sent_hello = hello
             self.write_frame(FrameKind.HELLO, body=msgspec.msgpack.encode(hello))
 

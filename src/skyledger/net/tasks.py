@@ -9,11 +9,10 @@ class TaskSet:
     """Unlike `asyncio.TaskGroup`, it does not wrap its owner's exceptions in an `ExceptionGroup`."""
 
     def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        task = self._loop.create_task(coroutine)
+        task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task

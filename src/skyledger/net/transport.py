@@ -4,25 +4,23 @@ import asyncio
 import contextlib
 import math
 import re
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
-from skyledger.net.admission import Admission
 from skyledger.net.channel import Channel
 from skyledger.net.codec import decode_body, encode_body
 from skyledger.net.dialer import Dialer
-from skyledger.net.dispatch import Dispatcher
-from skyledger.net.frames import FrameKind
+from skyledger.net.endpoint import Endpoint
 from skyledger.net.inbound import InboundConnection, ServerState
 from skyledger.net.listener import Listener
 from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.net.sockets import Connector
-from skyledger.net.tasks import TaskSet
 from skyledger.net.tls import Credentials
+from skyledger.net.validation import PeerValidator
 from skyledger.system.errors import InputError, SkyledgerError
 
 IDLE_TIMEOUT_S = 60.0
@@ -44,8 +42,8 @@ async def open_network(
     cluster.check_site(identity.site)
     if not _PROCESS_NAME.fullmatch(name):
         raise InputError(f"name {name!r} must be 1 to 255 printable ASCII characters without spaces")
-    admission = Admission(identity.site, identity.role)
-    network = TlsNetwork(cluster, credentials or Credentials(cluster, directory, identity), admission, name)
+    validator = PeerValidator(identity.site, identity.role)
+    network = TlsNetwork(cluster, credentials or Credentials(cluster, directory, identity), validator, name)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(network.close)
         if name in cluster.nodes:
@@ -54,36 +52,32 @@ async def open_network(
         yield network
 
 
-class TlsNetwork:
+class TlsNetwork(Endpoint):
     def __init__(
-        self, cluster: ClusterConfig, credentials: Credentials, admission: Admission, name: str
+        self, cluster: ClusterConfig, credentials: Credentials, validator: PeerValidator, name: str
     ) -> None:
-        self.admission = admission
+        super().__init__(name, credentials.identity, validator)
         self.expiry_tracker = credentials.expiry_tracker
-        self.identity = credentials.identity
         self._loop = asyncio.get_running_loop()
         self._cluster = cluster
-        self._tasks = TaskSet()
         connector = Connector(cluster, self.identity.site, name)
-        self._dialer = Dialer(cluster, credentials, admission, connector)
-        self._dispatcher = Dispatcher(name, self.identity.site, admission)
+        self._dialer = Dialer(cluster, credentials, validator, connector)
         relay = Relay(cluster, self, connector)
-        self._server = ServerState(credentials, admission, self._dispatcher, relay, self._tasks)
+        self._server = ServerState(credentials, validator, self._dispatcher, relay, self._tasks)
         self._channels: dict[tuple[str, int, str | None], Channel] = {}
-        self._create_sender = partial(TlsNetwork, cluster, credentials, admission, name)
+        self._create_sender = partial(TlsNetwork, cluster, credentials, validator, name)
         self._sender_threads: dict[str, LoopThread[TlsNetwork]] = {}  # By target.
         self._is_closed = False
         self._tasks.start_task(self._close_idle_connections())
 
-    async def call(
+    async def _send_request(
         self,
         target: str,
         method: Method[RequestT, ReplyT],
         request: RequestT,
-        *,
         timeout_s: float,
-        lane: int = CONTROL_LANE,
-        via_site: str | None = None,
+        lane: int,
+        via_site: str | None,
     ) -> ReplyT:
         if self._is_closed:
             raise RpcError(ErrorCode.UNREACHABLE, f"cannot call {target}: the network is closed")
@@ -93,12 +87,9 @@ class TlsNetwork:
             deadline = self._loop.time() + timeout_s
             connection = await channel.acquire_connection(timeout_s)
             timeout_s = deadline - self._loop.time()
-        name = method.name.encode()
-        reply = await connection.send_request(
-            FrameKind.REQUEST, name, encode_body(request), timeout_s, is_held=method.is_held
-        )
+        reply = await connection.send_request(method, encode_body(request), timeout_s)
         server = self._cluster.nodes[target]
-        self.admission.record_reply(method, server.site, server.role, connection.peer_hello)
+        self.validator.record_reply(method, server.site, server.role, connection.peer_hello)
         return decode_body(reply, method.reply_type)
 
     def is_rerouted(self, target: str, lane: int) -> bool:
@@ -117,16 +108,6 @@ class TlsNetwork:
             send_message(self)
         else:  # A registry leader's rows, of which it sends one copy to each follower.
             self._use_sender_thread(target).submit_call(send_message)
-
-    def register_handler(
-        self, method: Method[RequestT, ReplyT], handler: Callable[[Identity, RequestT], Awaitable[ReplyT]]
-    ) -> None:
-        self._dispatcher.handlers[method.name.encode()] = (method, handler)
-
-    def register_receiver(
-        self, method: Method[RequestT, None], receiver: Callable[[Identity, RequestT], None]
-    ) -> None:
-        self._dispatcher.receivers[method.name.encode()] = (method, receiver)
 
     async def start_listener(self, node: Node) -> Listener:
         listener = Listener(

@@ -66,7 +66,7 @@ async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
     Less evidence would let foreign directories at one site stop healthy processes.
     Raise `NodeRefusedError` if this build lacks the version of its own cluster (R14).
     """
-    own_id, site_count = network.admission.hello.cluster_id, len(cluster.sites)
+    own_id, site_count = network.validator.hello.cluster_id, len(cluster.sites)
     discovery = Discovery(cluster, network)
     stamps = await discovery.poll_sites(cluster.sites, site_count)
     running_ids = {own_id} if own_id else {stamp.cluster_id for stamp in stamps}
@@ -87,8 +87,8 @@ async def watch_cluster_id(cluster: ClusterConfig, network: Network) -> AsyncIte
     async def check_after_mismatches() -> None:
         backoff = Backoff(MIN_CHECK_INTERVAL_S, MAX_CHECK_INTERVAL_S)
         while True:
-            await network.admission.mismatch_seen.wait()
-            network.admission.mismatch_seen.clear()
+            await network.validator.mismatch_seen.wait()
+            network.validator.mismatch_seen.clear()
             await check_cluster_id(cluster, network)
             await asyncio.sleep(backoff.record_failure())
 
@@ -107,4 +107,4 @@ async def follow_running_cluster(
                 return await run()
         except ForeignClusterError as error:
             logger.warning("discarding all work and joining the running cluster: %s", error)
-            network.admission.update_hello(cluster_id=None)
+            network.validator.update_hello(cluster_id=None)

@@ -174,8 +174,8 @@ class Formation:
     def _enter_state(self, state: FormationState, stamp: Stamp) -> None:
         self._state, self._stamp = state, stamp
         if state == FormationState.STARTED:
-            admission = self._network.admission
-            admission.update_hello(cluster_id=stamp.cluster_id, site_incarnation=stamp.site_incarnation)
+            validator = self._network.validator
+            validator.update_hello(cluster_id=stamp.cluster_id, site_incarnation=stamp.site_incarnation)
 
     async def _wait_for_registries(self, ready_nodes: list[str]) -> None:
         awaited_nodes = (node for node in self._registries if node not in ready_nodes)
@@ -189,7 +189,7 @@ class Formation:
         await asyncio.sleep(max(POLL_INTERVAL_S, peer_count / MAX_POLLS_PER_S))
 
     async def _get_report(self, _caller: Identity, _request: None) -> FormationReport:
-        return FormationReport(self._state, self._stamp, self._network.admission.hello.cluster_version)
+        return FormationReport(self._state, self._stamp, self._network.validator.hello.cluster_version)
 
     async def _maintain_stamp(self) -> None:
         while True:

@@ -158,7 +158,7 @@ async def _open_storage(name: str, cluster: ClusterConfig, network: Network) -> 
     site = network.identity.site
     if (url := cluster.sites[site].storage) is None:
         return None
-    address = StorageAddress(url, f"{network.admission.hello.cluster_id}/{site}")
+    address = StorageAddress(url, f"{network.validator.hello.cluster_id}/{site}")
     others = [store for store in cluster.list_nodes(site, Role.STORE) if store != name]
     witnesses = [store for store in others if cluster.nodes[store].host != cluster.nodes[name].host] or others
     return StorageMonitor(

@@ -214,6 +214,6 @@ def compute_worker_timeout(hold_s: float) -> float:
     return max(MIN_WORKER_TIMEOUT_S, 3 * hold_s)
 
 
-POLL_WORK = Method("work.poll", PollRequest, FrontEndReply, local_roles=(Role.WORKER,), is_held=True)
+POLL_WORK = Method("work.poll", PollRequest, FrontEndReply, local_roles=(Role.WORKER,), is_long_poll=True)
 PROBE_LEADER = Method("work.probe", type(None), type(None), local_roles=(Role.WORKER, Role.STORE))
 REPORT_WORK = Method("work.report", ReportRequest, ReportReply, local_roles=(Role.WORKER,))

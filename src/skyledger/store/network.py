@@ -28,7 +28,9 @@ class StoreNetwork:
         monitors.add_listener(self._fail_running_calls)
         self.identity = network.identity
         self.expiry_tracker = network.expiry_tracker
-        self.admission = network.admission
+        self.validator = network.validator
+        self.limiter = network.limiter
+        self.retry_budget = network.retry_budget
         self.is_rerouted = network.is_rerouted
         self.send = network.send
         self.register_receiver = network.register_receiver

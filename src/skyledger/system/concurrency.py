@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from itertools import chain, islice
 from typing import Any, TypeVar
 
+from skyledger.system.deadlines import start_child_task
 from skyledger.system.errors import unwrap_exception_groups
 
 ItemT = TypeVar("ItemT")
@@ -38,7 +39,7 @@ async def gather_results(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> 
     pending = list(coroutines)
     if len(pending) == 1:
         return [await pending[0]]
-    tasks = [asyncio.create_task(coroutine) for coroutine in pending]
+    tasks = [start_child_task(coroutine) for coroutine in pending]
     try:
         return await asyncio.gather(*tasks)
     finally:
@@ -69,7 +70,7 @@ async def run_pipelined(
     tasks: deque[asyncio.Task[ResultT]] = deque()
     try:
         for coroutine in coroutines:
-            tasks.append(asyncio.create_task(coroutine))
+            tasks.append(start_child_task(coroutine))
             if len(tasks) == PIPELINE_DEPTH:
                 handle_result(await tasks.popleft())
         while tasks:

@@ -24,7 +24,7 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
 INITIAL_HELLO = Hello()
 
 
-class Admission:
+class PeerValidator:
     """The `hello` of one process, and the rules that compare it with a peer's."""
 
     def __init__(self, site: str, role: Role) -> None:
@@ -83,6 +83,6 @@ class Admission:
             self.update_hello(cluster_version=server.cluster_version)  # Workers meet only stores (R14).
         if self.hello.cluster_id is not None or self._has_directory or method.is_diagnostic:
             return
-        needs_leader = server_role == Role.REGISTRY or method.is_held
+        needs_leader = server_role == Role.REGISTRY or method.is_long_poll
         if server_site == self._site and needs_leader and server.cluster_id is not None:
             self.update_hello(cluster_id=server.cluster_id, site_incarnation=server.site_incarnation)

@@ -1,0 +1,63 @@
+"""R15: the one budget that a process's retries, hedges and calls to failed peers share. No I/O."""
+
+import asyncio
+import math
+import random
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from skyledger.net.rpc import RpcError
+from skyledger.system.clock import get_time
+from skyledger.system.deadlines import get_deadline
+
+ResultT = TypeVar("ResultT")
+
+MAX_TOKENS = 32
+TOKENS_PER_REPLY = 0.1
+TOKENS_PER_S = 2.0
+
+
+class RetryBudget:
+    """A token bucket. An extra attempt that succeeds returns its token, so only wasted ones are limited."""
+
+    def __init__(self) -> None:
+        self._tokens = 0.0
+        self._refilled_at = -math.inf
+
+    def record_reply(self) -> None:
+        self._tokens += TOKENS_PER_REPLY
+
+    def take_token(self) -> bool:
+        now = get_time()
+        self._tokens = min(self._tokens + (now - self._refilled_at) * TOKENS_PER_S, MAX_TOKENS)
+        self._refilled_at = now
+        if has_token := self._tokens >= 1:
+            self._tokens -= 1
+        return has_token
+
+    def return_token(self) -> None:
+        self._tokens += 1
+
+    async def retry_call(
+        self, call: Callable[[], Awaitable[ResultT]], choose_delay: Callable[[RpcError], float | None]
+    ) -> ResultT:
+        """Repeat `call` until it succeeds or `choose_delay` returns None. No delay is below `retry_after_s`.
+
+        A task that serves a request passes overload on to its own caller, so only the outermost one retries.
+        """
+        is_retry = False
+        while True:
+            try:
+                result = await call()
+            except RpcError as error:
+                is_nested = get_deadline() < math.inf
+                if (error.is_overload and is_nested) or (delay_s := choose_delay(error)) is None:
+                    raise
+                delay_s = max(delay_s, error.retry_after_s)
+            else:
+                if is_retry:
+                    self.return_token()
+                return result
+            await asyncio.sleep(delay_s)
+            while not (is_retry := self.take_token()):
+                await asyncio.sleep(random.uniform(1, 2) / TOKENS_PER_S)
