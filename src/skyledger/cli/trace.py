@@ -185,9 +185,12 @@ def _format_result(job: TracedImage | TracedPatch) -> str:
     reason = f" ({result['exclusion_reason']})" if "exclusion_reason" in result else ""
     duration = f", {round(result['duration_s'], 6):g} s" if "duration_s" in result else ""
     memory = f", peak memory {result['peak_memory_mib']} MiB" if "peak_memory_mib" in result else ""
+    environment = (
+        f", environment {result['environment_digest'][:12]}" if "environment_digest" in result else ""
+    )
     origin = f", reused from {result['reused_from']}" if "reused_from" in result else ""
     return (
         f"{result['outcome']}{reason} {datetime.fromtimestamp(result['finished_at'], UTC):%FT%TZ} "
         f"at {result['site']} on {result['worker']}, attempt {result['attempt']}, "
-        f"pipeline {result['pipeline_version']}{duration}{memory}{origin}"
+        f"pipeline {result['pipeline_version']}{environment}{duration}{memory}{origin}"
     )

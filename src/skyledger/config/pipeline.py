@@ -23,14 +23,19 @@ from skyledger.config.schema import (
     convert_section,
 )
 from skyledger.specs.pipeline import (
+    CONTAINER_DIGEST,
     LOG_OUTPUT,
     REFERENCE_COLUMN,
     SYNTHETIC_MODULE,
+    UNRECORDED_ENVIRONMENT,
     ExternalInputSpec,
     PipelineSpec,
     StageSpec,
 )
 from skyledger.specs.reuse import STAGE_NAMES, StageName
+
+Environment = Annotated[str, Meta(min_length=1, max_length=1024)]
+EnvironmentDigest = Annotated[str, Meta(pattern=f"^([0-9a-f]{{12,64}}|{UNRECORDED_ENVIRONMENT})$")]
 
 
 class SyntheticPipeline(Section, frozen=True):
@@ -73,6 +78,8 @@ class StageConfig(Section, frozen=True):
     tables: tuple[str, ...] = ()
     table_columns: dict[str, tuple[str, ...]] = {}
     external_inputs: Annotated[dict[str, ExternalInputSpec], Meta(max_length=32)] = {}
+    environment: Environment | None = None  # This key and the next replace those of `[pipeline]`.
+    reuse_environments: tuple[EnvironmentDigest, ...] = ()
 
     def __post_init__(self) -> None:
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
@@ -109,11 +116,14 @@ class PipelineConfig(Section, frozen=True):
     parameters: dict[str, Any] = {}
     synthetic: SyntheticPipeline | None = None
     files: tuple[str, ...] = ()
+    environment: Environment | None = None
+    reuse_environments: tuple[EnvironmentDigest, ...] = ()
 
     def __post_init__(self) -> None:
         if self.synthetic is not None:
             if self.image or self.patch or self.parameters or self.files:
                 raise ValueError("synthetic cannot be combined with image, patch, parameters or files")
+            resolve_pipeline(self)
             return
         if self.image is None or self.patch is None:
             raise ValueError("set [pipeline.synthetic], or both [pipeline.image] and [pipeline.patch]")
@@ -176,7 +186,9 @@ def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:
     synthetic = config.synthetic
     if synthetic is None:
         assert config.image is not None and config.patch is not None
-        image, patch = config.image.build_spec(), config.patch.build_spec()
+        image, patch = (
+            _set_environment(stage.build_spec(), config) for stage in (config.image, config.patch)
+        )
         return PipelineSpec(config.version, image, patch, config.parameters, config.files)
     image = StageSpec(
         outputs=("image", "variance", "mask", "psf", "sources"),
@@ -188,7 +200,19 @@ def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:
         inputs=("image",),
         publish=("catalog",),
     )
+    image, patch = (_set_environment(stage, config) for stage in (image, patch))
     return PipelineSpec(config.version, image, patch, asdict(synthetic))
+
+
+def _set_environment(stage: StageSpec, defaults: PipelineConfig) -> StageSpec:
+    environment = stage.environment or defaults.environment
+    if environment and ":" in environment and not CONTAINER_DIGEST.fullmatch(environment):
+        raise ValueError(
+            f'environment = {environment!r} must be a container digest, as in "name@sha256:HEX", '
+            "or the path of a lock file; a tag may name another image later"
+        )
+    accepted = stage.reuse_environments or defaults.reuse_environments
+    return replace(stage, environment=environment, reuse_environments=accepted)
 
 
 def _format_synthetic_reference(function_name: str, sleep_s: float) -> str:

@@ -1,4 +1,4 @@
-"""A manifest's columns for external inputs: `external_NAME_path`, `_sha256` and `_size`."""
+"""A manifest's columns for external inputs: `external_NAME_path`, `_sha256`, `_size` and others."""
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,6 +11,7 @@ from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode
 from skyledger.formats.digests import DIGEST_DTYPE
 from skyledger.protocol.files import ExternalFile
 
+KEY_DTYPE = np.dtype("V16")
 _PATH_COLUMN = re.compile(r"external_(\w+)_path")
 _NO_FILE = ExternalFile("", bytes(32), 0)
 
@@ -26,12 +27,20 @@ def build_external_columns(jobs: Sequence[Mapping[str, ExternalFile]]) -> dict[s
         columns[f"external_{name}_path"] = encode_strings(np.arange(len(paths)), paths, is_null)
         columns[f"external_{name}_sha256"] = convert_to_arrow(digests, is_null)
         columns[f"external_{name}_size"] = convert_to_arrow(np.array([file.size for file in files]), is_null)
+        columns[f"external_{name}_signature"] = convert_to_arrow(
+            np.array([file.signature or 0 for file in files], np.int64),
+            np.array([file.signature is None for file in files]),
+        )
+        columns[f"external_{name}_key"] = convert_to_arrow(
+            np.array([file.key or b"" for file in files], KEY_DTYPE),
+            np.array([file.key is None for file in files]),
+        )
     return columns
 
 
 def read_external_files(row: Mapping[str, Any]) -> dict[str, ExternalFile]:
     return {
-        name: ExternalFile(*(row[f"external_{name}_{field}"] for field in ExternalFile.__struct_fields__))
+        name: ExternalFile(*(row[f"external_{name}_{field}"] for field in ("path", "sha256", "size")))
         for name in _list_names(row)
         if row[f"external_{name}_path"] is not None
     }

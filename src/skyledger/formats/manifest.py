@@ -17,8 +17,9 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.specs.stored import AddedIn, StoredMap
 from skyledger.system.disk import Buffer
 
-HEADER_KEY = b"skyledger.manifest.v2"
-_VERSION_1_HEADER_KEY = b"skyledger.manifest.v1"  # It lacks some columns (docs/formats.md).
+HEADER_KEY = b"skyledger.manifest.v3"
+# Earlier versions lack some columns (docs/formats.md).
+_EARLIER_HEADER_KEYS = (b"skyledger.manifest.v1", b"skyledger.manifest.v2")
 OUTCOMES = ("succeeded", "excluded")
 
 
@@ -75,7 +76,7 @@ class Manifest:
         try:
             self.file = pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False)
             metadata = self.file.metadata.metadata or {}
-            header = metadata.get(_VERSION_1_HEADER_KEY) or metadata[HEADER_KEY]
+            header = metadata[next(filter(metadata.get, _EARLIER_HEADER_KEYS), HEADER_KEY)]
             self.header = msgspec.json.decode(header, type=ManifestHeader)
         except (KeyError, OSError, pa.ArrowException, msgspec.DecodeError) as error:
             raise ValueError(f"not a {HEADER_KEY.decode()} file: {error}") from error

@@ -72,6 +72,7 @@ def build_completion(
     worker: str,
     pipeline: PipelineSpec,
     home: int | None = None,
+    environment_digest: str = "",
 ) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
     """Return the completion and the packs to store before reporting it. Empty packs are omitted."""
     is_patch_block = isinstance(outcomes.provenance, PatchProvenance)
@@ -128,6 +129,7 @@ def build_completion(
         usage.take(order).tobytes(),
         table_leaves,
         external_inputs=[] if outcomes.external_inputs is None else list(outcomes.external_inputs[order]),
+        environment_digest=environment_digest,
     )
     files = [file for file, _ in packs]
     completion = Completion(

@@ -18,8 +18,8 @@ from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stored import AddedIn
 
-ROWS_MAGIC = b"SLR\x02"  # The last byte is the format version.
-_READABLE_MAGICS = (b"SLR\x01", ROWS_MAGIC)
+ROWS_MAGIC = b"SLR\x03"  # The last byte is the format version.
+_READABLE_MAGICS = (b"SLR\x01", b"SLR\x02", ROWS_MAGIC)
 DIGEST_BYTES = 32
 MAX_OUTPUT_BYTES = 2**32 - 1
 MAX_REASON_LENGTH = 500
@@ -51,6 +51,7 @@ class Rows(Message, frozen=True):
     table_leaves: Annotated[bytes, AddedIn(2)] = b""
     # Parallel to `records`, by name. Empty if the stage declares none.
     external_inputs: Annotated[list[dict[str, ExternalFile]], AddedIn(2)] = []
+    environment_digest: Annotated[str, msgspec.Meta(max_length=64), AddedIn(3)] = ""  # Empty if no job ran.
 
 
 _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)

@@ -144,6 +144,8 @@ def _build_outcome_columns(
     reason_index = np.zeros(request.job_count, np.int32)
     reason_index[list(merged.exclusions)] = np.arange(len(merged.exclusions))
     versions = [rows.pipeline_version for rows in merged.sources]
+    environments = [rows.environment_digest for rows in merged.sources]
+    is_unrecorded = np.array([not digest for digest in environments])[merged.source_index]
     return {
         "outcome": encode_strings(is_excluded.view(np.int8), OUTCOMES),
         "exclusion_reason": encode_strings(reason_index, [*merged.exclusions.values(), ""], ~is_excluded),
@@ -153,6 +155,7 @@ def _build_outcome_columns(
         "attempt": convert_to_arrow(merged.records["attempt"].astype(np.int32)),
         "finished_at": convert_to_arrow(merged.records["finished_at"]),
         "pipeline_version": encode_strings(merged.source_index, versions),
+        "environment_digest": encode_strings(merged.source_index, environments, is_unrecorded),
         REUSED_FROM: pa.nulls(request.job_count, pa.dictionary(pa.int32(), pa.string())),
         **{
             name: convert_to_arrow(merged.usage[name], merged.usage[name] == 0)

@@ -48,6 +48,10 @@ class ExternalFile(Message, frozen=True):
     path: str
     sha256: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
     size: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+    # A hash of the size, inode and times. While a file has the same one, it need not be read again (R18.3).
+    signature: Annotated[Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] | None, AddedIn(3)] = None
+    # A hash of the file's paths at all sites, which identifies its copies.
+    key: Annotated[Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)] | None, AddedIn(3)] = None
 
 
 class DroppedRows(Message, frozen=True):

@@ -53,6 +53,7 @@ class JobRecord(Message, frozen=True):
     peak_memory_mib: int | None = None
     external_inputs: dict[str, ExternalFile] | None = None
     reused_from: str | None = None  # The campaign that ran the job, unless it is this one.
+    environment_digest: str | None = None  # None if the job did not run, or its rows precede version 3.
 
 
 class SelectedRows(Message, frozen=True):

@@ -16,6 +16,8 @@ AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole com
 SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
 REFERENCE_COLUMN = "catalog_row"  # In one of `tables`, the index of a row of the same job's catalog.
+CONTAINER_DIGEST = re.compile(r"(.*@)?sha\d+:[0-9a-f]+")
+UNRECORDED_ENVIRONMENT = "unrecorded"  # Stands for the null `environment_digest` of rows before version 3.
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
 _FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
 _CATALOG_TYPES = "bool|string|float32|float64|int8|int16|int32|int64|uint8|uint16|uint32|uint64"
@@ -58,6 +60,10 @@ class StageSpec(StoredMap, frozen=True):
     # The two parts of the pipeline's `code_digest` that this stage depends on (R17.4).
     code_digest: Annotated[str, AddedIn(2)] = ""
     files_digest: Annotated[str, AddedIn(2)] = ""
+    # A container digest or the path of a lock file. Without one, workers inspect their software (R18.1).
+    environment: Annotated[str | None, AddedIn(3)] = None
+    # Environment digests, or `UNRECORDED_ENVIRONMENT`, whose results are reusable without such a worker.
+    reuse_environments: Annotated[tuple[str, ...], AddedIn(3)] = ()
 
     @property
     def is_batch(self) -> bool:

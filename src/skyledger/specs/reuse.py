@@ -15,7 +15,7 @@ STAGE_NAMES: tuple[StageName, StageName] = ("image", "patch")  # Indexed by `is_
 # until it is listed here.
 _LIMIT_FIELDS = ("timeout_s", "max_file_bytes", "cores", "memory_gb", "max_memory_gb")
 _DIGEST_FIELDS = ("code_digest", "code_digest_version", "imported_modules", "files", "files_digest")
-_IGNORED_FIELDS = frozenset(("version", *STAGE_NAMES, *_LIMIT_FIELDS, *_DIGEST_FIELDS))
+_IGNORED_FIELDS = frozenset(("version", "reuse_environments", *STAGE_NAMES, *_LIMIT_FIELDS, *_DIGEST_FIELDS))
 # `[pipeline.synthetic]` is one table for both stages.
 _SYNTHETIC_PATCH_PARAMETERS = ("patch_seconds", "rows_per_patch")
 
