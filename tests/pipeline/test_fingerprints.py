@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.pipeline.versions import pin_pipeline
-from skyledger.specs.pipeline import PipelineSpec, StageSpec
-from skyledger.specs.reuse import STAGE_NAMES, Origin, list_differences
+from skyledger.specs.pipeline import ExternalInputSpec, PipelineSpec, StageSpec
+from skyledger.specs.reuse import STAGE_NAMES, Origin, ReuseSpec
 
 SPEC = PipelineSpec(
     "1",
@@ -25,7 +25,9 @@ def earlier(tmp_path):
 
 
 def compare_stages(pipeline, earlier, waived_stages=()):
-    return [list_differences(pipeline, Origin("dr1", earlier, waived_stages), name) for name in STAGE_NAMES]
+    reuse = ReuseSpec((), (), dict.fromkeys(waived_stages, (earlier.version,)))
+    origin = Origin("dr1", earlier, waived_stages)
+    return [reuse.list_differences(pipeline, origin, name) for name in STAGE_NAMES]
 
 
 @pytest.mark.parametrize(
@@ -58,6 +60,24 @@ def test_changed_file_affects_its_readers_and_only_code_is_waived(tmp_path, earl
 )
 def test_changed_setting_is_never_waived(tmp_path, earlier, fields, expected):
     assert compare_stages(pin_pipeline(replace(SPEC, **fields), tmp_path), earlier, STAGE_NAMES) == expected
+
+
+def test_new_version_needs_reuse_versions_unless_an_earlier_release_pinned_it(tmp_path, earlier):
+    pipeline = pin_pipeline(replace(SPEC, version="2"), tmp_path)
+    assert compare_stages(pipeline, earlier, ("patch",)) == [["version"], []]
+    assert compare_stages(replace(pipeline, code_digest_version=2), earlier) == [[], []]
+
+
+@pytest.mark.parametrize("field", ["parameters", "external_inputs", "nested"])
+def test_order_of_a_table_is_compared_unless_an_earlier_release_pinned_it(earlier, field):
+    def build_pipeline(keys):
+        table = {key: ExternalInputSpec(f"/{key}") if field == "external_inputs" else 1 for key in keys}
+        fields = {"parameters": {"steps": [table]}} if field == "nested" else {field: table}
+        return replace(earlier, image=replace(earlier.image, **fields))
+
+    first, second = build_pipeline("ab"), build_pipeline("ba")
+    assert compare_stages(second, first) == [[field.replace("nested", "parameters")], []]
+    assert compare_stages(replace(second, code_digest_version=2), first) == [[], []]
 
 
 def test_version_without_stage_digests_needs_equal_code_or_a_waiver(tmp_path, earlier):

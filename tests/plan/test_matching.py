@@ -61,17 +61,19 @@ def test_changed_detector_changes_only_its_images(fields):
     assert match_images(BASE, other) == (ALL_KEYS, {key for key in ALL_KEYS if key[1] == "0"})
 
 
-def test_rows_are_compared_by_exposure_and_column_name():
+def test_rows_are_compared_by_exposure_and_with_the_order_of_columns():
     columns = {
         "seeing": [index / 10 for index in range(24)],
         "path": [f"{index}.fits" for index in range(24)],
     }
     plan = dataclasses.replace(BASE, rows=compress_rows(columns, np.arange(24)[:, None]))
     columns["path"][7], indexes = "other.fits", np.arange(1, 24)
-    rows = compress_rows(dict(reversed(columns.items())), indexes[:, None])
+    rows = compress_rows(columns, indexes[:, None])
     other = dataclasses.replace(build_variant(BASE.exposures.select_rows(indexes)), rows=rows)
     assert match_images(plan, other)[1] == {key for key in ALL_KEYS if key[0] not in (0, 7)}
     assert match_images(plan, BASE)[1] == set()
+    rows = compress_rows(dict(reversed(columns.items())), indexes[:, None])
+    assert match_images(plan, dataclasses.replace(other, rows=rows))[1] == set()
 
 
 def test_ids_of_another_type_are_paired_but_changed():

@@ -20,7 +20,7 @@ from skyledger.plan.plan import Plan
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.protocol.operator import SubmitRequest
 from skyledger.protocol.records import BlockRecord
-from skyledger.specs.reuse import STAGE_NAMES, RerunRule, ReuseSpec, StageName, list_differences
+from skyledger.specs.reuse import STAGE_NAMES, RerunRule, ReuseSpec, StageName
 
 MAX_EXAMINED_JOBS = 16_000_000  # A larger plan is sampled by shard.
 MAX_CACHED_BLOCKS = 1024
@@ -95,7 +95,9 @@ class _Estimator:
         self._sources = [(item, PlanMatcher(self._expander, item.expander)) for item in ancestry.sources]
         self._verdicts: LRUCache[int, IntArray] = LRUCache(MAX_CACHED_BLOCKS)
         self._differences = {
-            (origin.campaign, origin.pipeline.version, stage): list_differences(plan.pipeline, origin, stage)
+            (origin.campaign, origin.pipeline.version, stage): self._reuse.list_differences(
+                plan.pipeline, origin, stage
+            )
             for origin in self._reuse.origins
             for stage in STAGE_NAMES
         }

@@ -6,14 +6,15 @@ from collections.abc import Iterable, Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
-from skyledger.config.command import PIPELINE_PREFIX, list_placeholders, qualify_program
 from skyledger.pipeline import imports
-from skyledger.specs.pipeline import PipelineSpec, StageSpec
+from skyledger.pipeline.command_files import find_command_paths, list_files, list_literal_paths
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
 
-CODE_DIGEST_VERSION = 2
+CODE_DIGEST_VERSION = 3
 
 
 class CodeMismatchError(InputError):
@@ -23,6 +24,7 @@ class CodeMismatchError(InputError):
 def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
     """Return `spec` with the digest of its code, which is installed or in the campaign's `directory`."""
     directory = Path(directory).resolve()
+    spec = replace(spec, code_digest_version=CODE_DIGEST_VERSION)
     # The spec lists the imports, because a worker could not tell them from libraries once all are installed.
     modules: set[str] = set()
     files, stages = list(spec.files), {}
@@ -31,9 +33,9 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
         stage_modules = (
             [] if stage.command else sorted(imports.find_function_imports(stage.module_name, directory))
         )
-        scripts = list(_list_script_imports(stage, directory)) if stage.command else []
-        code = _find_files({key: stage}, set(stage_modules) - {stage.module_name}, scripts, directory)
-        declared_files = _find_files({}, (), spec.files + stage.files, directory)
+        scripts = list(_list_script_imports(spec, key, directory)) if stage.command else []
+        code = _find_files(spec, [key], set(stage_modules) - {stage.module_name}, scripts, directory)
+        declared_files = _find_files(spec, (), (), spec.files + stage.files, directory)
         stages[key] = replace(stage, code_digest=_hash_files(code), files_digest=_hash_files(declared_files))
         modules.update(stage_modules)
         files += scripts
@@ -42,7 +44,6 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
         **stages,
         files=tuple(dict.fromkeys(files)),
         imported_modules=tuple(sorted(modules - {stage.module_name for stage in spec.stages.values()})),
-        code_digest_version=CODE_DIGEST_VERSION,
     )
     return replace(spec, code_digest=_hash_files(find_code_files(spec, directory)))
 
@@ -50,7 +51,8 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
 def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
     """Whether `stored` is the unpinned `spec` with its code, under the digest rules that `stored` has."""
     if stored.code_digest_version == CODE_DIGEST_VERSION:
-        return pin_pipeline(spec, directory) == stored
+        # Equality would ignore the order of a table, and take 1.0 for 1.
+        return msgspec.msgpack.encode(pin_pipeline(spec, directory)) == msgspec.msgpack.encode(stored)
     spec = replace(spec, code_digest_version=stored.code_digest_version)
     return replace(spec, code_digest=_hash_files(find_code_files(spec, directory.resolve()))) == stored
 
@@ -60,61 +62,76 @@ class InstalledCode:
 
     def __init__(self, spec: PipelineSpec, directory: Path | None) -> None:
         self._spec = spec
-        self.files = find_code_files(spec, directory) if spec.code_digest else {}
-        self._verified_stats: list[tuple[int, int, int] | None] | None = None
+        self._directory = directory
+        self.files: dict[str, Path] = {}  # As of the last successful `verify_digest`.
+        self._verified_stats: dict[Path, tuple[int, int, int] | None] = {}
 
     def verify_digest(self) -> None:
-        """Raise `CodeMismatchError` unless the files match. They are hashed again only after a change."""
-        stats = list(map(_stat_file, self.files.values()))
-        if not self._spec.code_digest or stats == self._verified_stats:
+        """Raise `CodeMismatchError` unless the files match. Only a change makes it list and hash them."""
+        stats = self._verified_stats
+        if not self._spec.code_digest or (stats and all(_stat_file(path) == stats[path] for path in stats)):
             return
-        if (digest := _hash_files(self.files)) != self._spec.code_digest:
+        try:
+            files = find_code_files(self._spec, self._directory)
+        except InputError as error:
+            raise CodeMismatchError(str(error)) from error
+        new_stats = {path: _stat_file(path) for path in list_covered_paths(files, self._directory)}
+        is_verified = (
+            stats and files == self.files and all(new_stats[path] == stats[path] for path in files.values())
+        )
+        if not is_verified and (digest := _hash_files(files)) != self._spec.code_digest:
             raise CodeMismatchError(
                 f"the installed code has digest {digest[:12]}, but pipeline version "
                 f"{self._spec.version!r} has code_digest {self._spec.code_digest[:12]}"
             )
-        self._verified_stats = stats
+        self.files, self._verified_stats = files, new_stats
+
+
+def list_covered_paths(files: Mapping[str, Path], directory: Path | None) -> set[Path]:
+    """Return the paths of `find_code_files`, and the directories in which a new file may be covered too."""
+    paths = set(files.values())
+    parents = {path.parent for path in paths}
+    ancestors = {
+        item for path in parents for item in path.parents if directory and item.is_relative_to(directory)
+    }
+    return paths | parents | ancestors
 
 
 def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Path]:
     """Return the files that `code_digest` covers, by names that are the same on every machine."""
     importlib.invalidate_caches()
-    follow_links = spec.code_digest_version >= 2
-    return _find_files(spec.stages, spec.imported_modules, spec.list_files(), directory, follow_links)
+    return _find_files(spec, spec.stages, spec.imported_modules, spec.list_files(), directory)
 
 
 def _find_files(
-    stages: Mapping[str, StageSpec],
+    spec: PipelineSpec,
+    stage_names: Iterable[str],
     module_names: Iterable[str],
     file_names: Iterable[str],
     directory: Path | None,
-    follow_links: bool = True,
 ) -> dict[str, Path]:
     files: dict[str, Path] = {}
-    names = list(file_names)
-    for key, stage in stages.items():
+    names, follow_links = list(file_names), spec.code_digest_version >= 2
+    for key in stage_names:
+        stage = spec.stages[key]
         if stage.command is None:
             files |= _find_module_files(key, stage.module_name, directory, follow_links)
+        elif spec.code_digest_version >= 3 and directory:
+            names += find_command_paths(stage, spec.get_parameters(key), directory)
         else:
-            names += _list_command_files(stage)
+            names += list_literal_paths(stage)
     for name in module_names:
         files |= _find_imported_file(name, directory)
     for name in names:
         if directory is None:
             raise InputError(f"the pipeline's file {name!r} requires the worker option --pipeline-path")
-        path = directory / name
-        paths = list(_list_files(path, "", follow_links)) if path.is_dir() else [path]
+        paths = list_files(directory / name, follow_links)
         files |= {str(path.relative_to(directory)): path for path in paths}
     return files
 
 
-def _list_command_files(stage: StageSpec) -> list[str]:
-    names = [argument.partition(PIPELINE_PREFIX)[2] for argument in qualify_program(stage.command or ())]
-    return [name.lstrip("/") for name in names if name and not list_placeholders(name)]
-
-
-def _list_script_imports(stage: StageSpec, directory: Path) -> Iterator[str]:
-    for name in _list_command_files(stage):
+def _list_script_imports(spec: PipelineSpec, key: str, directory: Path) -> Iterator[str]:
+    for name in find_command_paths(spec.stages[key], spec.get_parameters(key), directory):
         for path in sorted(imports.find_script_imports(directory / name)):
             if ".." in path.parts or not path.is_relative_to(directory):
                 raise InputError(
@@ -171,23 +188,9 @@ def _list_sources(top_module: ModuleSpec | None, module_name: str, follow_links:
     for root in map(Path, top_module.submodule_search_locations or ()):
         path = root.joinpath(*child_names)
         if path.is_dir() or any(path.parent.glob(f"{path.name}.*")):
-            sources = _list_files(path if path.is_dir() else path.parent, ".py", follow_links)
-            return {f"{top_name}/{source.relative_to(root)}": source for source in sources}
+            files = list_files(path if path.is_dir() else path.parent, follow_links)
+            return {f"{top_name}/{file.relative_to(root)}": file for file in files if file.suffix == ".py"}
     return {}
-
-
-def _list_files(
-    directory: Path, suffix: str, follow_links: bool, ancestors: tuple[Path, ...] = ()
-) -> Iterator[Path]:
-    """Skip hidden files and bytecode, which editors and interpreters leave on some machines only."""
-    if (resolved := directory.resolve()) in ancestors:  # A cycle of links, whose files are listed already.
-        return
-    for path in directory.glob("[!.]*"):
-        if path.is_file():
-            if path.name.endswith(suffix):
-                yield path
-        elif path.is_dir() and path.name != "__pycache__" and (follow_links or not path.is_symlink()):
-            yield from _list_files(path, suffix, follow_links, (*ancestors, resolved))
 
 
 def _stat_file(path: Path) -> tuple[int, int, int] | None:

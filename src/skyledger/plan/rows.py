@@ -34,7 +34,7 @@ class ExposureRows:
         return {name: column[index] for name, column in self._decode_chunk(chunk).items()}
 
     def hash_rows(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
-        """Return a hash of each image's row, which does not depend on the order of the columns."""
+        """Return a hash of each image's row, with the columns' names and order, which a job can see."""
         if not self.names:
             return np.zeros(len(detector), np.uint64)
         return self._row_hashes[self._locate_rows(exposure_index, detector)]
@@ -61,10 +61,10 @@ class ExposureRows:
 
     @cached_property
     def _row_hashes(self) -> IntArray:
-        names, encode = sorted(self.names), msgspec.msgpack.encode
-        seed = xxhash.xxh3_64_intdigest(encode(names))
+        encode = msgspec.msgpack.encode
+        seed = xxhash.xxh3_64_intdigest(encode(self.names))
         chunks = map(self._decode_chunk, range(len(self.chunk_offsets) - 1))
-        rows = (row for columns in chunks for row in zip(*map(columns.__getitem__, names), strict=True))
+        rows = (row for columns in chunks for row in zip(*columns.values(), strict=True))
         return np.fromiter((xxhash.xxh3_64_intdigest(encode(row), seed) for row in rows), np.uint64)
 
 

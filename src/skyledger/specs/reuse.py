@@ -1,12 +1,12 @@
 """What a successor may reuse, as the ledger and a release store it (R17)."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec.structs import asdict
 
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, PipelineSpec
-from skyledger.specs.stored import StoredMap
+from skyledger.specs.stored import AddedIn, StoredMap
 
 StageName = Literal["image", "patch"]
 STAGE_NAMES: tuple[StageName, StageName] = ("image", "patch")  # Indexed by `is_patch_block`.
@@ -16,6 +16,7 @@ STAGE_NAMES: tuple[StageName, StageName] = ("image", "patch")  # Indexed by `is_
 _LIMIT_FIELDS = ("timeout_s", "max_file_bytes", "cores", "memory_gb", "max_memory_gb")
 _DIGEST_FIELDS = ("code_digest", "code_digest_version", "imported_modules", "files", "files_digest")
 _IGNORED_FIELDS = frozenset(("version", "reuse_environments", *STAGE_NAMES, *_LIMIT_FIELDS, *_DIGEST_FIELDS))
+_ORDERED_FIELDS = ("parameters", "external_inputs")  # A job can iterate over these tables (R18.4).
 # `[pipeline.synthetic]` is one table for both stages.
 _SYNTHETIC_PATCH_PARAMETERS = ("patch_seconds", "rows_per_patch")
 
@@ -34,7 +35,7 @@ class RerunRule(StoredMap, frozen=True):
 
 class ReuseSource(StoredMap, frozen=True):
     campaign: str
-    rerun: tuple[RerunRule, ...] = ()  # Of all its descendants, so that a rejected result never returns.
+    rerun: tuple[RerunRule, ...] = ()  # From every later related campaign (R18.5).
 
     def list_rules(self, stage: StageName) -> list[RerunRule]:
         return [rule for rule in self.rerun if rule.stage in (None, stage)]
@@ -52,21 +53,36 @@ class ReuseSpec(StoredMap, frozen=True):
     sources: tuple[ReuseSource, ...]  # Nearest first, starting with `reuse_from`.
     origins: tuple[Origin, ...]  # Nearest first. A source may hold results of a pruned ancestor.
     reuse_versions: dict[StageName, tuple[str, ...]] = {}  # As the campaign file has them.
+    # The campaign file's own rules. None if they are exactly the rules of the first source.
+    rerun: Annotated[tuple[RerunRule, ...] | None, AddedIn(3)] = None
+
+    def list_own_rules(self) -> tuple[RerunRule, ...]:
+        return self.sources[0].rerun if self.rerun is None else self.rerun
 
     def list_reusable_versions(self, pipeline: PipelineSpec, stage: StageName) -> list[tuple[str, str]]:
         """Return the campaign and version of each origin whose results `pipeline` would reproduce."""
         return [
             (origin.campaign, origin.pipeline.version)
             for origin in self.origins
-            if not list_differences(pipeline, origin, stage)
+            if not self.list_differences(pipeline, origin, stage)
         ]
 
+    def list_differences(self, pipeline: PipelineSpec, origin: Origin, stage: StageName) -> list[str]:
+        """R17.4: name the parts of the stage's fingerprint that differ.
 
-def list_differences(pipeline: PipelineSpec, origin: Origin, stage: StageName) -> list[str]:
-    """R17.4: name the parts of the stage's fingerprint that differ."""
-    earlier = origin.pipeline
-    settings, earlier_settings = _encode_settings(pipeline, stage), _encode_settings(earlier, stage)
-    differences = [name for name in settings if settings[name] != earlier_settings[name]]
+        A pipeline with an earlier `code_digest_version` ignores the version and the order of tables, so that
+        its release still verifies.
+        """
+        is_strict, version = pipeline.code_digest_version >= 3, origin.pipeline.version
+        settings, earlier = (_encode_settings(item, stage, is_strict) for item in (pipeline, origin.pipeline))
+        differences = [name for name in settings if settings[name] != earlier[name]]
+        if is_strict and version not in (pipeline.version, *self.reuse_versions.get(stage, ())):
+            differences.append("version")  # R18.2
+        return differences + _list_code_differences(pipeline, origin, stage)
+
+
+def _list_code_differences(pipeline: PipelineSpec, origin: Origin, stage: StageName) -> list[str]:
+    earlier, differences = origin.pipeline, []
     # Version 1 lost or changed the rows of some catalogs that a correct pipeline returned (CHANGELOG.md).
     has_version_1_leaves = stage == "patch" and "catalog" in earlier.patch.outputs and not _is_split(earlier)
     if has_version_1_leaves and stage not in origin.waived_stages:
@@ -89,7 +105,7 @@ def _is_split(pipeline: PipelineSpec) -> bool:
     return bool(pipeline.image.code_digest)
 
 
-def _encode_settings(pipeline: PipelineSpec, stage: StageName) -> dict[str, bytes]:
+def _encode_settings(pipeline: PipelineSpec, stage: StageName, keeps_order: bool) -> dict[str, bytes]:
     """Encoding distinguishes 1 from 1.0 and true, and makes NaN equal to itself."""
     spec, parameters = pipeline.stages[stage], pipeline.get_parameters(stage)
     settings: dict[str, Any] = asdict(pipeline) | asdict(spec) | {"parameters": parameters}
@@ -98,7 +114,9 @@ def _encode_settings(pipeline: PipelineSpec, stage: StageName) -> dict[str, byte
         if spec.module_name == SYNTHETIC_MODULE:
             settings["parameters"] = parameters | dict.fromkeys(_SYNTHETIC_PATCH_PARAMETERS)
     return {
-        name: msgspec.msgpack.encode(value, order="deterministic")
+        name: msgspec.msgpack.encode(
+            value, order=None if keeps_order and name in _ORDERED_FIELDS else "deterministic"
+        )
         for name, value in settings.items()
         if name not in _IGNORED_FIELDS
     }
