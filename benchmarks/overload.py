@@ -1,0 +1,162 @@
+"""T17: accepted jobs/s against the offered load, which rises above one component's capacity and falls again.
+
+One-slot workers at one site offer `workers / job duration` jobs/s. Needs eight cores.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import ctypes
+import os
+import re
+import signal
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import psutil
+import tomlkit
+
+from benchmarks.campaigns import open_ready_testbed
+from benchmarks.harness import REPOSITORY
+from skyledger.config.cluster import Role, load_cluster
+from skyledger.config.scenario import load_scenario
+from skyledger.plan.builder import build_plan
+from skyledger.system.process import raise_descriptor_limit
+from skyledger.testbed.cluster import Testbed
+
+SITE = "lyra"
+DEFAULT_PHASES = ["0.5x60", "0.8x60", "1x60", "1.5x60", "3x300", "0.5x30", "0.5x60"]
+IN_MOVED_TO = 0x80
+
+
+def build_scenario(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
+    stages = "benchmarks.overload_stages"
+    return {
+        "name": "overload",
+        "exposures": {"synthetic": {"count": options.exposures, "ra": [10, 25], "dec": [-30, -20]}},
+        "sky": {"patch_order": 8, "shard_order": 7},  # Small shards, so that acceptance is continuous.
+        "shares": {SITE: 1, "westhaven": 0, "northmoor": 0},
+        "pipeline": {
+            "image": {"function": f"{stages}:calibrate_image", "outputs": ["image", "mask"]},
+            "patch": {"function": f"{stages}:stack_images", "inputs": ["image"], "outputs": ["coadd"]},
+            "parameters": {
+                "duration_path": str(directory / "duration"),
+                "output_bytes": options.output_bytes,
+            },
+        },
+        "testbed": {
+            "workers": {SITE: options.workers, "westhaven": 0, "northmoor": 0},
+            "workers_per_process": -(-options.workers // 3),
+            "timeout_s": 7200,
+        },
+    }
+
+
+def pin_role(testbed: Testbed, role: Role) -> None:
+    """Give all of the site's nodes of `role` one core, and every other process the remaining cores."""
+    first_core, *other_cores = sorted(os.sched_getaffinity(0))
+    for node in testbed.nodes:
+        process = psutil.Process(node.process.pid)
+        cores = [first_core] if (node.site, node.role) == (SITE, role) else other_cores
+        for member in (process, *process.children(recursive=True)):
+            for thread in member.threads():
+                os.sched_setaffinity(thread.id, cores)
+
+
+@contextlib.contextmanager
+def limit_stores(_scenario: dict[str, Any], _directory: Path) -> Iterator[Callable[[Testbed], None]]:
+    yield lambda testbed: pin_role(testbed, Role.STORE)
+
+
+# Each may change the scenario or start a server, and yields a function that limits the started testbed.
+BOTTLENECKS = {"stores": limit_stores}
+
+
+class WriteCounter:
+    """Counts the files that the site's stores commit, with inotify, so that it works with any build."""
+
+    def __init__(self, testbed: Testbed) -> None:
+        self._names: list[bytes] = []
+        self._copy_count = load_cluster(testbed.paths.cluster_file).get_pack_copies(SITE)
+        libc = ctypes.CDLL(None)
+        self._descriptor = libc.inotify_init()
+        for node in testbed.list_nodes(SITE, Role.STORE):
+            libc.inotify_add_watch(self._descriptor, bytes(node.data_directory / "files"), IN_MOVED_TO)
+        asyncio.get_running_loop().add_reader(self._descriptor, self._read_events)
+
+    def _read_events(self) -> None:
+        self._names += re.findall(rb"overload\+[^\0]+", os.read(self._descriptor, 1 << 20))
+
+    def compute_writes_per_copy(self) -> float:
+        return len(self._names) / max(len(set(self._names)) * self._copy_count, 1)
+
+
+def count_elections(testbed: Testbed) -> int:
+    logs = (path.read_text() for path in testbed.paths.logs.glob("*registry*"))
+    return sum(len(re.findall(r"\d leads term", log)) for log in logs)
+
+
+def set_mean_duration(directory: Path, duration_s: float) -> None:
+    (directory / "duration.new").write_text(str(duration_s))
+    (directory / "duration.new").rename(directory / "duration")
+
+
+async def measure_phases(testbed: Testbed, options: argparse.Namespace, directory: Path) -> None:
+    operator, writes = testbed.operators[SITE], WriteCounter(testbed)
+    set_mean_duration(directory, options.workers / options.capacity)
+    await operator.submit_campaign(testbed.scenario.campaign, build_plan(testbed.scenario.campaign))
+    started_at, election_count = time.monotonic(), count_elections(testbed)
+    previous = await operator.get_status()
+    print("time_s offered/s done/s accepted/s unaccepted elections writes/copy problems", flush=True)
+    for phase in options.phases:
+        load, duration_s = map(float, phase.split("x"))
+        set_mean_duration(directory, options.workers / (load * options.capacity))
+        await asyncio.sleep(duration_s)
+        status = await operator.get_status(timeout_s=120)
+        elapsed_s = status.time - previous.time
+        print(
+            f"{time.monotonic() - started_at:6.0f} {load * options.capacity:9.0f}",
+            f"{(status.done_job_count - previous.done_job_count) / elapsed_s:6.1f}",
+            f"{(status.accepted_job_count - previous.accepted_job_count) / elapsed_s:10.1f}",
+            f"{status.done_job_count - status.accepted_job_count:10}",
+            f"{count_elections(testbed) - election_count:9} {writes.compute_writes_per_copy():11.3f}",
+            *(problem[:80] for problem in status.problems[:2]),
+            flush=True,
+        )
+        previous = status
+
+
+async def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
+    scenario, path = build_scenario(options, directory), directory / "scenario.toml"
+    with BOTTLENECKS[options.bottleneck](scenario, directory) as limit_testbed:
+        path.write_text(tomlkit.dumps(scenario))
+        async with open_ready_testbed(load_scenario(path), directory / "output") as testbed:
+            limit_testbed(testbed)
+            await measure_phases(testbed, options, directory)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("--bottleneck", choices=BOTTLENECKS, default="stores", help="the component to saturate")
+    add("--capacity", type=float, default=200.0, help="jobs/s that the bottleneck can serve")
+    add("--phases", nargs="+", default=DEFAULT_PHASES, help="each is LOADxSECONDS, in units of --capacity")
+    add("--workers", type=int, default=1000, help="one-slot workers")
+    add("--exposures", type=int, default=1500, help="each is 189 image jobs")
+    add("--output-bytes", type=int, default=300, help="size of each image job's second output")
+    add("--directory", type=Path, default=tempfile.gettempdir(), help="parent of the temporary data")
+    options = parser.parse_args()
+    raise_descriptor_limit()
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), str(REPOSITORY)]))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the context managers clean up.
+    with tempfile.TemporaryDirectory(prefix="benchmark-", dir=options.directory) as directory:
+        asyncio.run(run_benchmark(options, Path(directory).resolve()))
+
+
+if __name__ == "__main__":
+    main()
