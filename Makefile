@@ -4,8 +4,9 @@ BIN := .venv/bin
 TEST_PROCESSES ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) + 1)
 # An end-to-end test starts about 25 processes, so more pytest workers only add contention.
 MAX_TEST_PROCESSES ?= 8
+PYTEST = $(BIN)/pytest --numprocesses $(TEST_PROCESSES) --maxprocesses $(MAX_TEST_PROCESSES) --dist loadgroup
 
-.PHONY: demo demo-lowest test test-examples lint
+.PHONY: demo demo-lowest test test-slow test-examples lint
 
 demo: .venv/installed
 	$(BIN)/skyledger demo
@@ -16,7 +17,10 @@ demo-lowest: .venv-lowest/installed
 	.venv-lowest/bin/skyledger demo --no-dashboard --output output/demo-lowest
 
 test: .venv/installed-test
-	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --maxprocesses $(MAX_TEST_PROCESSES) --dist loadgroup
+	$(PYTEST) -m "not slow"
+
+test-slow: .venv/installed-test
+	$(PYTEST) -m slow
 
 test-examples: .venv/installed-test
 	$(BIN)/pytest examples
