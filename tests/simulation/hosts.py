@@ -8,12 +8,14 @@ from random import Random
 from typing import Any
 
 from skyledger.config.cluster import Role
+from skyledger.frontend.server import run_front_end
 from skyledger.net.rpc import Identity
 from skyledger.node.discovery import follow_running_cluster
 from skyledger.node.formation import Formation
 from skyledger.node.registry import LEDGER_GROUP, RegistryNode, initialize_registry, run_registry
 from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.node.store import run_store
+from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import find_first_error
 from skyledger.worker.service import run_worker
 from tests.simulation.disk import SimulatedDisk
@@ -112,8 +114,10 @@ class Host:
 class StoreHost(Host):
     role = Role.STORE
 
-    def _run_node(self, network: SimulatedNetwork, random: Random) -> Coroutine[Any, Any, None]:
-        return run_store(self.name, self._fabric.cluster, network, self.disk, random)
+    async def _run_node(self, network: SimulatedNetwork, random: Random) -> None:
+        async with open_background_tasks() as start_task:
+            start_task(run_front_end(self.name, self._fabric.cluster, network, random))
+            await run_store(self.name, self._fabric.cluster, network, self.disk, random)
 
 
 class WorkerHost(Host):

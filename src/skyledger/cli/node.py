@@ -6,6 +6,7 @@ import faulthandler
 import logging
 import os
 import signal
+import socket
 import sys
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -29,6 +30,7 @@ from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.tls import Credentials
 from skyledger.net.transport import open_network
+from skyledger.net.validation import Hello
 from skyledger.node.diagnostics import Diagnostics
 from skyledger.node.directory import lock_data_directory
 from skyledger.node.discovery import follow_running_cluster
@@ -101,12 +103,21 @@ def serve_store(
     data_directory: DataOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Run a store."""
+    """Run a store, and its front end in a child process."""
     tune_process()
-    from skyledger.node.store import run_store
+    from skyledger.frontend.process import FrontEndProcess, serve_passed_connections
 
     cluster = load_cluster(cluster_path)
     node = _find_node(cluster, name, Role.STORE)
+
+    def run_front_end(channel: socket.socket) -> None:
+        configure_logging(name, node.site)
+        serve = partial(serve_passed_connections, name, cluster, cluster_path.parent, channel)
+        run_coroutine(_run_with_maintenance(cluster, cluster_path, serve))
+
+    front_end = FrontEndProcess(run_front_end)
+    from skyledger.node.store import run_store  # After the fork, because pyarrow starts threads.
+
     disk = _open_disk(cluster, cluster_path, name, data_directory)
 
     async def run_node(network: Network) -> None:
@@ -115,11 +126,13 @@ def serve_store(
             name, cluster, cluster_path.parent, network, disk, lambda: formation.wait_reason
         )
         diagnostics.register_handlers()
-        async with formation.join_cluster():
+        async with formation.join_cluster(), open_background_tasks() as start_task:
+            start_task(front_end.watch_child())
             await run_store(name, cluster, network, disk, Random(), diagnostics.set_disk_failure)
 
     with lock_data_directory(disk.root):
-        _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
+        identity = Identity(node.site, node.role)
+        _serve_node(cluster, cluster_path, identity, name, as_json, run_node, front_end.pass_connection)
 
 
 def serve_worker(
@@ -234,19 +247,28 @@ def _serve_node(
     name: str,
     as_json: bool,
     run_node: Callable[[Network], Awaitable[None]],
+    pass_to_front_end: Callable[[socket.socket, Hello], None] | None = None,
 ) -> None:
     """Run until killed. A node needs no orderly shutdown, because it must survive a crash anyway."""
 
     async def serve_forever() -> None:
-        async with open_network(cluster, cluster_path.parent, identity, name) as network:
+        async with open_network(
+            cluster, cluster_path.parent, identity, name, None, pass_to_front_end
+        ) as network:
             if as_json:
                 print_json({"name": name, "site": identity.site, "role": identity.role, "pid": os.getpid()})
             logging.getLogger(__name__).info("%s started", name)
-            async with open_background_tasks() as start_task:
-                start_task(watch_cluster_file(cluster, cluster_path))
-                start_task(collect_garbage_on_growth())
-                await run_node(network)
+            await _run_with_maintenance(cluster, cluster_path, partial(run_node, network))
 
     configure_logging(name, identity.site)
     with contextlib.suppress(KeyboardInterrupt):
         run_coroutine(serve_forever())
+
+
+async def _run_with_maintenance(
+    cluster: ClusterConfig, cluster_path: Path, run: Callable[[], Awaitable[None]]
+) -> None:
+    async with open_background_tasks() as start_task:
+        start_task(watch_cluster_file(cluster, cluster_path))
+        start_task(collect_garbage_on_growth())
+        await run()

@@ -6,6 +6,7 @@ import logging
 import math
 from random import Random
 
+from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.frontend.reports import LEADER_TIMEOUT_S, ReportRelay
 from skyledger.frontend.workers import MAX_HOLD_S, WorkerTable
 from skyledger.net.leader import MAX_RETRY_DELAY_S, RETRY_DELAY_S, LeaderClient
@@ -25,6 +26,11 @@ from skyledger.system.clock import get_time
 logger = logging.getLogger(__name__)
 
 EXPIRY_INTERVAL_S = 0.25
+
+
+async def run_front_end(store: str, cluster: ClusterConfig, network: Network, random: Random) -> None:
+    leader = LeaderClient(network, cluster.list_nodes(network.identity.site, Role.REGISTRY))
+    await FrontEnd(store, network, leader, random).run()
 
 
 class FrontEnd:

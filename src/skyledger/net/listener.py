@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 
 # Workers offer this ALPN name, which is readable before any cryptography. Other callers skip the queue.
 WORKER_PROTOCOL = "skyledger-worker"
+FRONT_END_PROTOCOL = f"{WORKER_PROTOCOL}-front-end"  # On `FRONT_END_LANE`.
 LISTEN_BACKLOG = 4096
 HANDSHAKE_TIMEOUT_S = 30.0
 CLIENT_HELLO_BYTES = 4096
@@ -44,6 +45,7 @@ class Listener:
         self._silent_clients: dict[socket.socket, asyncio.TimerHandle] = {}
         self._workers: deque[tuple[float, socket.socket]] = deque()  # With their deadlines.
         self._log = RateLimitedLog(logger)
+        self.pass_to_front_end: Callable[[socket.socket], None] | None = None
 
     async def listen(self, host: str, port: int) -> None:
         """Listen on every address of `host`, or raise `OSError`."""
@@ -54,6 +56,10 @@ class Listener:
             )
             server.setblocking(False)
             self._watch_server(server)
+
+    def admit_client(self, client: socket.socket) -> None:
+        client.setblocking(False)
+        self._classify_client(client)
 
     def close(self) -> None:
         while self._servers:
@@ -79,8 +85,7 @@ class Listener:
                 self._loop.remove_reader(server.fileno())
                 self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._watch_server, server)
                 return
-            client.setblocking(False)
-            self._classify_client(client)
+            self.admit_client(client)
 
     def _classify_client(self, client: socket.socket) -> None:
         self._unwatch_client(client)
@@ -98,6 +103,8 @@ class Listener:
             client.close()
         elif WORKER_PROTOCOL.encode() not in client_hello:
             self._tasks.start_task(self._start_handshake(client))
+        elif self.pass_to_front_end and FRONT_END_PROTOCOL.encode() in client_hello:
+            self.pass_to_front_end(client)
         elif len(self._workers) >= MAX_QUEUED_HANDSHAKES:
             self._refuse_worker(client)
         else:

@@ -1,7 +1,7 @@
 """The RPC interface that all nodes use. The TLS transport and the simulated network implement it."""
 
 import enum
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Generic, Protocol, TypeVar
 
@@ -19,6 +19,7 @@ ReplyT = TypeVar("ReplyT")
 
 MAX_MESSAGE_BYTES = 64 << 20
 CONTROL_LANE = 0
+FRONT_END_LANE = -1  # From a worker to the front end of a store, which is a process of its own.
 
 
 @dataclass(frozen=True, slots=True)
@@ -160,6 +161,14 @@ class Network(Protocol):
         """Send a one-way message. It is dropped if the target is down or its bounded queue is full.
 
         Another thread may encode `message` later, so the caller must not modify it.
+        """
+
+    def set_keepalives(
+        self, method: Method[RequestT, None], messages: Mapping[str, RequestT], delay_s: float
+    ) -> None:
+        """From `delay_s` on, repeat each of `messages` to its target, until the next call for `method`.
+
+        A busy event loop does not delay them, and a hung one ends them.
         """
 
     def register_receiver(

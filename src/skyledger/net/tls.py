@@ -1,5 +1,6 @@
 """Loads a process's certificates, and maps a peer's certificate to its identity."""
 
+import copy
 import functools
 import ssl
 from pathlib import Path
@@ -7,7 +8,7 @@ from typing import Any
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.expiry import Expiry, ExpiryTracker, describe_certificate
-from skyledger.net.listener import WORKER_PROTOCOL
+from skyledger.net.listener import FRONT_END_PROTOCOL, WORKER_PROTOCOL
 from skyledger.net.rpc import Identity
 from skyledger.system.errors import InputError
 
@@ -59,12 +60,15 @@ class Credentials:
         self._identities = {format_dns_name(each): each for each in identities}
         self.client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, directory, identity)
         self.server_context = _create_context(ssl.PROTOCOL_TLS_SERVER, directory, identity)
+        self.for_front_ends = copy.copy(self)
         if identity.role == Role.WORKER:
             self.client_context.set_alpn_protocols([WORKER_PROTOCOL])
+            self.for_front_ends.client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, directory, identity)
+            self.for_front_ends.client_context.set_alpn_protocols([FRONT_END_PROTOCOL])
         self.server_context.num_tickets = 0  # Sessions are never resumed.
         for path in authority_paths.values():
-            self.client_context.load_verify_locations(path)
-            self.server_context.load_verify_locations(path)
+            for context in {self.client_context, self.server_context, self.for_front_ends.client_context}:
+                context.load_verify_locations(path)
 
     def identify_peer(self, session: ssl.SSLObject) -> tuple[Identity, Expiry]:
         """Return the identity and the expiry in the peer's verified certificate, or raise `ssl.SSLError`."""

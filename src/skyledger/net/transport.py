@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 import math
 import re
-from collections.abc import AsyncIterator
+import socket
+import time
+from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
 from skyledger.net.channel import Channel
@@ -14,13 +17,24 @@ from skyledger.net.codec import decode_body, encode_body
 from skyledger.net.dialer import Dialer
 from skyledger.net.endpoint import Endpoint
 from skyledger.net.inbound import InboundConnection, ServerState
+from skyledger.net.keepalive import Keepalives, KeepaliveSender, LoopProbe
 from skyledger.net.listener import Listener
 from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
-from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
+from skyledger.net.rpc import (
+    CONTROL_LANE,
+    FRONT_END_LANE,
+    ErrorCode,
+    Identity,
+    Method,
+    Network,
+    ReplyT,
+    RequestT,
+    RpcError,
+)
 from skyledger.net.sockets import Connector
 from skyledger.net.tls import Credentials
-from skyledger.net.validation import PeerValidator
+from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.errors import InputError, SkyledgerError
 
 IDLE_TIMEOUT_S = 60.0
@@ -37,6 +51,7 @@ async def open_network(
     identity: Identity,
     name: str,
     credentials: Credentials | None = None,
+    pass_to_front_end: Callable[[socket.socket, Hello], None] | None = None,
 ) -> AsyncIterator[Network]:
     """`directory` contains the cluster file. The network listens if `name` is a node of `cluster`."""
     cluster.check_site(identity.site)
@@ -49,6 +64,8 @@ async def open_network(
         if name in cluster.nodes:
             listener = await network.start_listener(cluster.nodes[name])
             stack.callback(listener.close)
+            if pass_to_front_end:
+                listener.pass_to_front_end = lambda client: pass_to_front_end(client, validator.hello)
         yield network
 
 
@@ -62,11 +79,14 @@ class TlsNetwork(Endpoint):
         self._cluster = cluster
         connector = Connector(cluster, self.identity.site, name)
         self._dialer = Dialer(cluster, credentials, validator, connector)
+        self._front_end_dialer = Dialer(cluster, credentials.for_front_ends, validator, connector)
         relay = Relay(cluster, self, connector)
         self._server = ServerState(credentials, validator, self._dispatcher, relay, self._tasks)
         self._channels: dict[tuple[str, int, str | None], Channel] = {}
         self._create_sender = partial(TlsNetwork, cluster, credentials, validator, name)
         self._sender_threads: dict[str, LoopThread[TlsNetwork]] = {}  # By target.
+        self._keepalives: dict[str, Keepalives] = {}  # By method name.
+        self._keepalive_thread: LoopThread[KeepaliveSender] | None = None
         self._is_closed = False
         self._tasks.start_task(self._close_idle_connections())
 
@@ -109,10 +129,19 @@ class TlsNetwork(Endpoint):
         else:  # A registry leader's rows, of which it sends one copy to each follower.
             self._use_sender_thread(target).submit_call(send_message)
 
+    def set_keepalives(
+        self, method: Method[RequestT, None], messages: Mapping[str, RequestT], delay_s: float
+    ) -> None:
+        self._keepalives[method.name] = Keepalives(time.monotonic() + delay_s, method, messages)
+        if not (self._keepalive_thread or self._is_closed):
+            create_sender = partial(KeepaliveSender, self._create_sender, LoopProbe(), self._keepalives)
+            self._keepalive_thread = LoopThread("keepalive", create_sender)
+
+    def create_listener(self) -> Listener:
+        return Listener(self._tasks, partial(InboundConnection, self._server), self._server.can_admit_worker)
+
     async def start_listener(self, node: Node) -> Listener:
-        listener = Listener(
-            self._tasks, partial(InboundConnection, self._server), self._server.can_admit_worker
-        )
+        listener = self.create_listener()
         try:
             await listener.listen(node.host, node.port)
             return listener
@@ -125,15 +154,16 @@ class TlsNetwork(Endpoint):
         for channel in self._channels.values():
             channel.close("the network is closed")
         self._server.close_connections("the network is closed", inactive_since=math.inf)
-        threads, self._sender_threads = self._sender_threads.values(), {}
-        await asyncio.gather(self._tasks.cancel_tasks(), *(thread.close() for thread in threads))
+        threads: list[LoopThread[Any] | None] = [*self._sender_threads.values(), self._keepalive_thread]
+        self._sender_threads, self._keepalive_thread = {}, None
+        await asyncio.gather(self._tasks.cancel_tasks(), *(thread.close() for thread in threads if thread))
         # The loop reports a connection a few iterations after accepting it.
         self._server.close_connections("the network is closed", inactive_since=math.inf)
 
     def _use_channel(self, target: str, lane: int, via_site: str | None) -> Channel:
         channel = self._channels.get((target, lane, via_site))
         if channel is None:
-            channel = self._channels[target, lane, via_site] = self._create_channel(target, via_site)
+            channel = self._channels[target, lane, via_site] = self._create_channel(target, lane, via_site)
         channel.used_at = self._loop.time()
         return channel
 
@@ -147,12 +177,13 @@ class TlsNetwork(Endpoint):
             raise RpcError(ErrorCode.INVALID, f"target {target!r} is not a node of the cluster")
         return node
 
-    def _create_channel(self, target: str, via_site: str | None) -> Channel:
+    def _create_channel(self, target: str, lane: int, via_site: str | None) -> Channel:
         node = self._get_node(target)
         if via_site is not None and via_site not in self._cluster.sites:
             raise RpcError(ErrorCode.INVALID, f"via_site {via_site!r} is not a site of the cluster")
         is_endpoint = via_site in (self.identity.site, node.site)  # Every route passes through these.
-        return Channel(self._dialer, self._tasks, node, None if is_endpoint else via_site)
+        dialer = self._front_end_dialer if lane == FRONT_END_LANE else self._dialer
+        return Channel(dialer, self._tasks, node, None if is_endpoint else via_site)
 
     async def _close_idle_connections(self) -> None:
         timeout_s = IDLE_TIMEOUT_S * (WORKER_IDLE_FACTOR if self.identity.role == Role.WORKER else 1)

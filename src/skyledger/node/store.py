@@ -6,7 +6,6 @@ from collections.abc import Callable
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.frontend.server import FrontEnd
 from skyledger.handoff.link import start_links
 from skyledger.handoff.replicator import Replicator
 from skyledger.net.caps import RESERVE_LINK, LinkArbiter
@@ -71,7 +70,6 @@ async def run_store(
     """Serve as the store `name` until cancelled. `report_disk_failure` gets None after a recovery."""
     async with asyncio.TaskGroup() as tasks:
         registry_nodes = cluster.list_nodes(network.identity.site, Role.REGISTRY)
-        tasks.create_task(FrontEnd(name, network, LeaderClient(network, registry_nodes), random).run())
         disk_monitor = DiskMonitor(disk, MONITOR_PROBE_PATH)
         storage_monitor = await _open_storage(name, cluster, network)
         monitors = MonitorGroup([disk_monitor, storage_monitor] if storage_monitor else [disk_monitor])

@@ -13,7 +13,7 @@ from skyledger.raft.core import RaftCore
 from skyledger.raft.errors import CorruptionError, InvariantError, RestartRequiredError
 from skyledger.raft.frames import read_payloads
 from skyledger.raft.log import Location, Payload
-from skyledger.raft.messages import WIRE_VERSION, Message
+from skyledger.raft.messages import WIRE_VERSION, Ack, Heartbeat, Message
 from skyledger.raft.nonces import build_nonce
 from skyledger.raft.quorum import Membership
 from skyledger.raft.replication import Transfer
@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 BULK_LANE = 1
 DISK_FULL_RETRY_S = 0.25
+KEEPALIVE_DELAY_TICKS = 1.5
 SCRUB_BATCH_INTERVAL_S = 1.0
 SCRUB_PASS_INTERVAL_S = 5.0
 
@@ -62,6 +63,7 @@ class Driver:
         self._changed = asyncio.Event()
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
         self._sending_peers: set[str] = set()
+        self._keepalives: dict[str, Message] = {}  # The latest heartbeat or acknowledgement to each peer.
         roles = (Role.REGISTRY,)
         self._method = Method(f"raft.{name}.v{WIRE_VERSION}", Message, type(None), roles, roles)
         network.register_receiver(self._method, self._receive_message)
@@ -142,6 +144,7 @@ class Driver:
         finally:
             self._is_paused = True
             self.core.step_down()
+            self._renew_keepalives()
             self._storage.close()
             # The delay lets a parent task group cancel its own waiters, so that it sees only one failure.
             asyncio.get_running_loop().call_later(self.core.state.timing.heartbeat_s, self._fail_waiters)
@@ -160,7 +163,16 @@ class Driver:
             if self.core.is_leader_with_hung_write:
                 logger.warning("%s: stepping down, and paused until a write to the disk returns", self._name)
                 self._pause_core()
+            self._renew_keepalives()
             await asyncio.sleep(heartbeat_s)
+
+    def _renew_keepalives(self) -> None:
+        """Keepalives only duplicate sent messages, as a network may, so they cannot affect safety."""
+        state, has_role = self.core.state, self.core.leader or self.core.follower
+        messages = {
+            peer: item for peer, item in self._keepalives.items() if has_role and item.term == state.term
+        }
+        self._network.set_keepalives(self._method, messages, KEEPALIVE_DELAY_TICKS * state.timing.heartbeat_s)
 
     async def _run_writes(self) -> None:
         while True:
@@ -206,6 +218,8 @@ class Driver:
             self._wake_waiters()
             for message in self.core.take_messages():
                 self._network.send(message.target, self._method, message)
+                if isinstance(message.body, Heartbeat | Ack):
+                    self._keepalives[message.target] = message
             for peer in self.core.state.peers:
                 self._start_transfers(peer, tasks)
             await self._changed.wait()

@@ -33,6 +33,7 @@ class StoreNetwork:
         self.retry_budget = network.retry_budget
         self.is_rerouted = network.is_rerouted
         self.send = network.send
+        self.set_keepalives = network.set_keepalives
         self.register_receiver = network.register_receiver
 
     def register_handler(

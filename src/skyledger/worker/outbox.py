@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager
 from functools import partial
 
 from skyledger.net.leader import RETRYABLE_CODES
-from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.net.rpc import FRONT_END_LANE, ErrorCode, RpcError
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.work import (
     MAX_COMPLETION_JOBS,
@@ -183,7 +183,7 @@ class Outbox:
         async def call_leader() -> None:
             if request.row_bytes <= MAX_RELAYED_ROW_BYTES:
                 reply = await self._context.front_end.call_once(
-                    REPORT_WORK, request, timeout_s=REPORT_TIMEOUT_S
+                    REPORT_WORK, request, timeout_s=REPORT_TIMEOUT_S, lane=FRONT_END_LANE
                 )
             else:
                 reply = await self._context.leader.call(

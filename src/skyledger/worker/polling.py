@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from skyledger.net.leader import RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
 from skyledger.net.liveness import TICK_S, WORKER_DIAL_TICKS
-from skyledger.net.rpc import RpcError
+from skyledger.net.rpc import FRONT_END_LANE, RpcError
 from skyledger.protocol.work import (
     MIN_HOLD_S,
     POLL_WORK,
@@ -86,7 +86,7 @@ class Poller:
         self._sequence += 1
         request = replace(state, sequence=self._sequence, first_sequence=self._sequence, is_final=True)
         with contextlib.suppress(RpcError):
-            await self._front_end.call(POLL_WORK, request, timeout_s=MIN_REPLY_TIMEOUT_S)
+            await self._front_end.call(POLL_WORK, request, timeout_s=MIN_REPLY_TIMEOUT_S, lane=FRONT_END_LANE)
 
     async def _wait_for_response(self, build_poll: Callable[[], PollRequest]) -> FrontEndReply:
         call = self._start_call(self._revise_poll(build_poll()))
@@ -124,7 +124,9 @@ class Poller:
         if self._responding_target != self._target:  # The handshake may wait in a queue.
             timeout_s += WORKER_DIAL_TICKS * TICK_S
         request = replace(request, hold_s=self._hold_s)
-        call = asyncio.create_task(self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s))
+        call = asyncio.create_task(
+            self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s, lane=FRONT_END_LANE)
+        )
         call.add_done_callback(self._handle_response)
         return call
 

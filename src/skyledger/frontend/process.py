@@ -1,0 +1,84 @@
+"""Runs a store's front end in a child process, so that the store's load cannot delay heartbeats (R15).
+
+Both share the store's port: its listener passes each connection of `FRONT_END_LANE` to the child before
+the handshake. Each process exits when the other has.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import socket
+from collections.abc import Callable
+from pathlib import Path
+from random import Random
+
+import msgspec
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.frontend.server import run_front_end
+from skyledger.net.rpc import Identity
+from skyledger.net.tls import Credentials
+from skyledger.net.transport import TlsNetwork
+from skyledger.net.validation import Hello, PeerValidator
+from skyledger.system.concurrency import open_background_tasks
+from skyledger.system.errors import SkyledgerError
+
+logger = logging.getLogger(__name__)
+
+MAX_HELLO_BYTES = 1024
+
+
+class FrontEndProcess:
+    def __init__(self, run_child: Callable[[socket.socket], None]) -> None:
+        """Fork, which needs no imports. The caller must have no thread, event loop or file lock yet."""
+        self._channel, child_channel = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        if os.fork() == 0:
+            try:
+                self._channel.close()
+                run_child(child_channel)
+            except SkyledgerError:
+                child_channel.recv(1)  # The store reads the same files, and reports the error itself.
+            except Exception:
+                logger.exception("the front end failed")
+            finally:
+                os._exit(0)
+        child_channel.close()
+        self._channel.setblocking(False)
+
+    def pass_connection(self, client: socket.socket, hello: Hello) -> None:
+        """If the channel is full, the worker is refused, and retries."""
+        with client, contextlib.suppress(OSError):
+            if hello.cluster_id is not None:
+                socket.send_fds(self._channel, [msgspec.msgpack.encode(hello)], [client.fileno()])
+
+    async def watch_child(self) -> None:
+        with contextlib.suppress(ConnectionError):
+            await asyncio.get_running_loop().sock_recv(self._channel, 1)
+        raise SkyledgerError("the store's front end process has exited")
+
+
+async def serve_passed_connections(
+    name: str, cluster: ClusterConfig, directory: Path, channel: socket.socket
+) -> None:
+    """Run the front end of the store `name`, until that store closes `channel`."""
+    identity = Identity(cluster.nodes[name].site, Role.STORE)
+    validator = PeerValidator(identity.site, identity.role)
+    network = TlsNetwork(cluster, Credentials(cluster, directory, identity), validator, name)
+    listener, is_readable = network.create_listener(), asyncio.Event()
+    channel.setblocking(False)
+    asyncio.get_running_loop().add_reader(channel.fileno(), is_readable.set)
+    async with open_background_tasks() as start_task:
+        start_task(run_front_end(name, cluster, network, Random()))
+        while await is_readable.wait():
+            try:
+                message, descriptors, _, _ = socket.recv_fds(channel, MAX_HELLO_BYTES, 1)
+            except BlockingIOError:
+                is_readable.clear()
+                continue
+            if not message:
+                return
+            if validator.hello.cluster_id is None:
+                validator.hello = msgspec.msgpack.decode(message, type=Hello)
+            for descriptor in descriptors:
+                listener.admit_client(socket.socket(fileno=descriptor))

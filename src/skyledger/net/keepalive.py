@@ -1,0 +1,80 @@
+"""Repeats heartbeats from a second thread while the event loop is busy, but not while it is hung (R15).
+
+A busy loop finishes callbacks, however late its timers are. A hung one stays in one callback.
+"""
+
+import asyncio
+import gc
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable, Mapping
+from types import FrameType
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from skyledger.net.rpc import Method
+
+if TYPE_CHECKING:
+    from skyledger.net.transport import TlsNetwork
+
+CHECK_INTERVAL_S = 0.05
+
+
+class Keepalives(NamedTuple):
+    due_at: float  # In `time.monotonic()`, because the loop's own clock stands still during an iteration.
+    method: Method[Any, None]
+    messages: Mapping[str, Any]  # By target.
+
+
+class LoopProbe:
+    """Created in an event loop, and sampled by another thread."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._thread_id = threading.get_ident()
+        self._iteration_count = self._callback_depth = 0
+        self._loop.call_soon(self._record_iteration)
+
+    def take_sample(self) -> tuple[int, list[FrameType]]:
+        """Two samples are equal unless the loop has finished a callback in between."""
+        self._loop.call_soon_threadsafe(self._record_iteration)
+        gc.disable()  # Before Python 3.11.9, a collection inside `_current_frames` can deadlock.
+        frames = _list_frames(sys._current_frames()[self._thread_id])
+        gc.enable()
+        return self._iteration_count, frames[: self._callback_depth]
+
+    def _record_iteration(self) -> None:
+        self._iteration_count += 1
+        self._callback_depth = len(_list_frames(sys._getframe()))
+
+
+class KeepaliveSender:
+    """Runs in a `LoopThread`, with connections of its own. The probed loop replaces `table`'s values."""
+
+    def __init__(
+        self, create_network: Callable[[], "TlsNetwork"], probe: LoopProbe, table: dict[str, Keepalives]
+    ) -> None:
+        self._network = create_network()
+        self._probe = probe
+        self._table = table
+        self._sample: object = None
+        self._send_due_messages()
+
+    async def close(self) -> None:
+        self._timer.cancel()
+        await self._network.close()
+
+    def _send_due_messages(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._send_due_messages)
+        due = [item for item in list(self._table.values()) if item.due_at < time.monotonic()]
+        previous, self._sample = self._sample, self._probe.take_sample() if due else None
+        if previous not in (None, self._sample):
+            for _, method, messages in due:
+                for target, message in messages.items():
+                    self._network.send(target, method, message)
+
+
+def _list_frames(innermost: FrameType) -> list[FrameType]:
+    """Return the outermost frame first."""
+    return [frame for frame, _ in traceback.walk_stack(innermost)][::-1]
