@@ -83,7 +83,8 @@ class ReuseRun(SuccessionRun):
 
     async def _publish_release(self) -> None:
         await asyncio.sleep(SUPERSEDE_AFTER_S)
-        while await self._draw_runner().run_command("submit", self._first_path, "--supersede"):
+        options = ("--supersede", f"--discard-done={2**40}")
+        while await self._draw_runner().run_command("submit", self._first_path, *options):
             pass
         await self._draw_runner().run_action("campaign", "prune", SUPERSEDED_CAMPAIGN)  # It must be refused.
         await super()._publish_release()

@@ -1,6 +1,7 @@
 """`skyledger submit`."""
 
 import asyncio
+import contextlib
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -21,12 +22,15 @@ from skyledger.client.ancestors import read_ancestry
 from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
 from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
+from skyledger.client.reuse_review import find_reuse_warnings
 from skyledger.client.succession import Ancestry
+from skyledger.client.supersession import save_done_work
 from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
+from skyledger.protocol.operator import SubmitRequest
 from skyledger.system.errors import InputError
 
 
@@ -37,6 +41,10 @@ def submit_campaign(
     supersedes: Annotated[
         bool, typer.Option("--supersede", help="Close the open campaign. It keeps its accepted results.")
     ] = False,
+    max_discarded_job_count: Annotated[
+        int | None,
+        typer.Option("--discard-done", min=0, help="Let --supersede discard up to this many done jobs."),
+    ] = None,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only estimate which jobs would be reused, and why others run.")
     ] = False,
@@ -46,24 +54,35 @@ def submit_campaign(
     config = load_campaign(campaign_path)
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
-    async def plan_campaign(client: OperatorClient) -> tuple[Plan, Ancestry]:
+    async def prepare_submission(client: OperatorClient) -> tuple[Ancestry, Plan, SubmitRequest, bytes]:
         ancestry = await read_ancestry(client, config, supersedes=supersedes or is_dry_run)
-        plan = await asyncio.to_thread(build_plan, config, ancestry.base_shards)
-        return replace(plan, pipeline=pipeline), ancestry
+        plan = replace(await asyncio.to_thread(build_plan, config, ancestry.base_shards), pipeline=pipeline)
+        request, contents = await client.build_submission(config, plan, ancestry)
+        if reuse := request.spec.reuse:
+            for warning in dict.fromkeys(find_reuse_warnings(ancestry, reuse, pipeline)):
+                print_diagnostic(f"warning: {warning}")
+        return ancestry, plan, request, contents
 
     async def estimate_submission(client: OperatorClient) -> ReuseEstimate:
-        plan, ancestry = await plan_campaign(client)
-        request, _ = await client.build_submission(config, plan, ancestry)
+        ancestry, plan, request, _ = await prepare_submission(client)
         return await asyncio.to_thread(estimate_reuse, ancestry, plan, request)
 
-    async def submit_plan(client: OperatorClient) -> int:
+    async def submit_plan(client: OperatorClient) -> tuple[int, int]:
+        """Return the campaign's job count, and the number of done jobs that were discarded."""
         for campaign in await client.list_campaigns():
             if campaign.name == config.name and campaign.state not in ("cancelled", "superseded"):
                 await _check_same_campaign(client, config, campaign_path)
-                return campaign.total_job_count
-        plan, ancestry = await plan_campaign(client)
-        await client.submit_campaign(config, plan, ancestry)
-        return sum(plan.graph.job_counts)
+                return campaign.total_job_count, 0
+        _, plan, request, contents = await prepare_submission(client)
+        await client.upload_plan(request.spec.plan, contents)
+        superseded = request.succession.supersedes
+        async with (
+            save_done_work(client, superseded, max_discarded_job_count, print_diagnostic)
+            if superseded
+            else contextlib.nullcontext(0)
+        ) as discarded_job_count:
+            await client.create_campaign(request)
+        return sum(plan.graph.job_counts), discarded_job_count
 
     if is_dry_run:
         estimate = run_as_operator(cluster_path, site, estimate_submission)
@@ -72,11 +91,18 @@ def submit_campaign(
         else:
             print("\n".join(_format_estimate(estimate)))
         return
-    job_count = run_as_operator(cluster_path, site, submit_plan)
+    job_count, discarded_job_count = run_as_operator(cluster_path, site, submit_plan)
     if as_json:
-        print_json({"campaign": config.name, "total_job_count": job_count})
+        print_json(
+            {
+                "campaign": config.name,
+                "total_job_count": job_count,
+                "discarded_job_count": discarded_job_count,
+            }
+        )
     else:
-        print(f"submitted campaign {config.name} with {job_count:,} jobs")
+        loss = f", and discarded {discarded_job_count:,} done jobs" if discarded_job_count else ""
+        print(f"submitted campaign {config.name} with {job_count:,} jobs{loss}")
 
 
 def _format_estimate(estimate: ReuseEstimate) -> Iterator[str]:
@@ -87,7 +113,10 @@ def _format_estimate(estimate: ReuseEstimate) -> Iterator[str]:
         sample = (
             f" from {estimate.sampled_fraction:.1%} of the shards" if estimate.sampled_fraction < 1 else ""
         )
-        yield f"estimated reuse of {', '.join(estimate.sources)}{sample}:"
+        yield (
+            f"estimated reuse of {', '.join(estimate.sources)}{sample}, "
+            "if environments and external inputs are unchanged:"
+        )
     for name, stage in estimate.stages.items():
         yield (
             f"{stage.job_count:,} {name} jobs: {stage.reused_job_count:,} reused, "

@@ -1,11 +1,15 @@
 """Reads the campaigns that a new one reuses or supersedes."""
 
+from collections.abc import Mapping
+
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
 from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.config.campaign import CampaignConfig
 from skyledger.plan.expansion import PlanExpander
-from skyledger.protocol.operator import CLOSED_STATES
+from skyledger.protocol.operator import CLOSED_STATES, CampaignListing
+from skyledger.protocol.records import CampaignSpec
+from skyledger.specs.reuse import RerunRule
 from skyledger.system.errors import InputError
 
 
@@ -29,7 +33,34 @@ async def read_ancestry(client: OperatorClient, config: CampaignConfig, *, super
     for name, campaign in campaigns.items():
         if supersedes and campaign.state not in CLOSED_STATES and name != config.name:
             superseded = sources.get(name) or await _read_ancestor(client, name)
-    return Ancestry(list(sources.values()), superseded)
+    rejections = await _read_rejections(client, config, campaigns, sources)
+    return Ancestry(list(sources.values()), superseded, rejections)
+
+
+async def _read_rejections(
+    client: OperatorClient,
+    config: CampaignConfig,
+    campaigns: Mapping[str, CampaignListing],
+    sources: Mapping[str, Ancestor],
+) -> dict[str, tuple[RerunRule, ...]]:
+    """R18.5: a campaign's rules apply to each earlier source that shares an ancestor with it."""
+    for name in config.ignore_reruns_of:
+        if name not in campaigns:
+            raise InputError(f"ignore_reruns_of: campaign {name!r} does not exist")
+    rejections: dict[str, tuple[RerunRule, ...]] = {}
+    for name, campaign in campaigns.items():  # Oldest first.
+        if rejections and campaign.sources and name not in (config.name, *config.ignore_reruns_of):
+            spec = (sources[name].records if name in sources else await client.get_records(name)).spec
+            for source in rejections:
+                if spec.reuse and _list_lineage(spec) & _list_lineage(sources[source].records.spec):
+                    rejections[source] += spec.reuse.list_own_rules()
+        if name in sources:
+            rejections[name] = ()
+    return rejections
+
+
+def _list_lineage(spec: CampaignSpec) -> set[str]:
+    return {spec.name, *(origin.campaign for origin in (spec.reuse.origins if spec.reuse else ()))}
 
 
 async def _read_ancestor(client: OperatorClient, name: str) -> Ancestor:

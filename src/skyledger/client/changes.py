@@ -24,7 +24,7 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
     parent = spec.reuse.sources[0] if spec.reuse else None
     if config.reuse_from != (parent and parent.campaign):
         sections.append("reuse_from")
-    if parent and config.list_rerun_rules() != parent.rerun:
+    if spec.reuse and config.list_rerun_rules() != spec.reuse.list_own_rules():
         sections.append("rerun")
     if spec.reuse and config.pipeline.get_reuse_versions() != spec.reuse.reuse_versions:
         sections.append("reuse_versions")

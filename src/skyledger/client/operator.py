@@ -113,10 +113,13 @@ class OperatorClient:
     ) -> None:
         """A successor, or a campaign that supersedes another, needs the `ancestry` from `read_ancestry`."""
         request, contents = await self.build_submission(config, plan, ancestry)
-        await self._upload_plan(request.spec.plan, contents)
+        await self.upload_plan(request.spec.plan, contents)
+        await self.create_campaign(request)
+
+    async def create_campaign(self, request: operator.SubmitRequest) -> None:
         await self.call_leader(operator.SUBMIT_CAMPAIGN, request, call_timeout_s=COMMAND_TIMEOUT_S)
 
-    async def _upload_plan(self, file: FileRef, contents: bytes) -> None:
+    async def upload_plan(self, file: FileRef, contents: bytes) -> None:
         """Retry for STORES_TIMEOUT_S: a new site's stores take seconds to create its storage's marker."""
         deadline = get_time() + STORES_TIMEOUT_S
         while True:
@@ -131,6 +134,7 @@ class OperatorClient:
         self, config: CampaignConfig, plan: "Plan", ancestry: "Ancestry | None"
     ) -> tuple[operator.SubmitRequest, bytes]:
         """Return the request and the encoded plan that it names."""
+        from skyledger.client.reuse_review import check_reuse_declared
         from skyledger.client.succession import Ancestry
         from skyledger.plan.plan import encode_plan
 
@@ -140,7 +144,8 @@ class OperatorClient:
         if ancestry is None and config.reuse_from:
             raise InputError("reuse_from requires `skyledger submit` on the cluster that has that campaign")
         ancestry = ancestry or Ancestry()
-        reuse = ancestry.build_reuse(config, plan)
+        if reuse := ancestry.build_reuse(config, plan):
+            check_reuse_declared(ancestry, reuse, plan.pipeline)
         shares = _select_shares(config.shares, plan.graph, await self.get_status())
         contents, owners, succession = await asyncio.gather(
             asyncio.to_thread(encode_plan, plan),

@@ -10,6 +10,7 @@ import numpy as np
 from cachetools import LRUCache
 from pyroaring import BitMap
 
+from skyledger.client.reuse_review import lacks_environment
 from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.formats.digests import hash_input_keys
 from skyledger.ledger.exclusions import get_operator_exclusions
@@ -26,7 +27,7 @@ MAX_EXAMINED_JOBS = 16_000_000  # A larger plan is sampled by shard.
 MAX_CACHED_BLOCKS = 1024
 
 
-class _Verdict(enum.IntEnum):
+class _Outcome(enum.IntEnum):
     """Among several sources, the lowest applies."""
 
     REUSED = 0
@@ -42,13 +43,13 @@ class _Verdict(enum.IntEnum):
 
 
 _REASONS = {
-    _Verdict.RERUN: "a rerun selector matches",
-    _Verdict.FILES_ELSEWHERE: "the earlier result is not at the site that gets the job",
-    _Verdict.INPUT_RUNS: "an input image runs",
-    _Verdict.INPUTS_CHANGED: "an input image was added, removed, excluded or relabelled",
-    _Verdict.EXPOSURE_CHANGED: "the exposure row or the detector changed",
-    _Verdict.UNACCEPTED: "no source has an accepted result",
-    _Verdict.NEW: "no source has the job",
+    _Outcome.RERUN: "a rerun selector matches",
+    _Outcome.FILES_ELSEWHERE: "the earlier result is not at the site that gets the job",
+    _Outcome.INPUT_RUNS: "an input image runs",
+    _Outcome.INPUTS_CHANGED: "an input image was added, removed, excluded or relabelled",
+    _Outcome.EXPOSURE_CHANGED: "the exposure row or the detector changed",
+    _Outcome.UNACCEPTED: "no source has an accepted result",
+    _Outcome.NEW: "no source has the job",
 }
 
 
@@ -93,10 +94,15 @@ class _Estimator:
         self._reuse = request.spec.reuse or ReuseSpec((), ())
         self._expander = PlanExpander(plan)
         self._sources = [(item, PlanMatcher(self._expander, item.expander)) for item in ancestry.sources]
-        self._verdicts: LRUCache[int, IntArray] = LRUCache(MAX_CACHED_BLOCKS)
+        self._outcomes: LRUCache[int, IntArray] = LRUCache(MAX_CACHED_BLOCKS)
         self._differences = {
             (origin.campaign, origin.pipeline.version, stage): self._reuse.list_differences(
                 plan.pipeline, origin, stage
+            )
+            + (
+                ["environment, which was not recorded"]
+                if lacks_environment(plan.pipeline, origin, stage)
+                else []
             )
             for origin in self._reuse.origins
             for stage in STAGE_NAMES
@@ -108,10 +114,10 @@ class _Estimator:
                 self._exclusions[job_set.block] |= BitMap.deserialize(job_set.jobs)
 
     def estimate_stages(self, shard_stride: int) -> dict[StageName, StageEstimate]:
-        graph, counts = self._plan.graph, np.zeros((len(STAGE_NAMES), len(_Verdict)))
+        graph, counts = self._plan.graph, np.zeros((len(STAGE_NAMES), len(_Outcome)))
         for shard in range(0, graph.shard_count, shard_stride):
             for block in (shard, *graph.inputs[shard]):
-                block_counts = np.bincount(self._judge_block(block), minlength=len(_Verdict))
+                block_counts = np.bincount(self._classify_block(block), minlength=len(_Outcome))
                 counts[int(block == shard)] += block_counts / max(1, len(graph.readers[block]))
         totals = (graph.image_job_count, graph.patch_job_count)
         return {
@@ -123,77 +129,77 @@ class _Estimator:
         bounds = np.rint(sample.cumsum() * (job_count / sample.sum())).astype(np.int64)
         counts = np.diff(bounds, prepend=0).tolist()
         changes = (name for key, names in self._differences.items() if key[2] == stage for name in names)
-        descriptions = {_Verdict.STAGE_CHANGED: f"the stage differs in {', '.join(dict.fromkeys(changes))}"}
+        descriptions = {_Outcome.STAGE_CHANGED: f"the stage differs in {', '.join(dict.fromkeys(changes))}"}
         reasons = {
-            text: counts[verdict] for verdict, text in (descriptions | _REASONS).items() if counts[verdict]
+            text: counts[outcome] for outcome, text in (descriptions | _REASONS).items() if counts[outcome]
         }
         return StageEstimate(
-            job_count, counts[_Verdict.REUSED], counts[_Verdict.EXCLUDED], sum(reasons.values()), reasons
+            job_count, counts[_Outcome.REUSED], counts[_Outcome.EXCLUDED], sum(reasons.values()), reasons
         )
 
-    def _judge_block(self, block: int) -> IntArray:
-        if block in self._verdicts:
-            return self._verdicts[block]
+    def _classify_block(self, block: int) -> IntArray:
+        if block in self._outcomes:
+            return self._outcomes[block]
         graph = self._plan.graph
         stage = STAGE_NAMES[graph.is_patch_block(block)]
-        verdicts = np.full(graph.job_counts[block], _Verdict.NEW, np.int8)
+        outcomes = np.full(graph.job_counts[block], _Outcome.NEW, np.int8)
         for (ancestor, matcher), source in zip(self._sources, self._reuse.sources, strict=True):
-            for source_block, pairs in matcher.pair_jobs(block, np.flatnonzero(verdicts)).items():
+            for source_block, pairs in matcher.pair_jobs(block, np.flatnonzero(outcomes)).items():
                 if stage == "patch":
-                    found = self._judge_inputs(ancestor, matcher, block, source_block, pairs)
+                    found = self._classify_inputs(ancestor, matcher, block, source_block, pairs)
                 else:
                     is_unchanged = matcher.find_unchanged_images(block)[pairs.jobs]
-                    found = np.where(is_unchanged, _Verdict.REUSED, _Verdict.EXPOSURE_CHANGED)
+                    found = np.where(is_unchanged, _Outcome.REUSED, _Outcome.EXPOSURE_CHANGED)
                 record = ancestor.records.blocks[source_block]
                 found = np.maximum(
-                    found, self._judge_results(ancestor, record, block, pairs, source.list_rules(stage))
+                    found, self._classify_results(ancestor, record, block, pairs, source.list_rules(stage))
                 )
-                verdicts[pairs.jobs] = np.minimum(verdicts[pairs.jobs], found)
-        verdicts[self._exclusions[block].to_array()] = _Verdict.EXCLUDED
-        self._verdicts[block] = verdicts
-        return verdicts
+                outcomes[pairs.jobs] = np.minimum(outcomes[pairs.jobs], found)
+        outcomes[self._exclusions[block].to_array()] = _Outcome.EXCLUDED
+        self._outcomes[block] = outcomes
+        return outcomes
 
-    def _judge_results(
+    def _classify_results(
         self, ancestor: Ancestor, record: BlockRecord, block: int, pairs: JobPairs, rules: Sequence[RerunRule]
     ) -> IntArray:
         """Assume that the block's owner ran all its jobs, with the block's most common version."""
-        verdicts = np.full(len(pairs.jobs), _Verdict.REUSED if record.seal else _Verdict.UNACCEPTED, np.int8)
+        outcomes = np.full(len(pairs.jobs), _Outcome.REUSED if record.seal else _Outcome.UNACCEPTED, np.int8)
         if record.seal is None:
-            return verdicts
+            return outcomes
         campaign, version = ancestor.name, ancestor.records.spec.pipeline.version
         if common := max(record.seal.version_counts, key=lambda item: item.job_count, default=None):
             campaign, version = common.reused_from or campaign, common.version
         stage = STAGE_NAMES[self._plan.graph.is_patch_block(block)]
         if self._owners[block] not in (record.holders if stage == "patch" else [record.owner]):
-            verdicts[:] = _Verdict.FILES_ELSEWHERE
+            outcomes[:] = _Outcome.FILES_ELSEWHERE
         for rule in rules:
             if rule.matches_origin(record.owner, version):
                 if rule.exposures:
-                    verdicts[select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]] = (
-                        _Verdict.RERUN
+                    outcomes[select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]] = (
+                        _Outcome.RERUN
                     )
                 else:
-                    verdicts[:] = _Verdict.RERUN
+                    outcomes[:] = _Outcome.RERUN
         if self._differences[campaign, version, stage]:
-            verdicts[:] = _Verdict.STAGE_CHANGED
-        verdicts[np.isin(pairs.other_jobs, _list_excluded_jobs(record))] = _Verdict.UNACCEPTED
-        return verdicts
+            outcomes[:] = _Outcome.STAGE_CHANGED
+        outcomes[np.isin(pairs.other_jobs, _list_excluded_jobs(record))] = _Outcome.UNACCEPTED
+        return outcomes
 
-    def _judge_inputs(
+    def _classify_inputs(
         self, ancestor: Ancestor, matcher: PlanMatcher, shard: int, source_shard: int, pairs: JobPairs
     ) -> IntArray:
         inputs, earlier = self._expander.expand_shard(shard), matcher.other.expand_shard(source_shard)
-        image_verdicts, was_excluded = (
+        image_outcomes, was_excluded = (
             np.empty(len(inputs.job), np.int8),
             np.zeros(len(earlier.job), np.bool_),
         )
         for block in self._plan.graph.inputs[shard]:
             rows = inputs.block == block
-            image_verdicts[rows] = self._judge_block(block)[inputs.job[rows]]
+            image_outcomes[rows] = self._classify_block(block)[inputs.job[rows]]
         for block in matcher.other.plan.graph.inputs[source_shard]:
             if len(jobs := _list_excluded_jobs(ancestor.records.blocks[block])):
                 was_excluded |= (earlier.block == block) & np.isin(earlier.job, jobs)
-        is_excluded = image_verdicts == _Verdict.EXCLUDED
+        is_excluded = image_outcomes == _Outcome.EXCLUDED
         digests = hash_input_keys(
             inputs, matcher.map_inputs(inputs.exposure_index, inputs.detector), is_excluded
         )
@@ -201,10 +207,10 @@ class _Estimator:
         is_changed = (
             digests[pairs.jobs] != hash_input_keys(earlier, earlier_keys, was_excluded)[pairs.other_jobs]
         )
-        will_run = (image_verdicts != _Verdict.REUSED) & ~is_excluded
+        will_run = (image_outcomes != _Outcome.REUSED) & ~is_excluded
         has_new_input = np.logical_or.reduceat(will_run[inputs.images], inputs.offsets[:-1])[pairs.jobs]
         return np.select(
-            [is_changed, has_new_input], [_Verdict.INPUTS_CHANGED, _Verdict.INPUT_RUNS], _Verdict.REUSED
+            [is_changed, has_new_input], [_Outcome.INPUTS_CHANGED, _Outcome.INPUT_RUNS], _Outcome.REUSED
         )
 
 

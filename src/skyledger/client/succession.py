@@ -2,22 +2,20 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
-from pyroaring import BitMap
 
+from skyledger.client.carried_exclusions import carry_exclusions
 from skyledger.config.campaign import CampaignConfig
 from skyledger.ledger.exclusions import list_operator_exclusions
 from skyledger.plan.expansion import PlanExpander
-from skyledger.plan.matching import PlanMatcher, select_exposures
+from skyledger.plan.matching import select_exposures
 from skyledger.plan.partition import assign_blocks, assign_image_blocks
 from skyledger.plan.plan import Plan
 from skyledger.plan.shards import Shards
-from skyledger.protocol.codec import serialize_jobs
-from skyledger.protocol.control import AuditRecord, ExcludeJobs, JobSet
+from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import Succession
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import BlockRecord
@@ -40,11 +38,18 @@ class Ancestor(NamedTuple):
     def name(self) -> str:
         return self.records.spec.name
 
+    def list_origins(self, seal: Seal) -> set[tuple[str, str]]:
+        """Return each campaign and version under which a job of the sealed block may have run."""
+        origins = {(item.reused_from or self.name, item.version) for item in seal.version_counts}
+        # A version 1 seal has no `version_counts`.
+        return origins or {(self.name, pipeline.version) for pipeline in self.records.list_pipelines()}
+
 
 @dataclass(frozen=True)
 class Ancestry:
     sources: Sequence[Ancestor] = ()  # Nearest first.
     superseded: Ancestor | None = None
+    rejections: Mapping[str, tuple[RerunRule, ...]] = field(default_factory=dict)  # Earlier rules, by source.
 
     @property
     def base_shards(self) -> Shards | None:
@@ -62,23 +67,22 @@ class Ancestry:
             _validate_rule(rule, plan, origins)
         for stage, versions in reuse_versions.items():
             origins = _waive_code(origins, stage, versions)
-        names = [source.name for source in self.sources]
         sources = tuple(
-            ReuseSource(source.campaign, tuple(dict.fromkeys(source.rerun + rules)))
-            for source in (ReuseSource(parent.name), *inherited.sources)
-            if source.campaign in names
+            ReuseSource(source.name, tuple(dict.fromkeys(self.rejections[source.name] + rules)))
+            for source in self.sources
         )
-        return ReuseSpec(sources, tuple(origins), reuse_versions)
+        return ReuseSpec(
+            sources, tuple(origins), reuse_versions, None if rules == sources[0].rerun else rules
+        )
 
     def build_succession(self, config: CampaignConfig, plan: Plan, reuse: ReuseSpec | None) -> Succession:
-        ancestors = [*self.sources[:1], self.superseded] if config.keep_exclusions else []
-        predecessors = {ancestor.name: ancestor for ancestor in ancestors if ancestor}
+        ancestors = [] if config.keep_exclusions is False else [*self.sources[:1], self.superseded]
+        predecessors = list({ancestor.name: ancestor for ancestor in ancestors if ancestor}.values())
         return Succession(
             supersedes=self.superseded.name if self.superseded else None,
-            exclusions=list(_carry_exclusions(list(predecessors.values()), plan)),
+            exclusions=carry_exclusions(predecessors, PlanExpander(plan), config),
             exclusion_counts={
-                name: len(list_operator_exclusions(item.records.actions))
-                for name, item in predecessors.items()
+                item.name: len(list_operator_exclusions(item.records.actions)) for item in predecessors
             },
             schema_source=_find_schema_source(self.sources, reuse, plan) if reuse else None,
         )
@@ -166,22 +170,19 @@ def _find_schema_source(ancestors: Sequence[Ancestor], reuse: ReuseSpec, plan: P
     versions = set(reuse.list_reusable_versions(pipeline, "patch"))
     for ancestor, source in zip(ancestors, reuse.sources, strict=True):
         if ancestor.expander.plan.patch_order == plan.patch_order and _has_reusable_leaves(
-            ancestor.records, versions, source.list_rules("patch")
+            ancestor, versions, source.list_rules("patch")
         ):
             return ancestor.name
     return None
 
 
 def _has_reusable_leaves(
-    records: CampaignRecords, versions: set[tuple[str, str]], rules: Sequence[RerunRule]
+    ancestor: Ancestor, versions: set[tuple[str, str]], rules: Sequence[RerunRule]
 ) -> bool:
     """A seal does not say which of its versions made the leaves, so all of them must be reusable."""
-    name = records.spec.name
-    all_origins = {(name, pipeline.version) for pipeline in records.list_pipelines()}
-    for record in records.blocks:
+    for record in ancestor.records.blocks:
         if record.seal and record.seal.catalog_row_count:
-            counts = record.seal.version_counts  # Empty in version 1.
-            origins = {(item.reused_from or name, item.version) for item in counts} or all_origins
+            origins = ancestor.list_origins(record.seal)
             if origins <= versions and not any(
                 not rule.exposures and rule.matches_origin(record.owner, version)
                 for rule in rules
@@ -189,19 +190,3 @@ def _has_reusable_leaves(
             ):
                 return True
     return False
-
-
-def _carry_exclusions(predecessors: Sequence[Ancestor], plan: Plan) -> Iterator[AuditRecord]:
-    """R17.3: yield the operators' exclusions, with their jobs renumbered for `plan`."""
-    excluded_jobs: defaultdict[int, BitMap] = defaultdict(BitMap)
-    for predecessor in predecessors:
-        matcher = PlanMatcher(predecessor.expander, PlanExpander(plan))
-        for record, action in list_operator_exclusions(predecessor.records.actions):
-            carried: defaultdict[int, BitMap] = defaultdict(BitMap)
-            for job_set in action.jobs:
-                jobs = np.array(BitMap.deserialize(job_set.jobs).to_array(), np.int64)
-                for block, pairs in matcher.pair_jobs(job_set.block, jobs).items():
-                    carried[block] |= BitMap(pairs.other_jobs) - excluded_jobs[block]
-                    excluded_jobs[block] |= carried[block]
-            if job_sets := [JobSet(block, serialize_jobs(jobs)) for block, jobs in carried.items() if jobs]:
-                yield replace(record, action=ExcludeJobs(job_sets))

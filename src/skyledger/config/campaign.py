@@ -191,7 +191,10 @@ class CampaignConfig(Section, frozen=True):
     output_bytes: OutputSizes = OutputSizes()
     reuse_from: str | None = None
     rerun: RerunConfig | tuple[RerunConfig, ...] = ()
-    keep_exclusions: bool = True  # Those of `reuse_from` and of the superseded campaign.
+    # Applies to `reuse_from` and the superseded campaign. "unchanged" omits the images whose row changed,
+    # and None keeps all unless there is such an image, which `submit` then refuses.
+    keep_exclusions: bool | Literal["unchanged"] | None = None
+    ignore_reruns_of: tuple[str, ...] = ()  # Earlier campaigns whose `rerun` rules were mistaken.
 
     def __post_init__(self) -> None:
         # The name becomes a directory name on every store.

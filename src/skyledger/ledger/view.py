@@ -139,7 +139,8 @@ def _find_problems(
 def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:
     report = aged.report
     totals = campaign.totals[report.site] if campaign else SiteTotals()
-    unaccepted_count = sum(count for _, count in campaign.iterate_done_blocks(report)) if campaign else 0
+    done_counts = dict(campaign.iterate_done_blocks(report)) if campaign else {}
+    job_counts = campaign.graph.job_counts if campaign else []
     accepted_count = totals.accepted_job_count
     if campaign and campaign.is_discarded:  # R9: the count does not fall when the blocks are revoked.
         accepted_count = campaign.header.cancelled_job_counts.get(report.site, 0)
@@ -152,7 +153,8 @@ def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) 
         drain="draining" if report.site in modes.drained else None,
         owned_job_count=totals.job_count,
         accepted_job_count=accepted_count,
-        done_job_count=accepted_count + unaccepted_count,
+        done_job_count=accepted_count + sum(done_counts.values()),
+        acceptable_job_count=sum(count for block, count in done_counts.items() if count == job_counts[block]),
         refused_job_count=report.refused_job_count,
         refused_file_count=report.refused_file_count,
         refused_workers=report.refused_workers,

@@ -77,6 +77,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     owned_job_count: int
     accepted_job_count: int
     done_job_count: int
+    acceptable_job_count: int = 0  # Unaccepted jobs in blocks whose jobs are all done.
     refused_job_count: int  # Done at this site under an epoch that was revoked.
     refused_file_count: int  # Files of revoked epochs that this site refused to hold.
     failed_job_count: int  # Jobs that have exhausted their attempts.

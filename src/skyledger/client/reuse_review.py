@@ -1,0 +1,86 @@
+"""What `submit` refuses or points out about a successor's reuse (R18.2)."""
+
+import json
+from collections.abc import Iterator
+
+from skyledger.client.succession import Ancestor, Ancestry
+from skyledger.pipeline.command_files import names_whole_directory
+from skyledger.specs.pipeline import UNRECORDED_ENVIRONMENT, PipelineSpec
+from skyledger.specs.reuse import STAGE_NAMES, Origin, ReuseSource, ReuseSpec, StageName, has_same_code
+from skyledger.system.errors import InputError
+
+
+def check_reuse_declared(ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec) -> None:
+    """Raise `InputError` if only the operator can tell whether a stage's earlier results are valid."""
+    problems = []
+    for stage in STAGE_NAMES:
+        if origins := list(_list_undecided_origins(ancestry, reuse, pipeline, stage)):
+            versions = sorted({origin.pipeline.version for origin in origins})
+            cause = (
+                "its command gets the whole {pipeline} directory, which no digest covers"
+                if pipeline.version in versions
+                else f"version = {json.dumps(pipeline.version)} is its only known change"
+            )
+            accepted = json.dumps([*reuse.reuse_versions.get(stage, ()), *versions])
+            problems.append(
+                f"pipeline.{stage}: {cause}. If its earlier results are still valid, set reuse_versions = "
+                f'{accepted} in [pipeline.{stage}]; otherwise add [[rerun]] with stage = "{stage}" and '
+                f"version = {json.dumps(versions)}"
+            )
+    if problems:
+        raise InputError("\n".join(problems))
+
+
+def lacks_environment(pipeline: PipelineSpec, origin: Origin, stage: StageName) -> bool:
+    """Whether `origin` predates environment digests, and `pipeline` does not accept that."""
+    is_earlier = origin.pipeline.code_digest_version < 3 <= pipeline.code_digest_version
+    return is_earlier and UNRECORDED_ENVIRONMENT not in pipeline.stages[stage].reuse_environments
+
+
+def _list_undecided_origins(
+    ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec, stage: StageName
+) -> Iterator[Origin]:
+    for ancestor, source in zip(ancestry.sources, reuse.sources, strict=True):
+        # If all the source's images run again, its patch jobs of another version just run too.
+        has_images = bool(_list_candidates(ancestor, source, reuse, pipeline, "image"))
+        for origin in _list_candidates(ancestor, source, reuse, pipeline, stage):
+            version = origin.pipeline.version
+            is_open = (
+                names_whole_directory(pipeline.stages[stage]) if version == pipeline.version else has_images
+            )
+            if is_open and version not in reuse.reuse_versions.get(stage, ()):
+                yield origin
+
+
+def _list_candidates(
+    ancestor: Ancestor, source: ReuseSource, reuse: ReuseSpec, pipeline: PipelineSpec, stage: StageName
+) -> list[Origin]:
+    """Return the origins of a source's results that differ at most in version, and are not all rejected."""
+    accepted: set[tuple[str, str]] = set()
+    for block, record in enumerate(ancestor.records.blocks):
+        if record.seal and STAGE_NAMES[ancestor.records.spec.graph.is_patch_block(block)] == stage:
+            accepted |= ancestor.list_origins(record.seal)
+    rules = [rule for rule in source.list_rules(stage) if not (rule.exposures or rule.sites)]
+    return [
+        origin
+        for origin in reuse.origins
+        if (origin.campaign, origin.pipeline.version) in accepted
+        and reuse.list_differences(pipeline, origin, stage) in ([], ["version"])
+        and not any(rule.matches_origin("", origin.pipeline.version) for rule in rules)
+    ]
+
+
+def find_reuse_warnings(ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec) -> Iterator[str]:
+    for ancestor, source in zip(ancestry.sources, reuse.sources, strict=True):
+        for stage in STAGE_NAMES:
+            for origin in _list_candidates(ancestor, source, reuse, pipeline, stage):
+                subject = f"the {stage} results of {origin.campaign}, version {origin.pipeline.version},"
+                if lacks_environment(pipeline, origin, stage):
+                    yield (
+                        f"{subject} run again if they predate environment digests; "
+                        f'reuse_environments = ["{UNRECORDED_ENVIRONMENT}"] accepts them'
+                    )
+                elif origin.pipeline.version in reuse.reuse_versions.get(stage, ()) and not has_same_code(
+                    pipeline, origin.pipeline, stage
+                ):
+                    yield f"{subject} are reused although the code differs, because of reuse_versions"
