@@ -1,4 +1,5 @@
 import os
+import stat
 import subprocess
 import sys
 from contextlib import closing
@@ -18,6 +19,7 @@ from skyledger.system.errors import InputError
         ("file:///lustre//sky survey/./", "file:///lustre/sky%20survey"),
         ("FILE:///lustre/sky%20survey", "file:///lustre/sky%20survey"),
         ("s3://bucket/", "s3://bucket"),
+        ("s3://tenant_1:2026-images/a/", "s3://tenant_1:2026-images/a"),
         ("S3://bucket/a%20b/c/", "s3://bucket/a%20b/c"),
     ],
 )
@@ -36,6 +38,8 @@ def test_spellings_of_a_location_have_one_url(url, expected):
         "file:///a%00",
         "s3://",
         "s3://key:secret@b/c",
+        "s3://key:secret/more@bucket/c",
+        "s3://host:9000/bucket",
     ],
 )
 def test_invalid_url_is_refused_without_repeating_it(url):
@@ -60,6 +64,23 @@ def test_absent_directory_is_named_and_not_created(tmp_path):
         with pytest.raises(OSError, match="absent is not a directory on "):
             operation()
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("root_mode", "expected_modes"), [(0o770, [0o2770, 0o2770, 0o640]), (0o750, [0o700, 0o700, 0o600])]
+)
+def test_new_entries_are_shared_with_a_group_that_may_write_to_the_root(tmp_path, root_mode, expected_modes):
+    group = 54321 if os.geteuid() == 0 else max([os.getegid(), *os.getgroups()])
+    os.chown(tmp_path, -1, group)
+    tmp_path.chmod(root_mode)
+    umask = os.umask(0o077)
+    try:
+        open_blob_store(tmp_path.as_uri(), 1).put_blob("a/b/key", [], 0)
+    finally:
+        os.umask(umask)
+    statuses = [(tmp_path / path).stat() for path in ("a", "a/b", "a/b/key")]
+    assert [stat.S_IMODE(status.st_mode) for status in statuses] == expected_modes
+    assert {status.st_gid for status in statuses} == {group if root_mode == 0o770 else os.getegid()}
 
 
 def test_missing_client_library_names_the_extra(monkeypatch):

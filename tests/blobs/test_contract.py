@@ -47,25 +47,19 @@ def test_every_range_equals_the_written_bytes(blobs, size):
                 assert blob.read(offset, length) == contents[offset : offset + length]
 
 
-def test_blob_of_several_upload_parts_can_be_read_and_moved(blobs, monkeypatch):
+def test_blob_of_several_upload_parts_can_be_read(blobs, monkeypatch):
     monkeypatch.setattr("skyledger.blobs.s3.PART_BYTES", 5 << 20)  # The least that S3 allows.
     put_bytes(blobs, KEY, contents := Random(0).randbytes(11 << 20))
-    blobs.move_blob(KEY, "quarantine/large")
-    assert read_bytes(blobs, "quarantine/large") == contents
+    assert read_bytes(blobs, KEY) == contents
 
 
-def test_absent_deleted_and_moved_keys_are_not_found(blobs):
-    for key in ("a/deleted", KEY):
-        put_bytes(blobs, key, b"contents")
+def test_absent_and_deleted_keys_are_not_found(blobs):
+    put_bytes(blobs, "a/deleted", b"contents")
     for _ in range(2):
         blobs.delete_blob("a/deleted")
-    blobs.move_blob(KEY, "b/c/target+1")
-    assert read_bytes(blobs, "b/c/target+1") == b"contents"
-    for key in ("absent", "absent/absent", "a/deleted", KEY):
+    for key in ("absent", "absent/absent", "a/deleted"):
         with pytest.raises(FileNotFoundError):
             blobs.open_blob(key)
-        with pytest.raises(FileNotFoundError):
-            blobs.move_blob(key, "b/other")
 
 
 def test_listing_has_the_blobs_and_directories_of_one_level(blobs):
@@ -122,3 +116,21 @@ def test_sync_completes_a_put_that_crashed_after_its_rename(backend):
     assert not disk.is_durable("a/key")
     backend(disk).sync_blobs(["a/key"])
     assert disk.is_durable("a/key")
+
+
+def test_sync_completes_a_put_that_crashed_before_it_synced_the_ancestors():
+    disk = SimulatedDisk()
+    disk.make_directory("a/b")
+    disk.open_file("a/b/key", create=True).sync()
+    SharedBlobStore(disk).sync_blobs(["a/b/key"])
+    assert disk.is_durable("a/b/key")
+
+
+def test_put_syncs_no_directory_that_is_known_to_be_durable():
+    disk, synced_paths = SimulatedDisk(), []
+    put_bytes(SharedBlobStore(disk), "files/dr1/0/key", b"contents")
+    disk.observe_sync = lambda path, _data: synced_paths.append(path.partition(".tmp-")[0])
+    for key in ("files/dr1/1/first", "files/dr1/1/second"):
+        put_bytes(SharedBlobStore(disk), key, b"contents")
+        assert disk.is_durable(key)
+    assert synced_paths == ["files/dr1", *2 * ["files/dr1/1/", "files/dr1/1"]]

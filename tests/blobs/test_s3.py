@@ -58,12 +58,11 @@ def test_server_fault_is_named(s3_address, monkeypatch, fault, message):
             with use_s3_endpoint(gateway.address), gateway.inject_fault(fault):
                 await asyncio.to_thread(assert_read_fails, BUCKET, message)
 
-    monkeypatch.setattr("skyledger.blobs.s3.MAX_ATTEMPTS", 1)
+    monkeypatch.setattr("skyledger.blobs.s3.MAX_THROTTLED_ATTEMPTS", 1)
     asyncio.run(read_through_gateway())
 
 
 def test_server_refuses_an_upload_that_fails_its_checksum(monkeypatch):
-    monkeypatch.setattr("skyledger.blobs.s3.MAX_ATTEMPTS", 1)
     corrupted_body = s3._describe_body(b"contents") | {"Body": b"cOntents"}
     monkeypatch.setattr(s3, "_describe_body", lambda _: corrupted_body)
     blobs = open_blob_store(f"s3://{BUCKET}", 1)

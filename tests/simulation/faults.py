@@ -108,6 +108,8 @@ class FaultInjector:
                 self.unmount_storage: 5,
                 self.fill_storage: 3,
                 self.hang_storage: 2,
+                self.misread_storage: 3,
+                self.mount_old_storage: 3,
             }
 
     async def inject_faults(self, fault_count: int, window_s: float) -> None:
@@ -278,6 +280,23 @@ class FaultInjector:
         self._cluster.filesystems[site].unmount_counts.update(names)
         await asyncio.sleep(duration_s)
         self._cluster.filesystems[site].unmount_counts.subtract(names)
+
+    async def misread_storage(self, host: Host, duration_s: float) -> None:
+        """Always use a site's first store, because two faulty hosts can prove a loss (R16.4)."""
+        site = self._choose_storage_site(host)
+        counts, name = self._cluster.filesystems[site].misread_counts, f"{site}-store-0"
+        counts[name] += 1
+        await asyncio.sleep(duration_s)
+        counts[name] -= 1
+
+    async def mount_old_storage(self, host: Host, duration_s: float) -> None:
+        site = self._choose_storage_site(host)
+        filesystem, workers = self._cluster.filesystems[site], self._cluster.list_hosts(site, Role.WORKER)
+        names = [worker.name for worker in workers if self._random.random() < 0.6]
+        filesystem.old_copies |= dict.fromkeys(names, filesystem.disk.copy())
+        await asyncio.sleep(duration_s)
+        for name in names:
+            filesystem.old_copies.pop(name, None)
 
     async def fill_storage(self, host: Host, duration_s: float) -> None:
         await self.fill_disk(self._cluster.filesystems[self._choose_storage_site(host)], duration_s)

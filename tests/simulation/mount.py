@@ -19,6 +19,8 @@ class SharedFilesystem:
         self.random = random
         self.failure_probabilities: list[float] = []  # One for each active fault.
         self.unmount_counts: Counter[str] = Counter()  # By host.
+        self.old_copies: dict[str, SimulatedDisk] = {}  # By the host that mounts one instead of `disk`.
+        self.misread_counts: Counter[str] = Counter()  # By host. While positive, it reads wrong stored files.
 
 
 class Mount:
@@ -36,10 +38,14 @@ class Mount:
         elif get_time() < self._absent_until.get(path, 0.0):
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
         try:
-            return self._run_call("open_file", path, create=create)
+            file = self._run_call("open_file", path, create=create)
         except FileNotFoundError:
             self._absent_until[path] = get_time() + self._filesystem.random.uniform(0, LOOKUP_CACHE_S)
             raise
+        if self._filesystem.misread_counts[self._host] and "/files/" in path:
+            read = file.read
+            file.read = lambda offset, size: bytes(byte ^ 1 for byte in read(offset, size))
+        return file
 
     def rename_file(self, source: str, target: str) -> None:
         self._absent_until.pop(target, None)
@@ -50,7 +56,9 @@ class Mount:
 
     def _run_call(self, method: str, *arguments, **options):
         filesystem = self._filesystem
-        disk = self._mount_point if filesystem.unmount_counts[self._host] else filesystem.disk
+        disk = filesystem.old_copies.get(self._host, filesystem.disk)
+        if filesystem.unmount_counts[self._host]:
+            disk = self._mount_point
         self._inject_error()
         result = getattr(disk, method)(*arguments, **options)
         self._inject_error()  # rename(2): on NFS, a call that fails may have taken effect.

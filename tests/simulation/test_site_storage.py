@@ -137,7 +137,6 @@ async def test_corrupt_and_purged_files_of_a_release_are_restored(cluster: Simul
         await asyncio.sleep(10)  # Until audits have ended, and a sweep has counted the files.
         damage_pack()
         await cluster.wait_until(lambda: disk.has_intact_copy(pack), "the pack is restored")
-    assert sum("/quarantine/" in path for path in disk.list_files()) == 1
 
 
 @simulate_cluster(**AT_LYRA)
@@ -214,7 +213,7 @@ async def test_direct_read_of_corrupt_bytes_fails_and_the_release_still_verifies
         await StoreClient(cluster.connect_client(LYRA, Role.WORKER), cluster.config).read_ranges(
             [(pack, 0, 1)]
         )
-    assert any("/quarantine/" in path for path in disk.list_files())
+    assert disk.read_file(disk.paths[pack]) and not disk.has_intact_copy(pack)
     assert (await verify_stored_release(cluster.operators[LYRA]))[0].problems == []
 
 

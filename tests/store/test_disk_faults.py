@@ -4,7 +4,6 @@ from unittest import mock
 
 import pytest
 
-from skyledger.blobs.filesystem import LocalBlobStore
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.storage import Availability
 from skyledger.protocol.store import PUT_PIECES, Piece
@@ -93,7 +92,7 @@ def test_quarantine_keeps_the_newest_files_within_its_limits(monkeypatch, sizes,
     for size in sizes:
         file, _ = make_file(size)
         disk.open_file(format_path(file), create=True)
-        quarantine.quarantine_blob(LocalBlobStore(disk), format_path(file), "quarantine")
+        quarantine.quarantine_file(disk, file)
     names = disk.list_directory("quarantine")
     assert sorted(int(name.rpartition(".")[2]) for name in names) == expected_sequences
 

@@ -5,6 +5,7 @@ import os
 import posixpath
 import re
 import secrets
+import stat
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
@@ -31,24 +32,32 @@ class _FilesystemBlobStore:
         self.cache_lifetime_s = cache_lifetime_s
         self._disk = disk
 
-    def _ensure_directory(self, directory: str) -> None:
-        """Only the flag file shows that a directory is durable, because its creator may have crashed."""
+    def _sync_ancestors(self, directory: str) -> None:
+        """Only the flag file shows that `directory` is durable, because its creator may have crashed."""
         flag_path = posixpath.join(directory, DURABLE_FLAG_NAME)
         try:
-            self._disk.open_file(flag_path).close()
+            if directory:
+                self._disk.open_file(flag_path).close()
         except FileNotFoundError:
-            self._disk.make_directory(directory)
-            while directory:
-                self._disk.sync_directory(directory := posixpath.dirname(directory))
-            self._disk.open_file(flag_path, create=True).close()
+            self._disk.sync_directory(parent := posixpath.dirname(directory))
+            self._sync_ancestors(parent)
+            with suppress(OSError):  # The flag only saves fsyncs, and the storage may be full.
+                self._disk.open_file(flag_path, create=True).close()
+
+    def _create_file(self, path: str) -> File:
+        """A directory's creator syncs it at once, so that concurrent writers find the flag when they end."""
+        with suppress(FileNotFoundError):
+            return self._disk.open_file(path, create=True)
+        self._disk.make_directory(directory := posixpath.dirname(path))
+        self._sync_ancestors(directory)
+        return self._disk.open_file(path, create=True)
 
     def put_blob(self, key: str, parts: Iterable[Buffer], size: int) -> None:
         directory = posixpath.dirname(key)
         # Lustre serializes renames between directories with one lock for the whole filesystem.
         temporary_path = posixpath.join(directory, f".tmp-{time.time():.0f}-{secrets.token_hex(12)}")
         try:
-            self._ensure_directory(directory)
-            with closing(self._disk.open_file(temporary_path, create=True)) as file:
+            with closing(self._create_file(temporary_path)) as file:
                 offset = 0
                 for part in parts:
                     file.write(offset, part)
@@ -56,6 +65,7 @@ class _FilesystemBlobStore:
                 file.sync()
             self._disk.rename_file(temporary_path, key)
             self._disk.sync_directory(directory)
+            self._sync_ancestors(directory)
         except Exception:  # Iterating over `parts` may raise too.
             with suppress(OSError):
                 self._disk.remove_file(temporary_path)
@@ -64,12 +74,11 @@ class _FilesystemBlobStore:
     def open_blob(self, key: str) -> Blob:
         return self._disk.open_file(key)
 
-    def move_blob(self, source: str, target: str) -> None:
-        self._disk.make_directory(posixpath.dirname(target))
-        self._disk.rename_file(source, target)
-
     def delete_blob(self, key: str) -> None:
         self._disk.remove_file(key)
+
+    def delete_old_versions(self, key: str) -> None:
+        """A rename frees the file that it replaces."""
 
     def list_names(self, directory: str) -> list[str]:
         try:
@@ -86,14 +95,16 @@ class LocalBlobStore(_FilesystemBlobStore):
         """Do as `put_blob` for fsynced files on the same disk, with no copy and one sync per directory."""
         for path, key in keys_by_path:
             self._disk.rename_file(path, key)
-        _sync_parents(self._disk, [key for _, key in keys_by_path])
+        for directory in _list_parents(key for _, key in keys_by_path):
+            self._disk.sync_directory(directory)
 
     def sync_blobs(self, keys: Iterable[str]) -> None:
         """Sync the contents too, because an operator may have just restored the directory."""
         for key in (keys := list(keys)):
             with closing(self._disk.open_file(key)) as file:
                 file.sync()
-        _sync_parents(self._disk, keys)
+        for directory in _list_parents(keys):
+            self._disk.sync_directory(directory)
 
 
 class SharedBlobStore(_FilesystemBlobStore):
@@ -101,12 +112,13 @@ class SharedBlobStore(_FilesystemBlobStore):
         super().__init__(disk, NFS_CACHE_LIFETIME_S)
 
     def sync_blobs(self, keys: Iterable[str]) -> None:
-        _sync_parents(self._disk, keys)
+        for directory in _list_parents(keys):
+            self._disk.sync_directory(directory)
+            self._sync_ancestors(directory)
 
 
-def _sync_parents(disk: Disk, keys: Iterable[str]) -> None:
-    for directory in dict.fromkeys(map(posixpath.dirname, keys)):
-        disk.sync_directory(directory)
+def _list_parents(keys: Iterable[str]) -> list[str]:
+    return list(dict.fromkeys(map(posixpath.dirname, keys)))
 
 
 class _CachedFile(LocalFile):
@@ -129,7 +141,9 @@ class SharedDisk(LocalDisk):
     def open_file(self, path: str, *, create: bool = False) -> File:
         """Without `create`, the file is read-only: it may belong to another user."""
         if create:
-            return _CachedFile(os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT, 0o660))
+            file = _CachedFile(os.open(self._prefix + path, os.O_WRONLY | os.O_CREAT, 0o660))
+            _grant_group_access(self.root / path, stat.S_IRGRP)
+            return file
         try:
             return _CachedFile(os.open(self._prefix + path, os.O_RDONLY))
         except FileNotFoundError:
@@ -138,7 +152,11 @@ class SharedDisk(LocalDisk):
 
     def make_directory(self, path: str) -> None:
         self._check_root()
-        super().make_directory(path)
+        directory = self.root
+        for name in Path(path).parts:
+            with suppress(FileExistsError):
+                (directory := directory / name).mkdir()
+                _grant_group_access(directory, stat.S_IRWXG | stat.S_ISGID)
 
     def _revalidate_parents(self, path: str) -> None:
         """Opening a directory makes an NFS client fetch its attributes, and drop outdated failed lookups."""
@@ -149,3 +167,14 @@ class SharedDisk(LocalDisk):
     def _check_root(self) -> None:
         if not self.root.is_dir():
             raise OSError(errno.ENODEV, f"{self.root} is not a directory on {os.uname().nodename}")
+
+
+def _grant_group_access(path: Path, mode: int) -> None:
+    """Share the new `path` with a group that may write to its parent, despite any umask or primary group."""
+    with suppress(OSError):  # This user may not be a member of that group.
+        parent_status = path.parent.stat()
+        if parent_status.st_mode & stat.S_IWGRP:
+            status = path.stat()
+            if status.st_gid != parent_status.st_gid or status.st_mode & mode != mode:
+                os.chown(path, -1, parent_status.st_gid)
+                path.chmod(stat.S_IMODE(status.st_mode) | mode)

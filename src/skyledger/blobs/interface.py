@@ -10,6 +10,10 @@ from typing import Protocol
 from skyledger.system.disk import Buffer
 
 
+class ThrottledError(OSError):
+    """The storage asks for fewer requests. That says nothing about a blob, or about the storage's health."""
+
+
 class Blob(Protocol):
     def read(self, offset: int, size: int) -> bytes:
         """Return `size` bytes, or fewer at the end of the blob."""
@@ -30,11 +34,11 @@ class BlobStore(Protocol):
     def sync_blobs(self, keys: Iterable[str]) -> None:
         """Make visible blobs durable. Their `put_blob` may still be running, or may have crashed."""
 
-    def move_blob(self, source: str, target: str) -> None:
-        """This need not be atomic or durable, but one of the keys always exists."""
-
     def delete_blob(self, key: str) -> None:
         """Delete `key` if it exists."""
+
+    def delete_old_versions(self, key: str) -> None:
+        """Free the earlier contents of `key`, if the backend keeps them."""
 
     def list_names(self, directory: str) -> list[str]:
         """Return the sorted names of the blobs and directories in `directory`, or none if it is absent."""

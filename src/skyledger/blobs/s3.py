@@ -2,19 +2,20 @@
 
 import errno
 import hashlib
+import time
 from base64 import b64encode
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import boto3
-from boto3.exceptions import Boto3Error
-from boto3.s3.transfer import TransferConfig
 from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
-from urllib3.exceptions import HTTPError
+from botocore.exceptions import ClientError, ConnectionError, HTTPClientError, IncompleteReadError
+from botocore.handlers import validate_bucket_name
 
-from skyledger.blobs.interface import Blob
+from skyledger.blobs.interface import Blob, ThrottledError
+from skyledger.system.backoff import Backoff
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import InputError
 
@@ -24,82 +25,110 @@ PART_BYTES = 64 << 20  # A larger object is a multipart upload.
 MAX_PART_COUNT = 10_000
 CONNECT_TIMEOUT_S = 5.0
 READ_TIMEOUT_S = 60.0
-MAX_ATTEMPTS = 3  # Callers retry for longer, and report the error meanwhile.
+MAX_THROTTLED_ATTEMPTS = 10
+MAX_TO_INITIAL_DELAY_RATIO = 16
+CREDENTIAL_RELOAD_INTERVAL_S = 10.0
+
+_THROTTLING_CODES = ("SlowDown", "ServiceUnavailable", "RequestLimitExceeded")  # Prefixes.
+_CREDENTIAL_CODES = ("ExpiredToken", "InvalidToken", "TokenRefreshRequired")  # Their status is 400.
 
 
 class S3BlobStore:
-    def __init__(self, bucket: str, prefix: str, connection_count: int) -> None:
+    def __init__(self, bucket: str, prefix: str, connection_count: int, max_retry_delay_s: float) -> None:
         self.cache_lifetime_s = CACHE_LIFETIME_S
         self._bucket = bucket
         self._prefix = f"{prefix}/" if prefix else ""
+        self._max_retry_delay_s = max_retry_delay_s
+        self._may_be_versioned = True  # Until a PUT has returned no version.
+        self._connection_count = connection_count
+        self._load_client()
+
+    def _load_client(self) -> None:
+        """boto3 reads a credentials file only once for each session."""
+        self._loaded_at = time.monotonic()
         config = Config(
             connect_timeout=CONNECT_TIMEOUT_S,
             read_timeout=READ_TIMEOUT_S,
-            retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPTS},
-            max_pool_connections=connection_count,
+            retries={"mode": "standard", "total_max_attempts": 1},
+            max_pool_connections=self._connection_count,
             request_checksum_calculation="when_required",
             response_checksum_validation="when_required",  # S3 has none for a range. Readers check their own.
         )
         try:
-            self._client = boto3.Session().client("s3", config=config)
-        except (BotoCoreError, ValueError) as error:
-            raise InputError(f"the AWS_* settings for s3://{bucket} are invalid: {error}") from error
+            client = boto3.Session().client("s3", config=config)
+        except Exception as error:  # Credential providers raise built-in types too.
+            raise InputError(f"the AWS_* settings for s3://{self._bucket} are invalid: {error}") from error
+        client.meta.events.unregister("before-parameter-build.s3", validate_bucket_name)  # TENANT:BUCKET
+        self._client = client
+
+    def _send_request(self, operation: str, **parameters: object) -> Any:
+        """Repeat only a throttled request, which did not run. Callers would repeat a whole transfer."""
+        backoff = Backoff(self._max_retry_delay_s / MAX_TO_INITIAL_DELAY_RATIO, self._max_retry_delay_s)
+        for _ in range(MAX_THROTTLED_ATTEMPTS - 1):
+            with suppress(ThrottledError):
+                return self._attempt_request(operation, parameters)
+            time.sleep(backoff.record_failure())
+        return self._attempt_request(operation, parameters)
+
+    def _attempt_request(self, operation: str, parameters: dict[str, object]) -> Any:
+        try:
+            reply = getattr(self._client, operation)(Bucket=self._bucket, **parameters)
+            return reply | {"Body": reply["Body"].read()} if "Body" in reply else reply
+        except Exception as error:  # For example, expired credentials raise `RuntimeError`.
+            translated = _translate_error(error)
+            is_reload_due = time.monotonic() - self._loaded_at > CREDENTIAL_RELOAD_INTERVAL_S
+            if isinstance(translated, PermissionError) and is_reload_due:
+                with suppress(InputError):
+                    self._load_client()
+            raise translated from error
 
     def put_blob(self, key: str, parts: Iterable[Buffer], size: int) -> None:
-        location = {"Bucket": self._bucket, "Key": self._prefix + key}
-        with _translate_errors():
-            if size <= PART_BYTES:
-                self._client.put_object(**location, **_describe_body(b"".join(parts)))
-            else:
-                self._upload_parts(location, _merge_parts(parts, max(PART_BYTES, size // MAX_PART_COUNT + 1)))
-
-    def _upload_parts(self, location: dict[str, str], parts: Iterable[bytes]) -> None:
-        upload = {**location, "UploadId": self._client.create_multipart_upload(**location)["UploadId"]}
-        try:
-            receipts = []
-            for number, part in enumerate(parts, 1):
-                reply = self._client.upload_part(**upload, PartNumber=number, **_describe_body(part))
-                receipts.append({"PartNumber": number, "ETag": reply["ETag"]})
-            self._client.complete_multipart_upload(**upload, MultipartUpload={"Parts": receipts})
-        except Exception:
-            with suppress(BotoCoreError, ClientError):
-                self._client.abort_multipart_upload(**upload)
-            raise
+        send = partial(self._send_request, Key=self._prefix + key)
+        if size <= PART_BYTES:
+            reply = send("put_object", **_describe_body(b"".join(parts)))
+            self._may_be_versioned = reply.get("VersionId", "null") != "null"
+        else:
+            _upload_parts(send, _merge_parts(parts, max(PART_BYTES, size // MAX_PART_COUNT + 1)))
 
     def open_blob(self, key: str) -> Blob:
-        return _S3Blob(self._client, self._bucket, self._prefix + key)
+        return _S3Blob(partial(self._send_request, "get_object", Key=self._prefix + key))
 
     def sync_blobs(self, keys: Iterable[str]) -> None:
         """An object is durable before it is visible."""
 
-    def move_blob(self, source: str, target: str) -> None:
-        self.open_blob(source)  # The error of `copy` for an absent key has no code.
-        config = TransferConfig(multipart_threshold=PART_BYTES, multipart_chunksize=PART_BYTES)
-        with _translate_errors():
-            original = {"Bucket": self._bucket, "Key": self._prefix + source}
-            self._client.copy(original, self._bucket, self._prefix + target, Config=config)
-        self.delete_blob(source)
-
     def delete_blob(self, key: str) -> None:
-        with _translate_errors():
-            self._client.delete_object(Bucket=self._bucket, Key=self._prefix + key)
+        """A versioned bucket only hides the object behind a delete marker, which must be deleted last."""
+        if self._send_request("delete_object", Key=self._prefix + key).get("DeleteMarker"):
+            self._delete_versions(key, keeps_latest=False)
+
+    def delete_old_versions(self, key: str) -> None:
+        if self._may_be_versioned:
+            self._delete_versions(key, keeps_latest=True)
+
+    def _delete_versions(self, key: str, *, keeps_latest: bool) -> None:
+        """Delete one page of at most 1,000 versions. Only a probe can have more, and it is written again."""
+        page = self._send_request("list_object_versions", Prefix=self._prefix + key)
+        for version in (*page.get("Versions", ()), *page.get("DeleteMarkers", ())):
+            if version["Key"] == self._prefix + key and not (keeps_latest and version["IsLatest"]):
+                self._send_request("delete_object", Key=version["Key"], VersionId=version["VersionId"])
 
     def list_names(self, directory: str) -> list[str]:
         prefix, keys = f"{self._prefix}{directory}/", []
-        with _translate_errors():
-            paginator = self._client.get_paginator("list_objects_v2")
-            for page in paginator.paginate(Bucket=self._bucket, Prefix=prefix, Delimiter="/"):
-                keys += [item["Key"] for item in page.get("Contents", ())]
-                keys += [item["Prefix"] for item in page.get("CommonPrefixes", ())]
-        return sorted(key.removeprefix(prefix).rstrip("/") for key in keys if key != prefix)
+        parameters = {"Prefix": prefix, "Delimiter": "/"}
+        while True:
+            page = self._send_request("list_objects_v2", **parameters)
+            keys += [item["Key"] for item in page.get("Contents", ())]
+            keys += [item["Prefix"] for item in page.get("CommonPrefixes", ())]
+            if not page.get("IsTruncated"):
+                return sorted(key.removeprefix(prefix).rstrip("/") for key in keys if key != prefix)
+            parameters["ContinuationToken"] = page["NextContinuationToken"]
 
 
 class _S3Blob:
     """The first request returns the size and the header, and a small object whole."""
 
-    def __init__(self, client: Any, bucket: str, key: str) -> None:
-        self._client = client
-        self._location = {"Bucket": bucket, "Key": key}
+    def __init__(self, get_object: Callable[..., Any]) -> None:
+        self._get_object = get_object
         self._head, self._size = self._get_range(0, PREFETCH_BYTES)
 
     def read(self, offset: int, size: int) -> bytes:
@@ -116,15 +145,28 @@ class _S3Blob:
 
     def _get_range(self, start: int, end: int) -> tuple[bytes, int]:
         """Return the bytes, and the size of the object."""
-        with _translate_errors():
-            try:
-                reply = self._client.get_object(**self._location, Range=f"bytes={start}-{end - 1}")
-            except ClientError as error:
-                if start == 0 and _get_error_code(error) == "InvalidRange":
-                    return b"", 0
-                raise
-            data = reply["Body"].read()
+        try:
+            reply = self._get_object(Range=f"bytes={start}-{end - 1}")
+        except OSError as error:
+            if start == 0 and error.errno == errno.ERANGE:
+                return b"", 0
+            raise
+        data = reply["Body"]
         return data, int(reply["ContentRange"].rpartition("/")[2]) if "ContentRange" in reply else len(data)
+
+
+def _upload_parts(send: Callable[..., Any], parts: Iterable[bytes]) -> None:
+    send = partial(send, UploadId=send("create_multipart_upload")["UploadId"])
+    try:
+        receipts = []
+        for number, part in enumerate(parts, 1):
+            reply = send("upload_part", PartNumber=number, **_describe_body(part))
+            receipts.append({"PartNumber": number, "ETag": reply["ETag"]})
+        send("complete_multipart_upload", MultipartUpload={"Parts": receipts})
+    except Exception:
+        with suppress(OSError):
+            send("abort_multipart_upload")
+        raise
 
 
 def _describe_body(data: bytes) -> dict[str, object]:
@@ -145,22 +187,17 @@ def _merge_parts(parts: Iterable[Buffer], part_bytes: int) -> Iterator[bytes]:
         yield bytes(buffer)
 
 
-def _get_error_code(error: Any) -> str:
-    return str(error.response.get("Error", {}).get("Code"))
-
-
-@contextmanager
-def _translate_errors() -> Iterator[None]:
+def _translate_error(error: Exception) -> OSError:
     """Only NoSuchKey means absence. A missing bucket, or a proxy, answers with status 404 too."""
-    try:
-        yield
-    except ClientError as error:
-        code, status = (
-            _get_error_code(error),
-            error.response.get("ResponseMetadata", {}).get("HTTPStatusCode"),
-        )
-        hint = "; check the AWS_* credentials and the bucket's policy" if status == 403 else ""
-        number = errno.ENOENT if code == "NoSuchKey" else errno.EACCES if hint else errno.EIO
-        raise OSError(number, f"{error.operation_name} returned {status} {code}{hint}") from error
-    except (BotoCoreError, Boto3Error, HTTPError) as error:
-        raise OSError(errno.EIO, str(error)) from error
+    if isinstance(error, ConnectionError | HTTPClientError | IncompleteReadError):
+        return OSError(errno.EIO, str(error))
+    if not isinstance(error, ClientError):
+        return OSError(errno.EACCES, f"{error}; check the AWS_* settings")
+    code = str(error.response.get("Error", {}).get("Code"))
+    status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode")
+    message = f"{error.operation_name} returned {status} {code}"
+    if status == 429 or code.startswith(_THROTTLING_CODES):
+        return ThrottledError(errno.EBUSY, message)
+    if status == 403 or code in _CREDENTIAL_CODES:
+        return OSError(errno.EACCES, f"{message}; check the AWS_* credentials and the bucket's policy")
+    return OSError({"NoSuchKey": errno.ENOENT, "InvalidRange": errno.ERANGE}.get(code, errno.EIO), message)

@@ -4,7 +4,9 @@ import re
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-_URL = re.compile(r"(?:(?i:file)://|(?i:s3)://(?P<bucket>[A-Za-z0-9._-]{3,255}))(?P<path>/[^?#]*)?")
+# Ceph names another tenant's bucket TENANT:BUCKET. The lookahead refuses HOST:PORT and KEY:SECRET@.
+_BUCKET = r"(?:[A-Za-z0-9_-]*:(?!\d+(?:/|$)|.*@))?[A-Za-z0-9._-]{3,255}"
+_URL = re.compile(rf"(?:(?i:file)://|(?i:s3)://(?P<bucket>{_BUCKET}))(?P<path>/[^?#]*)?")
 
 
 class StorageLocation(NamedTuple):

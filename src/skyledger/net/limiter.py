@@ -64,6 +64,12 @@ class AdmissionQueue:
         """Return the seconds for which a new call would wait."""
         return max(self._admitted_permits / self._permit_count - 1, 0) * self._mean_duration_s
 
+    def add_permits(self, count: int) -> None:
+        """Follow a change of the capacity. `count` may be negative."""
+        self._permit_count += count
+        self._free_permits += count
+        self._grant_permits()
+
     def grant_credit(self, size: int) -> None:
         """Admit a request of `size` bytes before it is sent, or raise OVERLOADED."""
         self._check_capacity(size)

@@ -22,10 +22,8 @@ from skyledger.protocol.store import (
     CACHE_DOCUMENT,
     ENSURE_BLOCK_REPLICAS,
     ENSURE_REPLICAS,
-    LOCATE_STORAGE,
     READ_LOCATIONS,
     SEAL_BLOCK,
-    StorageAddress,
 )
 from skyledger.protocol.trace import EXTRACT_ROWS
 from skyledger.release.service import ReleaseService
@@ -34,21 +32,17 @@ from skyledger.reuse.service import ReuseService
 from skyledger.store.cleanup import Cleaner
 from skyledger.store.client import StoreClient
 from skyledger.store.documents import DocumentCache
-from skyledger.store.inventory import Inventory
 from skyledger.store.layout import MONITOR_PROBE_PATH
 from skyledger.store.local_inventory import LocalInventory
 from skyledger.store.locations import LocationServer
 from skyledger.store.network import StoreNetwork
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.peers import StorePeers
-from skyledger.store.placement import Placement
 from skyledger.store.receiver import FileReceiver
 from skyledger.store.scrub import run_scrub
 from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
-from skyledger.store.site_inventory import SiteInventory
-from skyledger.store.site_monitor import StorageMonitor
-from skyledger.store.site_storage import SiteStorage
+from skyledger.store.site_service import open_site_storage
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor, MonitorGroup
 from skyledger.system.errors import NodeRefusedError
@@ -56,7 +50,6 @@ from skyledger.system.errors import NodeRefusedError
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_TIMEOUT_S = 3.0
-STORAGE_THREAD_COUNT = 32
 
 
 async def run_store(
@@ -71,25 +64,19 @@ async def run_store(
     async with asyncio.TaskGroup() as tasks:
         registry_nodes = cluster.list_nodes(network.identity.site, Role.REGISTRY)
         disk_monitor = DiskMonitor(disk, MONITOR_PROBE_PATH)
-        storage_monitor = await _open_storage(name, cluster, network)
-        monitors = MonitorGroup([disk_monitor, storage_monitor] if storage_monitor else [disk_monitor])
+        site_storage = await open_site_storage(name, cluster, network, disk_monitor.disk, random)
+        monitors = MonitorGroup([disk_monitor, site_storage.monitor] if site_storage else [disk_monitor])
         monitors.add_listener(lambda: report_disk_failure(monitors.failure))
         tasks.create_task(disk_monitor.run())
-        inventory: Inventory
-        if storage_monitor:
-            tasks.create_task(storage_monitor.run())
-            placement = Placement(cluster, network.identity.site)
-            inventory = SiteInventory(name, placement, storage_monitor, disk_monitor.disk, random)
-        else:
-            inventory = LocalInventory(tasks, disk_monitor.disk, random)
+        inventory = (
+            site_storage.inventory if site_storage else LocalInventory(tasks, disk_monitor.disk, random)
+        )
         receiver = FileReceiver(disk_monitor.disk, inventory)
         await receiver.recover_directory()
         if isinstance(inventory, LocalInventory):
             await inventory.load_index()
 
         network = StoreNetwork(tasks, network, name, monitors)
-        if isinstance(inventory, SiteInventory):
-            network.register_handler(LOCATE_STORAGE, inventory.locate_storage)
         peers = StorePeers(network, cluster, name)
         client = StoreClient(network, cluster, peers)
         pack_lists = PackLists(tasks, client)
@@ -112,7 +99,8 @@ async def run_store(
 
         tasks.create_task(cleaner.run_deletions())
         tasks.create_task(cleaner.run_sweeps())
-        if inventory.is_site_wide:
+        if site_storage:
+            site_storage.start(tasks, network, client)
             tasks.create_task(cleaner.run_listings())
         tasks.create_task(run_scrub(inventory, monitors, random))
         tasks.create_task(releases.evict_idle_plans())
@@ -122,9 +110,9 @@ async def run_store(
         incarnation = cluster.get_incarnation(name)
 
         def build_heartbeat() -> StoreHeartbeat:
-            storage = storage_monitor.get_status() if storage_monitor else None
+            storage = site_storage.get_status() if site_storage else None
             if storage:
-                report_disk_failure(monitors.failure or storage.write_failure)
+                report_disk_failure(monitors.failure or storage.write_failure or storage.versioning_failure)
             return StoreHeartbeat(
                 store=name,
                 contents_token=inventory.contents_token,
@@ -142,26 +130,14 @@ async def run_store(
 
         while True:
             update = await _send_heartbeat(leader, build_heartbeat())
-            if storage_monitor:
-                storage_monitor.may_create_marker = update is not None and update.may_create_marker
+            if site_storage:
+                site_storage.monitor.may_create_marker = update is not None and update.may_create_marker
             if update:
                 cleaner.apply_update(update)
                 if update.blocks or update.superseded_campaigns:
                     for link in links.values():
                         link.cancel_downloads(inventory.retention.is_refused)
             await asyncio.sleep(interval_s)
-
-
-async def _open_storage(name: str, cluster: ClusterConfig, network: Network) -> StorageMonitor | None:
-    site = network.identity.site
-    if (url := cluster.sites[site].storage) is None:
-        return None
-    address = StorageAddress(url, f"{network.validator.hello.cluster_id}/{site}")
-    others = [store for store in cluster.list_nodes(site, Role.STORE) if store != name]
-    witnesses = [store for store in others if cluster.nodes[store].host != cluster.nodes[name].host] or others
-    return StorageMonitor(
-        name, await asyncio.to_thread(SiteStorage, address, STORAGE_THREAD_COUNT), witnesses
-    )
 
 
 async def _send_heartbeat(leader: LeaderClient, heartbeat: StoreHeartbeat) -> RetentionUpdate | None:

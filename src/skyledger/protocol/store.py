@@ -52,11 +52,6 @@ class CheckReply(Message, frozen=True):
     is_site_wide: bool = False  # The states are those on the site's storage, not on one store's disk.
 
 
-class StorageAddress(Message, frozen=True):
-    url: str
-    prefix: str  # CLUSTER_ID/SITE (R16.1)
-
-
 class ReplicaRequest(Message, frozen=True):
     files: list[FileRef]
     options: FetchOptions
@@ -93,7 +88,6 @@ CHECK_FILES = Method(
     "store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMOTE_READERS, allows_readers=True
 )
 READ_LOCATIONS = Method("store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES)
-LOCATE_STORAGE = Method("store.locate_storage", type(None), StorageAddress, (Role.WORKER,))
 CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES)
 # None: the file must be fetched, and this store's disk is full.
 ENSURE_REPLICAS = Method(

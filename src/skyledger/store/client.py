@@ -19,14 +19,12 @@ from skyledger.protocol.store import (
     ENSURE_BLOCK_REPLICAS,
     ENSURE_REPLICAS,
     FIRST_BULK_LANE,
-    LOCATE_STORAGE,
     MAX_REQUEST_FILES,
     READ_LOCATIONS,
     SEAL_BLOCK,
     LocationsReply,
     LocationsRequest,
     ReplicaRequest,
-    StorageAddress,
 )
 from skyledger.protocol.trace import RowExtraction, SelectedRows
 from skyledger.protocol.work import Completion
@@ -74,7 +72,9 @@ class StoreClient:
         self._direct: DirectAccess | None = None
         if storage_url and network.identity.role == Role.WORKER:
             check_client_library(storage_url)
-            self._direct = DirectAccess(self._locate_storage)
+            self._direct = DirectAccess(
+                partial(self._call_first_store, timeout_s=CHECK_TIMEOUT_S, lane=CONTROL_LANE)
+            )
 
     def report_down_sites(self, sites: Collection[str]) -> None:
         self._peers.report_down_sites(sites)
@@ -106,9 +106,6 @@ class StoreClient:
 
     async def maintain_connections(self) -> None:
         await maintain_connections(self._peers)
-
-    async def _locate_storage(self, key: PlacementKey) -> StorageAddress:
-        return await self._call_first_store(key, LOCATE_STORAGE, None, CHECK_TIMEOUT_S, CONTROL_LANE)
 
     async def put_files(self, files: Sequence[tuple[FileRef, Buffer]]) -> None:
         """Return once every file is durable at this site: on its storage, or on `pack_copies` stores (R16).
@@ -153,7 +150,7 @@ class StoreClient:
     async def read_document(self, file: FileRef, near_store: str) -> bytes:
         """Read a document that many processes need at once, from the parent of `near_store` in a tree."""
         if self._direct:
-            await self._direct.open_storage(self._peers.placements[self.site].get_home(near_store))
+            self._direct.store_key = self._peers.placements[self.site].get_home(near_store)
         if self._direct or self._nearest_holders:
             return await self.read_file(file)
         ranking = self._peers.placements[self.site].rank_stores(get_file_key(file))

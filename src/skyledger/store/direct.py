@@ -1,76 +1,132 @@
-"""A worker's reads and writes of its site's storage, which bypass the stores (R16)."""
+"""A worker's reads and writes of its site's storage, whose bytes bypass the stores (R16)."""
 
 import asyncio
+import errno
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+import random
+from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
+from typing import NamedTuple, Protocol
 
 from cachetools import LRUCache
 
-from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.blobs.interface import ThrottledError
+from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.store import FileRanges, StorageAddress
+from skyledger.protocol.site_storage import (
+    BEGIN_WRITE,
+    CONFIRM_WRITE,
+    LOCATE_STORAGE,
+    MIN_WRITE_BYTES_PER_S,
+    PERMIT_RENEWAL_INTERVAL_S,
+)
+from skyledger.protocol.store import FileRanges
+from skyledger.store.concurrency import split_batches
 from skyledger.store.container import encode_prefix
 from skyledger.store.layout import validate_file
 from skyledger.store.placement import PlacementKey
-from skyledger.store.site_storage import SiteStorage
+from skyledger.store.site_storage import THREAD_COUNT, SiteStorage, report_throttling
+from skyledger.system.clock import get_time
 from skyledger.system.concurrency import process_items
 from skyledger.system.disk import Buffer
+from skyledger.system.disk_monitor import CALL_TIMEOUT_S
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
-THREAD_COUNT = 32  # One worker serves a whole machine.
-READ_TIMEOUT_S = 120.0
-SLOW_WRITE_S = 10.0
-MIN_WRITE_BYTES_PER_S = 2e6
+MAX_RETRY_DELAY_S = 3.0  # After a throttled request. Stores retry sooner, so that their work finishes first.
+PROBE_TIMEOUT_S = 20.0  # Outlasts the retries of a throttled request.
+MAX_WRITE_FILES = 64
 MAX_PENDING_WRITES = 256
+
+_Files = Sequence[tuple[FileRef, Buffer]]
+
+
+class StoreCaller(Protocol):
+    async def __call__(
+        self, key: PlacementKey, method: Method[RequestT, ReplyT], request: RequestT
+    ) -> ReplyT:
+        """Call the first working store for `key`."""
+
+
+class _Write(NamedTuple):
+    future: asyncio.Future[None]
+    deadline: float
 
 
 class DirectAccess:
-    def __init__(self, locate_storage: Callable[[PlacementKey], Awaitable[StorageAddress]]) -> None:
-        self._locate_storage = locate_storage
+    def __init__(self, call_store: StoreCaller) -> None:
+        self.store_key: PlacementKey = b""  # Selects the store that admits and confirms writes.
+        self._call_store = call_store
         self._storage: SiteStorage | None = None
         self._open_lock = asyncio.Lock()
-        self._writes: LRUCache[tuple[FileRef, ...], asyncio.Future[None]] = LRUCache(MAX_PENDING_WRITES)
+        self._writes: LRUCache[tuple[FileRef, ...], _Write] = LRUCache(MAX_PENDING_WRITES)  # Unconfirmed.
         self._has_read_failure = False
 
-    async def open_storage(self, store_key: PlacementKey = b"") -> SiteStorage:
+    async def _open_storage(self) -> SiteStorage:
         """A store supplies the address, because this process's cluster file may be outdated."""
         async with self._open_lock:
             if self._storage is None:
                 try:
-                    address = await self._locate_storage(store_key)
-                    self._storage = await asyncio.to_thread(SiteStorage, address, THREAD_COUNT)
+                    address = await self._call_store(self.store_key, LOCATE_STORAGE, None)
+                    self._storage = await asyncio.to_thread(SiteStorage, address, MAX_RETRY_DELAY_S)
                 except SkyledgerError as error:
                     raise RpcError(
                         ErrorCode.UNAVAILABLE, f"cannot open the site's storage: {error}"
                     ) from error
             return self._storage
 
-    async def put_files(self, files: Sequence[tuple[FileRef, Buffer]]) -> None:
-        """Raises UNAVAILABLE also if the write is slow. A retry then waits for that same write."""
-        storage, key = await self.open_storage(), tuple(file for file, _ in files)
-        for file in key:
-            validate_file(file)
-        if key not in self._writes:
-            self._writes[key] = storage.start_call(partial(_write_files, storage, files))
-        write = self._writes[key]
-        await asyncio.wait(
-            [write], timeout=SLOW_WRITE_S + sum(file.size for file in key) / MIN_WRITE_BYTES_PER_S
-        )
-        if not write.done():
-            message = f"a write to {storage.address.url} has taken over {SLOW_WRITE_S:g} s"
-            raise RpcError(ErrorCode.UNAVAILABLE, message)
-        self._writes.pop(key, None)
+    async def put_files(self, files: _Files) -> None:
+        """Return once a store sees `files` (R16.4). A retry repeats no write that is running or has ended."""
+        storage = await self._open_storage()
+        url = storage.address.url
         try:
-            write.result()
-        except OSError as error:
-            message = f"cannot write to {storage.address.url}: {error.strerror}"
+            with report_throttling(url):
+                for batch in split_batches(files, MAX_WRITE_FILES):
+                    await self._put_batch(storage, batch)
+        except OSError as error:  # `TimeoutError` is a subclass, without `strerror`.
+            message = f"cannot write to {url}: {error.strerror or 'it hangs'}"
             raise RpcError(ErrorCode.UNAVAILABLE, message) from error
 
+    async def _put_batch(self, storage: SiteStorage, batch: _Files) -> None:
+        files = [file for file, _ in batch]
+        key = tuple(files)
+        try:
+            if (write := self._writes.get(key)) is None:
+                await self._obtain_permit(storage, files)
+                timeout_s = CALL_TIMEOUT_S + sum(file.size for file in files) / MIN_WRITE_BYTES_PER_S
+                future = storage.start_write(partial(_write_files, storage, batch))
+                write = self._writes[key] = _Write(future, get_time() + timeout_s)
+            while not (await asyncio.wait([write.future], timeout=PERMIT_RENEWAL_INTERVAL_S))[0]:
+                if get_time() > write.deadline:
+                    raise TimeoutError
+                with suppress(RpcError, ThrottledError):
+                    await self._obtain_permit(storage, files)
+            if error := write.future.exception():
+                self._writes.pop(key, None)
+                raise error
+        except OSError:
+            with suppress(RpcError):  # Workers without the storage must not hold other workers' permits.
+                await self._call_store(self.store_key, CONFIRM_WRITE, files)
+            raise
+        is_visible = await self._call_store(self.store_key, CONFIRM_WRITE, files)
+        self._writes.pop(key, None)
+        if not is_visible:
+            raise self._record_mismatch("a store does not see the files that this machine wrote")
+
+    async def _obtain_permit(self, storage: SiteStorage, files: list[FileRef]) -> None:
+        probe = await self._call_store(self.store_key, BEGIN_WRITE, files)
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            if not await storage.start_read(partial(storage.has_probe, probe)):
+                raise self._record_mismatch("this machine does not see what a store just wrote")
+
+    def _record_mismatch(self, cause: str) -> OSError:
+        self.store_key = random.randbytes(8)  # The store's view may be the wrong one.
+        return OSError(errno.ESTALE, f"{cause}, so it may use an old copy; check its mount or S3 endpoint")
+
     async def read_ranges(self, ranges: Sequence[tuple[FileRef, int, int]]) -> list[Buffer] | None:
-        """Return None after a failure. Only a store may quarantine a file or conclude that it is absent."""
+        """Return None after a failure, about which only stores may draw conclusions."""
         requests: dict[FileRef, FileRanges] = {}
         for file, offset, size in ranges:
             if file not in requests:
@@ -78,11 +134,14 @@ class DirectAccess:
                 requests[file] = FileRanges(file, [], [])
             requests[file].offsets.append(offset)
             requests[file].sizes.append(size)
-        storage, buffers = await self.open_storage(), {}
+        storage, buffers = await self._open_storage(), {}
 
         async def read_file(request: FileRanges) -> None:
-            async with asyncio.timeout(READ_TIMEOUT_S):
-                buffers[request.file] = iter(await storage.start_call(partial(storage.read_buffers, request)))
+            while request.file not in buffers:
+                with suppress(ThrottledError):  # The stores would only add requests.
+                    async with asyncio.timeout(CALL_TIMEOUT_S):
+                        parts = await storage.start_read(partial(storage.read_buffers, request))
+                    buffers[request.file] = iter(parts)
 
         try:
             await process_items(read_file, requests.values(), THREAD_COUNT)
@@ -95,7 +154,7 @@ class DirectAccess:
         return [next(buffers[file]) for file, _, _ in ranges]
 
 
-def _write_files(storage: SiteStorage, files: Sequence[tuple[FileRef, Buffer]]) -> None:
+def _write_files(storage: SiteStorage, files: _Files) -> None:
     """The digests are not checked, because this process has just computed them from the same buffers."""
     for file, contents in files:
         prefix = encode_prefix(file, contents)

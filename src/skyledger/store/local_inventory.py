@@ -11,7 +11,8 @@ from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.concurrency import Batcher
 from skyledger.store.inventory import Inventory
-from skyledger.store.layout import FILES_DIRECTORY, QUARANTINE_DIRECTORY, format_path, list_files
+from skyledger.store.layout import FILES_DIRECTORY, format_path, list_files
+from skyledger.store.quarantine import quarantine_file
 from skyledger.store.stored_files import FileFault, StoredFiles
 from skyledger.system.disk import Disk
 
@@ -27,7 +28,7 @@ class LocalInventory(Inventory):
         super().__init__(random)
         self._disk = disk
         self._blobs = LocalBlobStore(disk)
-        self._files = StoredFiles(self._blobs, format_path, QUARANTINE_DIRECTORY)
+        self._files = StoredFiles(self._blobs, format_path)
         # A file's value is the number of the commit that wrote it, or 0 if it was found at the start.
         self._blocks: dict[BlockKey, dict[FileRef, int]] = {}
         self._commit_count = 0
@@ -135,7 +136,7 @@ class LocalInventory(Inventory):
             else:
                 self._remove_file(file)
             if fault == FileFault.CORRUPT:
-                await asyncio.to_thread(self._files.quarantine_file, file)
+                await asyncio.to_thread(quarantine_file, self._disk, file)
 
     async def _delete_files(self, files: list[FileRef]) -> None:
         for file in files:

@@ -1,164 +1,246 @@
 """The files on a site's storage, as one of its stores serves them (R16).
 
-There is no index: workers write without telling any store, and a site's files would not fit in a few stores'
-memory.
+There is no index: a site's files would not fit in a few stores' memory. A store never moves a file that it
+cannot read, because its own host may be at fault. It only stops counting the file, until the same read works.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import partial
 from random import Random
-from typing import TypeVar
 
-from cachetools import TTLCache
+from cachetools import LRUCache, TTLCache
 
-from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import NO_BLOCK, FileRef
 from skyledger.protocol.storage import BlockKey
-from skyledger.protocol.store import FileRanges, FileState, StorageAddress
+from skyledger.protocol.store import FileRanges, FileState
+from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import split_batches
 from skyledger.store.container import open_container
 from skyledger.store.inventory import Inventory
 from skyledger.store.placement import Placement, get_block_key
 from skyledger.store.site_monitor import StorageMonitor
+from skyledger.store.site_mount import MountVerifier
+from skyledger.store.site_storage import THREAD_COUNT, report_throttling
 from skyledger.store.stored_files import FileFault
 from skyledger.system.clock import get_time
-from skyledger.system.concurrency import gather_results
+from skyledger.system.concurrency import process_items
 from skyledger.system.disk import Disk
+from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
-ResultT = TypeVar("ResultT")
-
 MAINTAINER_COUNT = 2  # For each block, so that deletion continues while one store is down.
-MAX_MISSING_FILES = 100_000
+CHECK_BATCH_FILES = 16  # These share the fsyncs of their directories.
+MAX_FAULTY_FILES = 100_000
 MISSING_FILE_LIFETIME_S = 3600.0
+CROSS_CHECK_INTERVAL_S = 1.0
+CROSS_CHECK_LIFETIME_S = 300.0  # A later fault of the same file is cross-checked again, for restarted stores.
+
+_Results = list[bytes | FileFault]
 
 
 class SiteInventory(Inventory):
     is_site_wide = True
 
     def __init__(
-        self, name: str, placement: Placement, monitor: StorageMonitor, staging_disk: Disk, random: Random
+        self,
+        placement: Placement,
+        monitor: StorageMonitor,
+        verifier: MountVerifier,
+        staging_disk: Disk,
+        random: Random,
     ) -> None:
         super().__init__(random)
-        self._name = name
         self._placement = placement
         self._monitor = monitor
+        self._verifier = verifier
         self._storage = monitor.storage
         self._staging_disk = staging_disk
         self._missing_since: TTLCache[FileRef, float] = TTLCache(
-            MAX_MISSING_FILES, MISSING_FILE_LIFETIME_S, get_time
+            MAX_FAULTY_FILES, MISSING_FILE_LIFETIME_S, get_time
+        )
+        # This store has written these files, possibly to a copy of the storage that no other host uses.
+        self._unconfirmed_files: LRUCache[FileRef, None] = LRUCache(MAX_FAULTY_FILES)
+        self._quarantined_reads: LRUCache[FileRef, FileRanges] = LRUCache(MAX_FAULTY_FILES)
+        self._pending_cross_checks: dict[FileRef, bool] = {}  # True if the file's fault is new.
+        self._recent_cross_checks: TTLCache[FileRef, None] = TTLCache(
+            MAX_FAULTY_FILES, CROSS_CHECK_LIFETIME_S, get_time
         )
         self._permanent_file_counts: dict[BlockKey, int] = {}
+        self._was_unavailable = False
         monitor.listeners.append(self._handle_availability_change)
 
     def _handle_availability_change(self) -> None:
         self._missing_since.clear()
-        if not self._monitor.failure:  # The storage may have been restored from a backup.
+        if self._was_unavailable and self._monitor.has_marker:  # An outage may have destroyed files.
             self.request_repair()
-
-    async def locate_storage(self, _caller: Identity, _request: None) -> StorageAddress:
-        if not self.retention.is_loaded:
-            raise RpcError(
-                ErrorCode.UNAVAILABLE, f"the registry has not confirmed the storage of {self._name}"
-            )
-        return self._storage.address
-
-    async def _run_call(self, method: str, function: Callable[[], ResultT]) -> ResultT:
-        return await self._storage.start_call(partial(self._monitor.run_call, method, function))
+        self._was_unavailable = not self._monitor.has_marker
 
     async def commit_files(self, staged: Sequence[tuple[FileRef, str]]) -> list[FileState]:
-        # The monitor does not time an upload, whose duration depends on its size.
-        uploads = [self._storage.start_call(partial(self._upload_file, *item)) for item in staged]
-        for outcome in await asyncio.gather(*uploads, return_exceptions=True):
-            if outcome is not None:
-                raise outcome
+        await self._verifier.check_mount()
         files = [file for file, _ in staged]
+        self._unconfirmed_files.update(dict.fromkeys(files))
+        # The monitor does not time an upload, whose duration depends on its size.
+        uploads = [self._storage.start_write(partial(self._upload_file, *item)) for item in staged]
+        with report_throttling(self._storage.address.url):
+            for outcome in await asyncio.gather(*uploads, return_exceptions=True):
+                if outcome is not None:
+                    raise outcome
+        await self._confirm_files(files)
         for file in files:
             self._missing_since.pop(file, None)
-            self.unreadable_files.pop(file, None)
+            self._end_quarantine(file)
         await self._apply_retention(files)
         return [FileState.REFUSED if self.retention.is_refused(file) else FileState.HELD for file in files]
 
+    async def _confirm_files(self, files: list[FileRef]) -> None:
+        await self._verifier.confirm_files(files)
+        for file in files:
+            self._unconfirmed_files.pop(file, None)
+
     def _upload_file(self, file: FileRef, path: str) -> None:
+        self._storage.check_marker()
         with open_container(self._staging_disk, path, file) as source:
             self._storage.put_container(file, source.iterate_verified_parts(), source.handle.get_size())
-        self._monitor.record_progress("sync")
+        self._storage.check_marker()  # The filesystem may have been unmounted since the first check.
         self._staging_disk.remove_file(path)
 
     async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:
-        await self.retry_failed_reads(files)
+        await self._verifier.check_mount()
+        run_call = partial(self._monitor.run_call, "sync", self._check_batch)
         results = await self._access_files(
-            [FileRanges(file, [0], [0]) for file in files],
-            lambda request: self._storage.check_file(request.file, needs_sync=True) or b"",
+            [self._quarantined_reads.get(file) or FileRanges(file, [0], [0]) for file in files],
+            lambda batch: self._storage.start_write(partial(run_call, batch)),
+            CHECK_BATCH_FILES,
         )
-        states = [result if isinstance(result, FileState) else FileState.HELD for result in results]
-        return [
-            FileState.UNREADABLE if file in self.unreadable_files else state
-            for file, state in zip(files, states, strict=True)
+        held_files = (file for file, result in zip(files, results, strict=True) if isinstance(result, bytes))
+        if unconfirmed_files := [file for file in held_files if file in self._unconfirmed_files]:
+            await self._confirm_files(unconfirmed_files)
+        return [result if isinstance(result, FileState) else FileState.HELD for result in results]
+
+    def _check_batch(self, requests: list[FileRanges]) -> _Results:
+        storage = self._storage
+        results = [
+            storage.check_file(request.file, needs_sync=False)
+            or (storage.read_ranges(request) if any(request.sizes) else b"")
+            for request in requests
         ]
+        pairs = zip(requests, results, strict=True)
+        storage.sync_files([request.file for request, result in pairs if isinstance(result, bytes)])
+        return [result if isinstance(result, FileFault) else b"" for result in results]
 
     async def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileState]:
-        return await self._access_files(requests, self._storage.read_ranges)
+        read = partial(self._monitor.run_call, "read", self._storage.read_ranges)
+        return await self._access_files(
+            requests, lambda batch: self._storage.start_read(lambda: list(map(read, batch))), 1
+        )
 
     async def _access_files(
-        self, requests: Sequence[FileRanges], access: Callable[[FileRanges], bytes | FileFault]
+        self,
+        requests: Sequence[FileRanges],
+        access: Callable[[list[FileRanges]], Awaitable[_Results]],
+        batch_size: int,
     ) -> list[bytes | FileState]:
-        """Raises `OSError` if a fault may be that of the whole storage."""
+        """Raises OVERLOADED, or `OSError` if a fault may be that of the whole storage."""
+        results: dict[int, bytes | FileFault] = {}
 
-        def access_file(request: FileRanges) -> bytes | FileFault:
-            # This is the site's only copy, and the first read may have been corrupted in transit.
-            if (result := access(request)) is FileFault.CORRUPT and (
-                result := access(request)
-            ) is FileFault.CORRUPT:
-                self._storage.quarantine_file(request.file)
-            return result
+        async def access_batch(indexes: list[int]) -> None:
+            results.update(zip(indexes, await access([requests[index] for index in indexes]), strict=True))
 
-        async def run_access(request: FileRanges) -> bytes | FileFault | FileState:
-            if self.retention.is_refused(request.file):
-                self.unreadable_files.pop(request.file, None)
-                return FileState.REFUSED
-            result = await self._run_call("read", partial(access_file, request))
-            if result is FileFault.CORRUPT:
-                logger.warning("%s is corrupt", request.file)
-                self.request_repair()
-            elif isinstance(result, bytes):
-                self._missing_since.pop(request.file, None)
-            return result
-
-        started_at = get_time()
-        results = await gather_results(map(run_access, requests))
-        if any(isinstance(result, FileFault) for result in results):
-            await self._run_call("read", self._storage.check_marker)
+        started_at, is_refused = get_time(), self.retention.is_refused
+        indexes = (index for index, request in enumerate(requests) if not is_refused(request.file))
+        with report_throttling(self._storage.address.url):
+            await process_items(access_batch, split_batches(indexes, batch_size), THREAD_COUNT)
+            if any(isinstance(result, FileFault) for result in results.values()):
+                await self._storage.start_read(self._storage.check_marker)
         return [
-            self._record_fault(request, result, started_at) if isinstance(result, FileFault) else result
-            for request, result in zip(requests, results, strict=True)
+            self._record_result(request, results.get(index), started_at)
+            for index, request in enumerate(requests)
         ]
 
-    def _record_fault(self, request: FileRanges, fault: FileFault, started_at: float) -> FileState:
+    def _record_result(
+        self, request: FileRanges, result: bytes | FileFault | None, started_at: float
+    ) -> bytes | FileState:
+        """`result` is None if the file is refused."""
         file = request.file
-        if fault is FileFault.UNREADABLE:
-            if file not in self.unreadable_files:
-                logger.warning("%s is unreadable", file)
-                self.unreadable_files[file] = request
-                self.request_repair()
-            return FileState.UNREADABLE
-        self.unreadable_files.pop(file, None)
+        if isinstance(result, bytes):
+            if self._quarantined_reads.get(file, request) == request:
+                self._missing_since.pop(file, None)
+                self._end_quarantine(file)
+            return result
+        if result in (FileFault.CORRUPT, FileFault.UNREADABLE):
+            self._quarantine_file(request, result)
+        else:
+            self._end_quarantine(file)
+        if result in (None, FileFault.UNREADABLE):
+            return FileState.UNREADABLE if result else FileState.REFUSED
         missing_since = self._missing_since[file] = self._missing_since.get(file, get_time())
         is_proven = started_at - missing_since > self._storage.cache_lifetime_s  # R16.2
         state = self.get_state(file)
         return FileState.NOT_VISIBLE if state == FileState.ABSENT and not is_proven else state
 
+    def _quarantine_file(self, request: FileRanges, fault: FileFault) -> None:
+        file = request.file
+        if is_new := file not in self._quarantined_reads:
+            logger.warning("%s is %s on this host", file, fault)
+        if is_new or fault is FileFault.CORRUPT:  # A transient error must not replace a corrupt range.
+            self._quarantined_reads[file] = request
+        if is_new or file not in self._recent_cross_checks:
+            self._pending_cross_checks[file] = is_new or self._pending_cross_checks.get(file, False)
+            self._recent_cross_checks[file] = None
+
+    def _end_quarantine(self, file: FileRef) -> None:
+        self._quarantined_reads.pop(file, None)
+        self.unreadable_files.pop(file, None)
+
+    async def retry_failed_reads(self, files: Iterable[FileRef]) -> None:
+        await self.check_files(list(files))
+
+    async def run_cross_checks(self, client: StoreClient) -> None:
+        while True:
+            await asyncio.sleep(CROSS_CHECK_INTERVAL_S)
+            for file, is_new in list(self._pending_cross_checks.items()):
+                with suppress(OSError, SkyledgerError):  # The file stays pending.
+                    if not self._monitor.failure:
+                        await self._cross_check_file(client, file, is_new=is_new)
+                        del self._pending_cross_checks[file]
+
+    async def _cross_check_file(self, client: StoreClient, file: FileRef, *, is_new: bool) -> None:
+        """R16.4: repeat the failed read through other stores, and start a repair only if they fail too."""
+        await self.check_files([file])
+        if (request := self._quarantined_reads.get(file)) is None:
+            return
+        # Reading the last byte reveals a truncation, which a check finds from the size.
+        extents = {
+            *zip(request.offsets, request.sizes, strict=True),
+            (max(file.size - 1, 0), min(file.size, 1)),
+        }
+        try:
+            await client.read_ranges([(file, *extent) for extent in sorted(extents)])
+        except RpcError as error:
+            if error.is_overload:
+                raise
+            if is_new:
+                self.request_repair()
+            if error.code == ErrorCode.NOT_FOUND:  # The file is corrupt, and this host is not at fault.
+                self.unreadable_files.pop(file, None)
+                return
+        if file in self._quarantined_reads:
+            self.unreadable_files[file] = request
+
     def maintains_block(self, block: BlockKey) -> bool:
-        return self._name in self._placement.rank_stores(get_block_key(*block))[:MAINTAINER_COUNT]
+        return self._monitor.store in self._placement.rank_stores(get_block_key(*block))[:MAINTAINER_COUNT]
 
     async def list_blocks(self) -> list[BlockKey]:
-        blocks = await self._storage.start_call(self._storage.list_blocks)
+        blocks = await self._storage.start_read(self._storage.list_blocks)
         return list(filter(self.maintains_block, dict.fromkeys([*blocks, *self._permanent_file_counts])))
 
     async def list_files(self, block: BlockKey) -> list[FileRef]:
-        files = await self._storage.start_call(partial(self._storage.scan_block, block))
+        files = await self._storage.start_read(partial(self._storage.scan_block, block))
         if block[1] == NO_BLOCK:
             self.record_permanent_files(block, len(files))
         return files
@@ -173,6 +255,5 @@ class SiteInventory(Inventory):
     async def _delete_files(self, files: list[FileRef]) -> None:
         for file in files:
             self.count_if_revoked(file)
-        await gather_results(
-            self._run_call("sync", partial(self._storage.remove_files, [file])) for file in files
-        )
+        remove_files = partial(self._monitor.run_call, "sync", self._storage.remove_files)
+        await asyncio.gather(*(self._storage.start_write(partial(remove_files, [file])) for file in files))

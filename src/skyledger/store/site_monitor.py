@@ -1,14 +1,13 @@
-"""Detects that a store cannot use its site's storage."""
+"""Detects that a store cannot read its site's storage."""
 
-import math
-import time
 from contextlib import suppress
 
-from skyledger.protocol.storage import StorageStatus
+from skyledger.blobs.interface import ThrottledError
 from skyledger.store.site_storage import SiteStorage
 from skyledger.system.disk_monitor import CallMonitor
 
-WRITE_PROBE_INTERVAL_S = 5.0
+MAX_FAILED_CHECKS = 3  # Consecutive ones. S3 answers a small share of all requests with an error.
+MAX_THROTTLED_CHECKS = 30
 
 
 class StorageMonitor(CallMonitor):
@@ -17,35 +16,34 @@ class StorageMonitor(CallMonitor):
     def __init__(self, store: str, storage: SiteStorage, witnesses: list[str]) -> None:
         """`witnesses` are the stores whose writes, if visible here, show that the storage is shared."""
         super().__init__(storage.address.url)
+        self.store = store
         self.storage = storage
+        self.witnesses = witnesses
         self.may_create_marker = False
-        self._store = store
-        self._witnesses = witnesses
-        self._has_marker = False
-        self._write_failure: str | None = None
-        self._written_at = -math.inf
+        self.has_marker = False
+        self.mount_failure: str | None = None  # Set while the witnesses use another copy of the storage.
+        self._failed_check_count = 0
 
-    def get_status(self) -> StorageStatus:
-        return StorageStatus(self.storage.address.url, self._has_marker, self.failure, self._write_failure)
+    def _get_progress(self, method: str) -> int:
+        """Other machines' writes can delay an fsync for long, so storage that answers reads is only busy."""
+        return super()._get_progress("read") + super()._get_progress("sync")
 
     def _run_probe(self) -> str | None:
         try:
             self._ensure_marker()
+            self.has_marker, self._failed_check_count = True, 0
         except OSError as error:
-            self._has_marker = False
-            return f"{self.storage.address.url} is unavailable: {error.strerror}"
-        self._has_marker = True
-        if self._write_failure or abs(time.time() - self._written_at) > WRITE_PROBE_INTERVAL_S:
-            try:
-                self.run_call("sync", self.storage.probe_writes, self._store)
-                self._write_failure, self._written_at = None, time.time()
-            except OSError as error:
-                self._write_failure = f"{self.storage.address.url} is not writable: {error.strerror}"
-        return None
+            self._failed_check_count += 1
+            limit = MAX_THROTTLED_CHECKS if isinstance(error, ThrottledError) else MAX_FAILED_CHECKS
+            if isinstance(error, FileNotFoundError) or self._failed_check_count >= limit:
+                self.has_marker = False
+            if not self.has_marker:
+                return f"{self.storage.address.url} is unavailable: {error.strerror}"
+        return self.mount_failure
 
     def _ensure_marker(self) -> None:
         if self.may_create_marker:
             with suppress(FileNotFoundError):
                 return self.storage.check_marker()
-            self.storage.create_marker(self._store, self._witnesses)
+            self.storage.create_marker(self.store, self.witnesses)
         return self.run_call("read", self.storage.check_marker)

@@ -2,16 +2,20 @@
 
 import asyncio
 import errno
-from collections.abc import Callable, Iterable
+import struct
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
 from typing import TypeVar
 
 from skyledger.blobs.backends import open_blob_store
 from skyledger.blobs.filesystem import is_abandoned_temporary
+from skyledger.blobs.interface import ThrottledError
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import NO_BLOCK, FileRef
+from skyledger.protocol.site_storage import Probe, StorageAddress
 from skyledger.protocol.storage import BlockKey
-from skyledger.protocol.store import StorageAddress
-from skyledger.store.layout import FILES_DIRECTORY, QUARANTINE_DIRECTORY, format_path, parse_name
+from skyledger.store.layout import FILES_DIRECTORY, format_path, parse_name
 from skyledger.store.stored_files import StoredFiles
 from skyledger.system.disk import Buffer
 
@@ -20,27 +24,43 @@ ResultT = TypeVar("ResultT")
 MARKER_NAME = "marker"
 MARKER_TEXT = b"skyledger uses this directory only while this file exists.\n"  # Nothing reads it.
 PROBE_DIRECTORY = "probes"
-PROBE_BYTES = 4096
+PROBE_BYTES = 4096  # A smaller file may fit its inode, and so be written on a full filesystem.
+THREAD_COUNT = 32  # For reads, and as many for writes.
+THROTTLED_RETRY_S = 1.0
+_PROBE_VALUE = struct.Struct("<QQ")
+
+
+@contextmanager
+def report_throttling(url: str) -> Iterator[None]:
+    try:
+        yield
+    except ThrottledError as error:
+        message = f"{url} is overloaded: {error.strerror}"
+        raise RpcError(ErrorCode.OVERLOADED, message, retry_after_s=THROTTLED_RETRY_S) from error
 
 
 class SiteStorage(StoredFiles):
-    """The constructor and every method but `start_call` block."""
+    """The constructor and every method but `start_read` and `start_write` block."""
 
-    def __init__(self, address: StorageAddress, thread_count: int) -> None:
+    def __init__(self, address: StorageAddress, max_retry_delay_s: float) -> None:
         super().__init__(
-            open_blob_store(address.url, thread_count),
+            open_blob_store(address.url, 2 * THREAD_COUNT, max_retry_delay_s),
             lambda file: format_path(file, self._format_directory((file.campaign, file.block))),
-            f"{address.prefix}/{QUARANTINE_DIRECTORY}",
         )
         self.address = address
         self.cache_lifetime_s = self._blobs.cache_lifetime_s
         self._marker_key = f"{address.prefix}/{MARKER_NAME}"
         self._files_directory = f"{address.prefix}/{FILES_DIRECTORY}"
-        self._executor = ThreadPoolExecutor(thread_count, "site-storage")
+        self._probe_directory = f"{address.prefix}/{PROBE_DIRECTORY}"
+        # Hung storage must not exhaust the process's default executor, and slow writes must not delay reads.
+        self._read_executor = ThreadPoolExecutor(THREAD_COUNT, "storage-read")
+        self._write_executor = ThreadPoolExecutor(THREAD_COUNT, "storage-write")
 
-    def start_call(self, function: Callable[[], ResultT]) -> asyncio.Future[ResultT]:
-        """Use separate threads, so that hung storage cannot exhaust the process's default executor."""
-        return asyncio.get_running_loop().run_in_executor(self._executor, function)
+    def start_read(self, function: Callable[[], ResultT]) -> asyncio.Future[ResultT]:
+        return asyncio.get_running_loop().run_in_executor(self._read_executor, function)
+
+    def start_write(self, function: Callable[[], ResultT]) -> asyncio.Future[ResultT]:
+        return asyncio.get_running_loop().run_in_executor(self._write_executor, function)
 
     def _format_directory(self, block: BlockKey) -> str:
         return f"{self._files_directory}/{block[0]}/{block[1]}"
@@ -54,19 +74,43 @@ class SiteStorage(StoredFiles):
 
     def create_marker(self, store: str, witnesses: Iterable[str]) -> None:
         """Refuse until a probe of one of `witnesses` is visible: the path may be local to this host."""
-        self.probe_writes(store)
-        if set(self._blobs.list_names(f"{self.address.prefix}/{PROBE_DIRECTORY}")).isdisjoint(witnesses):
+        self.write_probe(Probe(store, 0, 0))
+        if set(self._blobs.list_names(self._probe_directory)).isdisjoint(witnesses):
             raise OSError(errno.ENODEV, "no other store has written to it yet, so it may not be shared")
         self._blobs.put_blob(self._marker_key, [MARKER_TEXT], len(MARKER_TEXT))
 
-    def probe_writes(self, store: str) -> None:
-        key = f"{self.address.prefix}/{PROBE_DIRECTORY}/{store}"
-        self._blobs.put_blob(key, [bytes(PROBE_BYTES)], PROBE_BYTES)
+    def write_probe(self, probe: Probe) -> None:
+        contents = _PROBE_VALUE.pack(probe.nonce, probe.sequence).ljust(PROBE_BYTES)
+        self._blobs.put_blob(f"{self._probe_directory}/{probe.store}", [contents], PROBE_BYTES)
+
+    def delete_old_probes(self, store: str) -> None:
+        self._blobs.delete_old_versions(f"{self._probe_directory}/{store}")
+
+    def has_probe(self, probe: Probe) -> bool:
+        """Return whether this host reads `probe`, or a later one of the same process."""
+        try:
+            with closing(self._blobs.open_blob(f"{self._probe_directory}/{probe.store}")) as blob:
+                contents = blob.read(0, _PROBE_VALUE.size)
+        except FileNotFoundError:
+            self.check_marker()
+            return False
+        nonce, sequence = _PROBE_VALUE.unpack(contents.ljust(_PROBE_VALUE.size))
+        return bool(nonce == probe.nonce and sequence >= probe.sequence)
+
+    def has_files(self, files: Iterable[FileRef]) -> bool:
+        try:
+            for file in files:
+                self._blobs.open_blob(self._format_key(file)).close()
+        except FileNotFoundError:
+            self.check_marker()
+            return False
+        return True
 
     def put_container(self, file: FileRef, parts: Iterable[Buffer], size: int) -> None:
-        self.check_marker()
         self._blobs.put_blob(self._format_key(file), parts, size)
-        self.check_marker()  # The filesystem may have been unmounted since the first check.
+
+    def sync_files(self, files: Sequence[FileRef]) -> None:
+        self._blobs.sync_blobs(map(self._format_key, files))
 
     def list_blocks(self) -> list[BlockKey]:
         return [

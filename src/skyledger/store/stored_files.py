@@ -6,11 +6,10 @@ import logging
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
-from skyledger.blobs.interface import BlobStore
+from skyledger.blobs.interface import BlobStore, ThrottledError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FileRanges
 from skyledger.store.container import Container, CorruptFileError
-from skyledger.store.quarantine import quarantine_blob
 from skyledger.system.disk import Buffer
 
 logger = logging.getLogger(__name__)
@@ -25,12 +24,9 @@ class FileFault(enum.StrEnum):
 
 
 class StoredFiles:
-    def __init__(
-        self, blobs: BlobStore, format_key: Callable[[FileRef], str], quarantine_directory: str
-    ) -> None:
+    def __init__(self, blobs: BlobStore, format_key: Callable[[FileRef], str]) -> None:
         self._blobs = blobs
         self._format_key = format_key
-        self._quarantine_directory = quarantine_directory
 
     @contextmanager
     def _open_container(self, file: FileRef) -> Iterator[Container]:
@@ -61,12 +57,6 @@ class StoredFiles:
             return _classify_error(error)
         return None
 
-    def quarantine_file(self, file: FileRef) -> None:
-        try:
-            quarantine_blob(self._blobs, self._format_key(file), self._quarantine_directory)
-        except OSError as error:
-            logger.warning("cannot quarantine %s: %s", file, error)
-
     def remove_files(self, files: Sequence[FileRef]) -> None:
         for file in files:
             try:
@@ -78,6 +68,6 @@ class StoredFiles:
 def _classify_error(error: CorruptFileError | OSError) -> FileFault:
     if isinstance(error, CorruptFileError):
         return FileFault.CORRUPT
-    if error.errno in _RESOURCE_ERRNOS:
+    if error.errno in _RESOURCE_ERRNOS or isinstance(error, ThrottledError):
         raise error
     return FileFault.MISSING if error.errno in (errno.ENOENT, errno.ENOTDIR) else FileFault.UNREADABLE

@@ -108,10 +108,6 @@ class CallMonitor(abc.ABC):
             del self._running_methods[call_id]
             self._return_counts[method] += 1
 
-    def record_progress(self, method: str) -> None:
-        """Count a call that was not timed."""
-        self._return_counts[method] += 1
-
     def _check_calls(self, elapsed_s: float) -> None:
         failure = self._probe_error
         self._timed_calls = {

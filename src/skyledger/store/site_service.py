@@ -1,0 +1,66 @@
+"""The parts that a store has only if its site has site storage."""
+
+import asyncio
+from random import Random
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.net.rpc import Network
+from skyledger.protocol.site_storage import DESCRIBE_MOUNT, StorageAddress
+from skyledger.protocol.storage import StorageStatus
+from skyledger.store.client import StoreClient
+from skyledger.store.placement import Placement
+from skyledger.store.site_inventory import SiteInventory
+from skyledger.store.site_monitor import StorageMonitor
+from skyledger.store.site_mount import MountVerifier
+from skyledger.store.site_storage import SiteStorage
+from skyledger.store.site_writes import WriteCoordinator
+from skyledger.system.disk import Disk
+
+MAX_RETRY_DELAY_S = 0.25  # After a throttled request.
+
+
+class SiteStorageService:
+    def __init__(
+        self,
+        name: str,
+        placement: Placement,
+        storage: SiteStorage,
+        network: Network,
+        disk: Disk,
+        random: Random,
+    ) -> None:
+        ranking, get_mount = placement.rank_stores(name.encode()), placement.get_mount
+        others = [store for store in ranking if get_mount(store) != get_mount(name)]
+        self.monitor = StorageMonitor(name, storage, placement.select_stores(others, len(others)))
+        self._verifier = MountVerifier(self.monitor, placement, network, random)
+        self.inventory = SiteInventory(placement, self.monitor, self._verifier, disk, random)
+        self._writes = WriteCoordinator(storage, self._verifier, self.inventory.retention)
+        network.register_handler(DESCRIBE_MOUNT, self._verifier.describe_mount)
+
+    def start(self, tasks: asyncio.TaskGroup, store_network: Network, client: StoreClient) -> None:
+        """`store_network` refuses calls while the store is out of service."""
+        self._writes.register_handlers(store_network)
+        tasks.create_task(self.monitor.run())
+        tasks.create_task(self._verifier.run(self.inventory.request_repair))
+        tasks.create_task(self.inventory.run_cross_checks(client))
+
+    def get_status(self) -> StorageStatus:
+        return StorageStatus(
+            self.monitor.storage.address.url,
+            self.monitor.has_marker,
+            self.monitor.failure,
+            self._verifier.write_failure,
+            self._verifier.versioning_failure,
+            self._writes.queue.is_overloaded,
+        )
+
+
+async def open_site_storage(
+    name: str, cluster: ClusterConfig, network: Network, disk: Disk, random: Random
+) -> SiteStorageService | None:
+    site = network.identity.site
+    if (url := cluster.sites[site].storage) is None:
+        return None
+    address = StorageAddress(url, f"{network.validator.hello.cluster_id}/{site}")
+    storage = await asyncio.to_thread(SiteStorage, address, MAX_RETRY_DELAY_S)
+    return SiteStorageService(name, Placement(cluster, site), storage, network, disk, random)

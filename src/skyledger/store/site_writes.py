@@ -1,0 +1,91 @@
+"""Admits and confirms the writes that workers make to site storage (R15, R16.4)."""
+
+import asyncio
+from functools import partial
+from typing import NamedTuple
+
+from skyledger.net.limiter import TARGET_DELAY_S, AdmissionQueue, Permits
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.files import FileRef
+from skyledger.protocol.site_storage import (
+    BEGIN_WRITE,
+    CONFIRM_WRITE,
+    LOCATE_STORAGE,
+    MIN_WRITE_BYTES_PER_S,
+    PERMIT_RENEWAL_INTERVAL_S,
+    Probe,
+    StorageAddress,
+)
+from skyledger.store.retention import RetentionTable
+from skyledger.store.server import validate_files
+from skyledger.store.site_mount import MountVerifier
+from skyledger.store.site_storage import SiteStorage, report_throttling
+
+MIN_PERMIT_COUNT = 16
+PERMIT_TIMEOUT_S = 3 * PERMIT_RENEWAL_INTERVAL_S
+
+
+class _Write(NamedTuple):
+    permits: Permits
+    expiry_timer: asyncio.TimerHandle
+
+
+class WriteCoordinator:
+    """Keeps the storage's own queue short, because seals and handoffs wait in it behind workers' writes.
+
+    The storage's capacity is unknown, so each confirmed write adds permits for as long as a write may take.
+    By Little's law, writes then take about that long when all permits are in use.
+    """
+
+    def __init__(self, storage: SiteStorage, verifier: MountVerifier, retention: RetentionTable) -> None:
+        self.queue = AdmissionQueue(f"{storage.address.url} is overloaded with writes", MIN_PERMIT_COUNT)
+        self._storage = storage
+        self._verifier = verifier
+        self._retention = retention
+        self._writes: dict[tuple[FileRef, ...], _Write] = {}
+
+    def register_handlers(self, network: Network) -> None:
+        network.register_handler(LOCATE_STORAGE, self._locate_storage)
+        network.register_handler(BEGIN_WRITE, self._begin_write)
+        network.register_handler(CONFIRM_WRITE, self._confirm_write)
+
+    async def _locate_storage(self, _caller: Identity, _request: None) -> StorageAddress:
+        if not self._retention.is_loaded:
+            raise RpcError(ErrorCode.UNAVAILABLE, "the registry has not confirmed the store's storage")
+        return self._storage.address
+
+    async def _begin_write(self, _caller: Identity, files: list[FileRef]) -> Probe:
+        validate_files(files)
+        await self._verifier.check_mount()
+        self._verifier.get_probe()
+        if write := self._writes.get(key := tuple(files)):
+            write.expiry_timer.cancel()
+        else:
+            self.queue.admit_request()
+        permits = write.permits if write else self.queue.reserve_permits(0, 1)
+        timer = asyncio.get_running_loop().call_later(PERMIT_TIMEOUT_S, self._end_write, key)
+        self._writes[key] = _Write(permits, timer)
+        await asyncio.wait([permits.granted], timeout=PERMIT_RENEWAL_INTERVAL_S)
+        if not permits.granted.done():  # The worker's retry keeps its position in the queue.
+            raise RpcError(ErrorCode.OVERLOADED, f"writes to {self._storage.address.url} are slow")
+        return self._verifier.get_probe()
+
+    def _end_write(self, key: tuple[FileRef, ...]) -> bool:
+        """Return whether the write had a permit."""
+        if write := self._writes.pop(key, None):
+            write.expiry_timer.cancel()
+            self.queue.release_permits(write.permits)
+        return write is not None
+
+    async def _confirm_write(self, _caller: Identity, files: list[FileRef]) -> bool:
+        validate_files(files)
+        had_permit = self._end_write(tuple(files))
+        await self._verifier.check_mount()
+        needed_files = [file for file in files if not self._retention.is_refused(file)]
+        with report_throttling(self._storage.address.url):
+            has_files = await self._storage.start_read(partial(self._storage.has_files, needed_files))
+        if has_files and had_permit:
+            duration_s = TARGET_DELAY_S + sum(file.size for file in files) / MIN_WRITE_BYTES_PER_S
+            self.queue.add_permits(1)
+            asyncio.get_running_loop().call_later(duration_s, self.queue.add_permits, -1)
+        return has_files

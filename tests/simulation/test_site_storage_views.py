@@ -1,0 +1,129 @@
+"""R16.4: one host's view of site storage proves nothing."""
+
+import asyncio
+
+import pytest
+
+from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.records import MoveReason
+from skyledger.protocol.storage import Availability
+from skyledger.store.client import StoreClient
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.mount import LOOKUP_CACHE_S
+from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign
+from tests.simulation.settings import LYRA, ONLY_LYRA
+from tests.simulation.test_stalls import SHORT_JOBS, finish_without_problems
+from tests.store.harness import LOCAL
+
+AT_LYRA = {"storage_sites": (LYRA,), "shares": ONLY_LYRA, "policy": Policy(fence_after_s=3600)}
+STORE, WORKER = "lyra-store-0", "lyra-worker-0"
+
+
+async def wait_for_status_text(cluster: SimulatedCluster, expected_text: str) -> None:
+    async with asyncio.timeout(60):
+        while expected_text not in str(await cluster.operators[LYRA].get_status()):
+            await asyncio.sleep(0.5)
+
+
+async def finish_without_losses(cluster: SimulatedCluster) -> None:
+    await cluster.finish_campaign()
+    await asyncio.sleep(15)
+    await finish_without_problems(cluster)
+    assert MoveReason.LOSS not in list_move_reasons(cluster)
+
+
+@pytest.mark.parametrize("store_count", [2, 3])
+def test_store_that_reads_wrong_bytes_is_named_and_removes_no_file(store_count: int) -> None:
+    @simulate_cluster(**AT_LYRA, store_count=store_count)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        filesystem = cluster.filesystems[LYRA]
+        await start_campaign(cluster)
+        filesystem.misread_counts[STORE] += 1
+        await cluster.finish_campaign()
+        files = filesystem.disk.list_intact_files()
+        await wait_for_status_text(cluster, f"{STORE}: reading some files")
+        await asyncio.sleep(15)
+        filesystem.misread_counts.clear()
+        await finish_without_losses(cluster)
+        assert filesystem.disk.list_intact_files() == files
+
+    run_script()
+
+
+@pytest.mark.parametrize("fault", ["corrupt", "absent"])
+def test_loss_needs_two_hosts_and_ends_when_the_bytes_are_readable(fault: str) -> None:
+    @simulate_cluster(**AT_LYRA, pipeline=SHORT_JOBS)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        await cluster.submit_campaign()
+        await cluster.finish_campaign()
+        disk, others = cluster.filesystems[LYRA].disk, cluster.list_hosts(LYRA, Role.STORE)[1:]
+        pack = next(file for file in disk.list_intact_files() if file.kind == FileKind.INTERMEDIATE)
+        client, backup = StoreClient(cluster.connect_client(LYRA, Role.REGISTRY), cluster.config), disk.copy()
+
+        async def check_pack() -> Availability:
+            await asyncio.sleep(20)  # The backoff of the callers.
+            await client.ensure_replicas([pack], LOCAL)
+            await asyncio.sleep(2 * LOOKUP_CACHE_S)
+            return (await client.ensure_replicas([pack], LOCAL))[0]
+
+        for host in others:
+            host.kill()
+        disk.flip_bytes(disk.paths[pack], 0) if fault == "corrupt" else disk.lose_file(pack)
+        assert await check_pack() == Availability.UNREACHABLE
+        others[0].start()
+        assert await check_pack() == Availability.LOST
+        disk.flip_bytes(disk.paths[pack], 0) if fault == "corrupt" else disk.restore(backup)
+        await asyncio.sleep(LOOKUP_CACHE_S)
+        assert await client.ensure_replicas([pack], LOCAL) == [Availability.HELD]
+
+    run_script()
+
+
+@pytest.mark.parametrize(
+    ("hosts", "store_count", "copy_age_s", "restarts"),
+    [
+        ([WORKER], 3, 6, True),
+        ([WORKER], 3, 0, False),
+        ([STORE], 2, 6, True),
+        ([STORE], 2, 6, False),
+        ([STORE], 3, 0, False),
+        ([STORE, "lyra-store-1", WORKER], 3, 6, True),
+    ],
+)
+def test_host_with_an_old_copy_is_named_and_stores_no_result(
+    hosts, store_count, copy_age_s, restarts
+) -> None:
+    """The monitor checks that the files of done jobs and sealed blocks are on the storage (R2)."""
+
+    @simulate_cluster(**AT_LYRA, store_count=store_count, pipeline={"job_seconds": 3.0})
+    async def run_script(cluster: SimulatedCluster) -> None:
+        filesystem = cluster.filesystems[LYRA]
+        await start_campaign(cluster, 4)
+        old_copy = filesystem.disk.copy()
+        await asyncio.sleep(copy_age_s)
+        filesystem.old_copies = dict.fromkeys(hosts, old_copy)
+        for name in hosts if restarts else ():
+            cluster.hosts[name].kill()
+            cluster.hosts[name].start()
+        await wait_for_status_text(cluster, "one side reads an old copy" if STORE in hosts else "an old copy")
+        await cluster.wait_for_acceptance()
+        filesystem.old_copies.clear()
+        await finish_without_losses(cluster)
+
+    run_script()
+
+
+@simulate_cluster(**AT_LYRA, pipeline=SHORT_JOBS)
+async def test_storage_that_is_restored_from_a_backup_is_used_and_repaired(cluster: SimulatedCluster) -> None:
+    disk = cluster.filesystems[LYRA].disk
+    await asyncio.sleep(5)
+    backup = disk.copy()
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    await asyncio.sleep(10)
+    packs = [file for file in disk.list_intact_files() if file.kind == FileKind.PUBLISHED]
+    disk.restore(backup)
+    assert packs and not any(map(disk.has_intact_copy, packs))
+    await cluster.wait_until(lambda: all(map(disk.has_intact_copy, packs)), "the packs are restored")
