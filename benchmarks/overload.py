@@ -21,13 +21,13 @@ import tomlkit
 
 from benchmarks.campaigns import open_ready_testbed
 from benchmarks.harness import REPOSITORY
+from benchmarks.overload_storage import SITE, limit_filesystem, limit_s3
 from skyledger.config.cluster import Role, load_cluster
 from skyledger.config.scenario import load_scenario
 from skyledger.plan.builder import build_plan
 from skyledger.system.process import raise_descriptor_limit
 from skyledger.testbed.cluster import Testbed
 
-SITE = "lyra"
 DEFAULT_PHASES = ["0.5x60", "0.8x60", "1x60", "1.5x60", "3x300", "0.5x30", "0.5x60"]
 IN_MOVED_TO = 0x80
 
@@ -72,13 +72,14 @@ def limit_stores(_scenario: dict[str, Any], _directory: Path) -> Iterator[Callab
 
 
 # Each may change the scenario or start a server, and yields a function that limits the started testbed.
-BOTTLENECKS = {"stores": limit_stores}
+BOTTLENECKS = {"stores": limit_stores, "filesystem": limit_filesystem, "s3": limit_s3}
 
 
 class WriteCounter:
     """Counts the files that the site's stores commit, with inotify, so that it works with any build."""
 
-    def __init__(self, testbed: Testbed) -> None:
+    def __init__(self, testbed: Testbed, storage_log_path: Path) -> None:
+        self._storage_log_path = storage_log_path  # A site storage bottleneck lists its writes there.
         self._names: list[bytes] = []
         self._copy_count = load_cluster(testbed.paths.cluster_file).get_pack_copies(SITE)
         libc = ctypes.CDLL(None)
@@ -91,7 +92,9 @@ class WriteCounter:
         self._names += re.findall(rb"overload\+[^\0]+", os.read(self._descriptor, 1 << 20))
 
     def compute_writes_per_copy(self) -> float:
-        return len(self._names) / max(len(set(self._names)) * self._copy_count, 1)
+        has_log = self._storage_log_path.exists()
+        names = self._storage_log_path.read_bytes().split() if has_log else self._names
+        return len(names) / max(len(set(names)) * self._copy_count, 1)
 
 
 def count_elections(testbed: Testbed) -> int:
@@ -105,7 +108,7 @@ def set_mean_duration(directory: Path, duration_s: float) -> None:
 
 
 async def measure_phases(testbed: Testbed, options: argparse.Namespace, directory: Path) -> None:
-    operator, writes = testbed.operators[SITE], WriteCounter(testbed)
+    operator, writes = testbed.operators[SITE], WriteCounter(testbed, directory / "writes")
     set_mean_duration(directory, options.workers / options.capacity)
     await operator.submit_campaign(testbed.scenario.campaign, build_plan(testbed.scenario.campaign))
     started_at, election_count = time.monotonic(), count_elections(testbed)
