@@ -95,7 +95,9 @@ class Site:
         return self.machine.apply(next(self._indexes), data)
 
     def start_dispatcher(self) -> None:
-        dispatcher = Dispatcher(self.context, SimpleNamespace(is_fresh=False))
+        dispatcher = Dispatcher(
+            self.context, SimpleNamespace(is_fresh=False), SimpleNamespace(can_store_packs=lambda: True)
+        )
         dispatcher.start()
         self.network.register_handler(RELAY_POLLS, dispatcher.relay_polls)
 
@@ -144,7 +146,7 @@ class Site:
 class Worker:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
-        self._poller = Poller(site.network, SimpleNamespace())
+        self._poller = Poller(site.network)
         self._queue: asyncio.Queue[Lease] = asyncio.Queue()
         self._held: dict[int, HeldLease] = {}
         self._samples: list[DurationSample] = []

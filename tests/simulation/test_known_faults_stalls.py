@@ -11,8 +11,6 @@ from skyledger.net.rpc import ErrorCode, Method
 from skyledger.protocol.store import PUT_PIECES, READ_LOCATIONS, READ_RANGES
 from skyledger.protocol.work import POLL_WORK, REPORT_WORK
 from skyledger.system.clock import get_time
-from skyledger.worker.faults import STALL_TIMEOUT_S
-from skyledger.worker.outbox import LEADER_TIMEOUT_S
 from skyledger.worker.preparation import LeasePreparer
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.links import schedule_callback
@@ -122,7 +120,7 @@ async def test_a_long_registry_outage_is_not_a_fault_of_its_workers(cluster: Sim
     hosts = cluster.list_hosts(role=Role.REGISTRY)
     for host in hosts:
         host.kill()
-    await asyncio.sleep(LEADER_TIMEOUT_S + 2 * STALL_TIMEOUT_S)
+    await asyncio.sleep(30)
     for host in hosts:
         host.start()
     poll = await cluster.wait_for_event(

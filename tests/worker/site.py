@@ -20,6 +20,7 @@ from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
 from skyledger.formats.manifest import read_output_locations
 from skyledger.formats.rows_header import validate_completion
 from skyledger.formats.sealing import build_manifest
+from skyledger.net.retries import RetryBudget
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, RpcError
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
@@ -103,6 +104,7 @@ class FakeSite:
 
     def __init__(self, plan: Plan, pipeline_path: Path | None = None) -> None:
         self.plan = plan
+        self.retry_budget = RetryBudget()
         self.pipeline = plan.pipeline  # The current version.
         self._pipeline_path = pipeline_path
         self.files: dict[FileRef, bytearray] = {}

@@ -42,6 +42,7 @@ class FrontEnd:
         self._reports = ReportRelay(leader)
         self._held_calls: dict[str, asyncio.Future[str | None]] = {}  # By worker. A result is a refusal.
         self._has_changes = asyncio.Event()
+        self._has_stores = False
         self._leader_lost_at: float | None = -math.inf  # A store of another cluster never finds one (R13).
         network.register_handler(POLL_WORK, self._poll_work)
         network.register_handler(REPORT_WORK, self._reports.report_work)
@@ -74,7 +75,8 @@ class FrontEnd:
                         self._workers.record_disconnection(record, get_time())
         if record.reply is None:
             self._check_leader()
-        return FrontEndReply(self._workers.hold_s, record.reply)
+        accepts_results = self._has_stores and self._leader_lost_at is None
+        return FrontEndReply(self._workers.hold_s, record.reply, accepts_results)
 
     def _check_leader(self) -> None:
         """Send the caller to another front end, in case only this one is cut off from the registry."""
@@ -147,6 +149,7 @@ class FrontEnd:
         )
         response = await self._leader.call_once(RELAY_POLLS, batch, timeout_s=REPORT_TIMEOUT_S)
         self._leader_lost_at, self._reports.batch_interval_s = None, response.batch_interval_s
+        self._has_stores = response.has_stores
         self._backoff.reset_delay()
         for relayed in filter(workers.record_reply, response.replies):
             self._release_call(relayed.worker, relayed.reply if isinstance(relayed.reply, str) else None)

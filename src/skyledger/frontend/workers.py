@@ -4,14 +4,11 @@ import heapq
 import itertools
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, RelayedPoll, RelayedReply, WorkerStatus
 from skyledger.protocol.work import MIN_HOLD_S, PollReply, PollRequest, compute_worker_timeout
 
-HEARTBEATS_PER_S = 250  # Of all workers together. They cost the store about 3% of a core.
+HEARTBEATS_PER_S = 250  # All workers together then cost the front end about 3% of a core.
 MAX_HOLD_S = 20.0
-MAX_MERGED_EVENTS = 256
 
 
 @dataclass(slots=True)
@@ -51,7 +48,7 @@ class WorkerTable:
         elif request.sequence < record.request.sequence:
             return None
         elif request.sequence > record.request.sequence:
-            record.request = _merge_events(record.request, request)
+            record.request = request.merge_events(record.request)
             record.received_at = now
             if record.reply and record.reply.sequence < request.first_sequence:
                 record.reply = None
@@ -98,8 +95,7 @@ class WorkerTable:
         for name in list(itertools.islice(self.changed_at, MAX_BATCH_SIZE)):
             record = self.records[name]
             polls.append(RelayedPoll(record.request, record.status, now - record.received_at))
-            if record.request.samples or record.request.unreadable_blocks or record.request.memory_requests:
-                record.request = replace(record.request, samples=[], unreadable_blocks=[], memory_requests=())
+            record.request = record.request.remove_events()
             del self.changed_at[name]
             self.unsent_workers.discard(name)
         return polls
@@ -107,15 +103,3 @@ class WorkerTable:
     def _set_deadline(self, record: WorkerRecord, deadline: float) -> None:
         record.deadline = deadline
         heapq.heappush(self._deadlines, (deadline, record.request.worker))
-
-
-def _merge_events(previous: PollRequest, request: PollRequest) -> PollRequest:
-    """Keep what a worker says only once, if the leader has not received it yet."""
-    if not (previous.samples or previous.unreadable_blocks or previous.memory_requests):
-        return request
-    return replace(
-        request,
-        samples=(previous.samples + request.samples)[-MAX_MERGED_EVENTS:],
-        unreadable_blocks=sorted({*previous.unreadable_blocks, *request.unreadable_blocks}),
-        memory_requests=(previous.memory_requests + request.memory_requests)[-MAX_MERGED_EVENTS:],
-    )

@@ -48,6 +48,7 @@ class RelayedReply(Message, frozen=True):
 class ReplyBatch(Message, frozen=True):
     replies: list[RelayedReply]
     batch_interval_s: float  # Between batches that are not full.
+    has_stores: bool = True  # Enough stores are writable for an upload.
 
 
 class ReportResult(Message, frozen=True):

@@ -4,6 +4,7 @@ import enum
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.config.cluster import Role
@@ -19,6 +20,7 @@ from skyledger.specs.stored import AddedIn
 
 MAX_COMPLETION_JOBS = 16384
 MAX_FAILURE_MESSAGE_LENGTH = 2000
+MAX_MERGED_EVENTS = 256
 MIN_HOLD_S = 1.0
 MIN_WORKER_TIMEOUT_S = 5.0
 # A larger report goes to the leader itself. It covers so many jobs that few workers send one.
@@ -77,6 +79,13 @@ class DurationSample(Message, frozen=True):
     lease_id: int = 0  # The highest among the jobs' leases.
 
 
+class Backlog(enum.IntEnum):
+    """What a worker's finished jobs wait for. The worker gets no lease meanwhile (R15)."""
+
+    UPLOADS = 1
+    REPORTS = 2
+
+
 class PollRequest(Message, frozen=True):
     """A worker's whole state. Jobs that it does not list are free to be leased again.
 
@@ -102,6 +111,28 @@ class PollRequest(Message, frozen=True):
     machine: str = ""  # Workers with the same `machine` share their health (R20).
     remaining_s: float | None = None  # The time until the worker's time limit, if it has one.
     is_draining: bool = False  # The worker was told to stop, so its loss says nothing about its jobs.
+    backlog: Backlog | None = None
+
+    @property
+    def has_events(self) -> bool:
+        """Events are the fields that a worker sends only once. All other fields are state."""
+        return bool(self.samples or self.unreadable_blocks or self.memory_requests)
+
+    def remove_events(self) -> "PollRequest":
+        return (
+            replace(self, samples=[], unreadable_blocks=[], memory_requests=()) if self.has_events else self
+        )
+
+    def merge_events(self, earlier: "PollRequest") -> "PollRequest":
+        """Add the events of `earlier`, which the leader has not received."""
+        if not earlier.has_events:
+            return self
+        return replace(
+            self,
+            samples=(earlier.samples + self.samples)[-MAX_MERGED_EVENTS:],
+            unreadable_blocks=sorted({*earlier.unreadable_blocks, *self.unreadable_blocks}),
+            memory_requests=(earlier.memory_requests + self.memory_requests)[-MAX_MERGED_EVENTS:],
+        )
 
 
 class PollReply(Message, frozen=True):
@@ -116,6 +147,7 @@ class PollReply(Message, frozen=True):
 class FrontEndReply(Message, frozen=True):
     hold_s: float  # For the next poll. It grows with the number of workers.
     reply: PollReply | None
+    accepts_results: bool = True  # The site has a registry leader and enough writable stores.
 
 
 class PackCopy(Message, frozen=True):

@@ -88,19 +88,21 @@ class CampaignRunner:
         """Add the campaign's state to `request`."""
         unreadable_blocks, self._unreadable_blocks = self._unreadable_blocks, []
         memory_requests, self._memory_requests = tuple(self._memory_requests), []
+        delivery_problem = self._outbox.find_problem()
         return replace(
             request,
             campaign=self._name,
             leases=self._table.describe_leases(
                 get_time(),
-                with_unreported=not self._context.faults.is_stalled,
+                with_unreported=delivery_problem is None,
                 is_worker_full=self._slots.is_full,
             ),
             samples=self._durations.take_samples(),
             unreadable_blocks=unreadable_blocks,
             memory_requests=memory_requests,
             pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
-            problem=request.problem or self._versions.problem,
+            problem=request.problem or delivery_problem or self._versions.problem,
+            backlog=self._outbox.find_backlog(),
         )
 
     def apply_reply(self, reply: PollReply) -> None:

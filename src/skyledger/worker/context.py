@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from skyledger.net.leader import LeaderClient
+from skyledger.net.retries import RetryBudget
 from skyledger.protocol.resources import (
     Resources,
     count_concurrent_jobs,
@@ -29,6 +30,7 @@ class WorkerContext:
     home_store: str | None
     store_names: list[str]  # In this worker's own order of preference.
     poller: Poller
+    retry_budget: RetryBudget
     faults: LocalFaults
     loader: CampaignLoader
 

@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
+from dataclasses import dataclass
 from functools import partial
 
 from skyledger.net.leader import RETRYABLE_CODES
@@ -17,30 +18,59 @@ from skyledger.protocol.work import (
     PROBE_LEADER,
     REPORT_TIMEOUT_S,
     REPORT_WORK,
+    Backlog,
     CompletionResult,
     CompletionStatus,
     ReportRequest,
 )
 from skyledger.system.backoff import Backoff
+from skyledger.system.clock import get_time
 from skyledger.worker.completions import CompletionBuffer, FailedJobs, build_failures
 from skyledger.worker.context import WorkerContext
+from skyledger.worker.failures import format_failure
 from skyledger.worker.leases import LeaseState, LeaseTable
 from skyledger.worker.metering import FetchMeter
+from skyledger.worker.polling import Poller
 from skyledger.worker.results import Results
 
 logger = logging.getLogger(__name__)
 
 FLUSH_DELAY_S = 1.0
 FLUSH_BYTES = 16 << 20
-MAX_UNREPORTED_BYTES = 256 << 20  # No job starts above this.
-# Nor above this. A longer queue would only delay sealing, and with it the patch jobs.
+MAX_DELIVERY_DELAY_S = 2.0  # A worker with older results, and one result for each slot, asks for no lease.
+# No job starts above either limit. A longer queue would only delay sealing, and with it the patch jobs.
+MAX_UNREPORTED_BYTES = 256 << 20
 MAX_UNREPORTED_JOBS = 2 * MAX_COMPLETION_JOBS
 MAX_CONCURRENT_DELIVERIES = 16
 MAX_REPORT_FAILURES = 64
-LEADER_TIMEOUT_S = 3.0  # Several attempts fit in STALL_TIMEOUT_S.
+LEADER_TIMEOUT_S = 3.0
+# A delivery that fails this often and for this long, at a site that accepts results, is the worker's fault.
+STALL_FAILURE_COUNT = 4
+STALL_HEARTBEAT_COUNT = 10
 MIN_RETRY_DELAY_S = 0.05
 
 _BufferKey = tuple[int, int, bytes, str]  # Block, epoch, digest of the input manifests and pipeline version.
+
+
+@dataclass(slots=True, eq=False)
+class _Delivery:
+    """An upload or a report in progress."""
+
+    step: Backlog
+    description: str
+    flushed_at: float
+    failure_count: int = 0  # Consecutive failures that neither an overload nor an outage explains.
+    first_failure_at: float = 0.0
+    problem: str | None = None
+
+    def record_failure(self, error: RpcError, poller: Poller) -> None:
+        if self.failure_count == 0:
+            self.first_failure_at = get_time()
+        is_explained = error.is_overload or not poller.site_accepts_results
+        self.failure_count, self.problem = 0 if is_explained else self.failure_count + 1, None
+        is_overdue = get_time() - self.first_failure_at >= STALL_HEARTBEAT_COUNT * poller.hold_s
+        if is_overdue and self.failure_count >= STALL_FAILURE_COUNT:
+            self.problem = format_failure(f"{self.description} fails: {error}")
 
 
 class Outbox:
@@ -50,7 +80,8 @@ class Outbox:
         self._campaign = campaign
         self._leases = leases
         self._buffers: dict[_BufferKey, tuple[CompletionBuffer, asyncio.TimerHandle]] = {}
-        self._flushed_buffers = asyncio.Queue[CompletionBuffer]()
+        self._flushed_buffers = asyncio.Queue[tuple[CompletionBuffer, float]]()
+        self._deliveries: list[_Delivery] = []
         self._failures: deque[FailedJobs] = deque()
         self._cancelled_seconds = 0.0
         self._has_unsuccessful_work = asyncio.Event()
@@ -59,6 +90,21 @@ class Outbox:
         self._is_schema_final = False
         self.has_capacity = asyncio.Event()
         self.has_capacity.set()
+
+    def find_backlog(self) -> Backlog | None:
+        """One slow upload does not idle a worker with many slots."""
+        oldest = min(self._deliveries, key=lambda item: item.flushed_at, default=None)
+        if oldest is None or get_time() - oldest.flushed_at < MAX_DELIVERY_DELAY_S:
+            return None
+        is_full = self._unreported_job_count >= self._context.slot_count or not self.has_capacity.is_set()
+        return oldest.step if is_full or self.find_problem() else None
+
+    def find_problem(self) -> str | None:
+        """Return why deliveries keep failing, if the site is neither overloaded nor down.
+
+        The fault is then this worker's own, and only then may other workers repeat its finished jobs.
+        """
+        return next((item.problem for item in self._deliveries if item.problem), None)
 
     @asynccontextmanager
     async def reserve_capacity(self, byte_count: int) -> AsyncIterator[None]:
@@ -116,7 +162,7 @@ class Outbox:
     def _flush_buffer(self, key: _BufferKey) -> None:
         buffer, timer = self._buffers.pop(key)
         timer.cancel()
-        self._flushed_buffers.put_nowait(buffer)
+        self._flushed_buffers.put_nowait((buffer, get_time()))
 
     def _add_backlog(self, job_count: int, byte_count: int) -> None:
         self._unreported_job_count += job_count
@@ -128,9 +174,9 @@ class Outbox:
 
     async def _deliver_buffers(self) -> None:
         while True:
-            await self._deliver_buffer(await self._flushed_buffers.get())
+            await self._deliver_buffer(*await self._flushed_buffers.get())
 
-    async def _deliver_buffer(self, buffer: CompletionBuffer) -> None:
+    async def _deliver_buffer(self, buffer: CompletionBuffer, flushed_at: float) -> None:
         completion, packs = await asyncio.to_thread(
             buffer.build_completion,
             self._campaign,
@@ -140,12 +186,10 @@ class Outbox:
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
         verdicts: list[CompletionResult] = []
-        if await self._retry_call(
-            f"storing packs of {subject}", partial(self._context.stores.put_files, packs)
-        ):
-            verdicts = await self._send_report(
-                subject, ReportRequest([completion], [], 0.0, self._meter.take_usage())
-            )
+        upload = _Delivery(Backlog.UPLOADS, f"storing packs of {subject}", flushed_at)
+        if await self._retry_call(upload, partial(self._context.stores.put_files, packs)):
+            request = ReportRequest([completion], [], 0.0, self._meter.take_usage())
+            verdicts = await self._send_report(subject, request, flushed_at)
         self._is_schema_final |= any(verdict.is_schema_final for verdict in verdicts)
         if verdicts and verdicts[0].status == CompletionStatus.SCHEMA_CONFLICT:
             # The expected schema changes at most twice, to the block's and to the ledger's.
@@ -164,19 +208,20 @@ class Outbox:
             if not self._failures:
                 self._has_unsuccessful_work.clear()
             if logs := {item.failure.log: item.log for item in items if item.failure.log}:
-                await self._retry_call(
-                    "storing logs", partial(self._context.stores.put_files, list(logs.items()))
-                )
+                upload = _Delivery(Backlog.UPLOADS, "storing logs", get_time())
+                await self._retry_call(upload, partial(self._context.stores.put_files, list(logs.items())))
             request = ReportRequest([], [item.failure for item in items], self._cancelled_seconds)
             self._cancelled_seconds = 0.0
-            await self._send_report("failed and cancelled jobs", request)
+            await self._send_report("failed and cancelled jobs", request, get_time())
             for item in items:
                 self._leases.release_jobs(item.lease, item.indexes)
                 self._add_backlog(-len(item.indexes), -item.byte_count)
             # The leader retries a failed job once a poll no longer lists it.
             self._context.poller.request_poll()
 
-    async def _send_report(self, subject: str, request: ReportRequest) -> list[CompletionResult]:
+    async def _send_report(
+        self, subject: str, request: ReportRequest, flushed_at: float
+    ) -> list[CompletionResult]:
         """Return no verdicts if the report is refused permanently."""
         verdicts: list[CompletionResult] = []
 
@@ -196,36 +241,37 @@ class Outbox:
                 )
             verdicts.extend(reply.verdicts)
 
-        await self._retry_call(f"reporting {subject}", call_leader)
+        await self._retry_call(_Delivery(Backlog.REPORTS, f"reporting {subject}", flushed_at), call_leader)
         return verdicts
 
-    async def _retry_call(self, description: str, call: Callable[[], Awaitable[object]]) -> bool:
+    async def _retry_call(self, delivery: _Delivery, call: Callable[[], Awaitable[object]]) -> bool:
         """Return True once `call` succeeds, or False if it is refused permanently.
 
         There is no limit on attempts, since results may have taken hours. MAX_UNREPORTED_BYTES bounds them.
         """
-        faults = self._context.faults
-        backoff = Backoff(
-            MIN_RETRY_DELAY_S * faults.hold_s, faults.hold_s
-        )  # A larger fleet retries less often.
-        try:
-            while True:
-                try:
-                    await call()
-                    return True
-                except RpcError as error:
-                    if error.code not in (*RETRYABLE_CODES, ErrorCode.INTERNAL):
-                        self._record_refusal(description, error)
-                        return False
-                    if not backoff.delay_s:
-                        logger.warning("%s failed, and is retried until it succeeds: %s", description, error)
-                    faults.record_delivery_failure(call, f"{description} fails: {error}")
-                await asyncio.sleep(backoff.record_failure())
-        finally:
-            faults.end_delivery(call)
+        poller, description = self._context.poller, delivery.description
+        # `hold_s` grows with the fleet, so a larger fleet retries less often.
+        backoff = Backoff(MIN_RETRY_DELAY_S * poller.hold_s, poller.hold_s)
 
-    def _record_refusal(self, description: str, error: RpcError) -> None:
-        if error.code is ErrorCode.REVOKED:
-            logger.info("%s was refused: %s", description, error)
-        else:
-            self._context.faults.suspend_worker(f"{description} was refused: {error}")
+        def choose_delay(error: RpcError) -> float | None:
+            if error.code not in (*RETRYABLE_CODES, ErrorCode.INTERNAL):
+                return None
+            if not (backoff.delay_s or error.is_overload):
+                logger.warning("%s failed, and is retried until it succeeds: %s", description, error)
+            delivery.record_failure(error, poller)
+            return backoff.record_failure()
+
+        self._deliveries.append(delivery)
+        try:
+            await self._context.retry_budget.retry_call(call, choose_delay)
+        except RpcError as error:
+            if error.code is ErrorCode.REVOKED:
+                logger.info("%s was refused: %s", description, error)
+            else:
+                self._context.faults.suspend_worker(f"{description} was refused: {error}")
+            return False
+        finally:
+            self._deliveries.remove(delivery)
+            if get_time() - delivery.flushed_at >= MAX_DELIVERY_DELAY_S and delivery.step is Backlog.REPORTS:
+                poller.request_poll()  # The backlog may have ended.
+        return True

@@ -19,7 +19,6 @@ from skyledger.protocol.work import (
 )
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
-from skyledger.worker.faults import LocalFaults
 
 logger = logging.getLogger(__name__)
 
@@ -29,14 +28,15 @@ MAX_RETRY_DELAY_S = 8.0
 
 
 class Poller:
-    def __init__(self, front_end: LeaderClient, faults: LocalFaults) -> None:
+    def __init__(self, front_end: LeaderClient) -> None:
         self._front_end = front_end
-        self._faults = faults
         self._sequence = 0
         self._open_poll: PollRequest | None = None
         self._target = front_end.target  # Of the open poll.
         self._responding_target: str | None = None
-        self._hold_s = MIN_HOLD_S
+        self.hold_s = MIN_HOLD_S
+        self.site_accepts_results = False
+        self._calls: dict[asyncio.Task[FrontEndReply], int] = {}  # The sequence of each unanswered call.
         self._sent_at = self._revision_due_at = 0.0
         self._revision_timer: asyncio.TimerHandle | None = None
         self._wakeup = asyncio.Event()
@@ -62,23 +62,21 @@ class Poller:
                 level = logging.INFO if error.code in RETRYABLE_CODES else logging.ERROR
                 logger.log(level, "poll %d failed: %s", self._sequence, error)
                 # A worker with leases must be back before its timeout.
-                max_delay_s = (
-                    self._hold_s if self._open_poll and self._open_poll.leases else MAX_RETRY_DELAY_S
-                )
+                max_delay_s = self.hold_s if self._open_poll and self._open_poll.leases else MAX_RETRY_DELAY_S
                 self._open_poll = None
-                self._faults.record_registry_outage()
+                self.site_accepts_results = False
                 await asyncio.sleep(min(backoff.record_failure(), max_delay_s))
                 continue
             backoff.reset_delay()
             self._responding_target = self._target
-            self._hold_s = self._faults.hold_s = response.hold_s
+            self.hold_s, self.site_accepts_results = response.hold_s, response.accepts_results
             if response.reply:
                 self._open_poll = None
                 apply_reply(response.reply)
             if response.reply and response.reply.leases:
                 # In a large fleet, wait for the previous job's report too, so that one poll covers both.
                 self._sent_at = get_time()
-                self.request_poll(max(MIN_POLL_INTERVAL_S, (self._hold_s - MIN_HOLD_S) / 2))
+                self.request_poll(max(MIN_POLL_INTERVAL_S, (self.hold_s - MIN_HOLD_S) / 2))
                 await self._wakeup.wait()
 
     async def leave_site(self, state: PollRequest) -> None:
@@ -98,10 +96,11 @@ class Poller:
                     return call.result()
                 previous = self._open_poll
                 if (request := self._revise_poll(build_poll())) is not previous:
-                    call.cancel()  # The front end gives any reply to the new call too.
+                    # The front end ends the earlier call itself. Cancelling it would mean a disconnection.
                     call = self._start_call(request)
         finally:
-            call.cancel()
+            for call in self._calls:
+                call.cancel()
 
     def _revise_poll(self, state: PollRequest) -> PollRequest:
         """Return the open poll itself if `state` has nothing new."""
@@ -115,24 +114,25 @@ class Poller:
         self._sequence, self._sent_at = self._sequence + 1, get_time()
         first_sequence = previous.first_sequence if previous else self._sequence
         request = replace(state, sequence=self._sequence, first_sequence=first_sequence)
-        # These are sent once.
-        self._open_poll = replace(request, samples=[], unreadable_blocks=[], memory_requests=())
+        self._open_poll = request.remove_events()
         return request
 
     def _start_call(self, request: PollRequest) -> asyncio.Task[FrontEndReply]:
-        timeout_s = self._hold_s + max(MIN_REPLY_TIMEOUT_S, self._hold_s)
+        timeout_s = self.hold_s + max(MIN_REPLY_TIMEOUT_S, self.hold_s)
         if self._responding_target != self._target:  # The handshake may wait in a queue.
             timeout_s += WORKER_DIAL_TICKS * TICK_S
-        request = replace(request, hold_s=self._hold_s)
+        request = replace(request, hold_s=self.hold_s)
         call = asyncio.create_task(
             self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s, lane=FRONT_END_LANE)
         )
+        self._calls[call] = request.sequence
         call.add_done_callback(self._handle_response)
         return call
 
     def _handle_response(self, call: asyncio.Task[FrontEndReply]) -> None:
         if not call.cancelled():
-            call.exception()  # Nobody else reads it if the worker is stopping.
+            call.exception()  # Nobody else reads the exception of a superseded call.
+        if self._calls.pop(call) == self._sequence:
             self._wakeup.set()
 
     def _cancel_revision(self) -> None:
@@ -143,4 +143,4 @@ class Poller:
 
 def _remove_times(request: PollRequest) -> PollRequest:
     leases = [replace(lease, age_s=0.0) for lease in request.leases]
-    return replace(request, sequence=0, first_sequence=0, leases=leases)
+    return replace(request, sequence=0, first_sequence=0, leases=leases, remaining_s=None)

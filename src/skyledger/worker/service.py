@@ -79,7 +79,8 @@ async def run_worker(
         stores=stores,
         home_store=home_store,
         store_names=store_names,
-        poller=Poller(front_end, faults),
+        poller=Poller(front_end),
+        retry_budget=network.retry_budget,
         faults=faults,
         loader=loader or CampaignLoader(),
     )

@@ -8,11 +8,12 @@ from collections.abc import Iterator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.frontend import EMPTY_BATCH_HOLD_S, PollBatch, ReplyBatch
 from skyledger.protocol.problems import Problem, ProblemKind
-from skyledger.protocol.work import Completion, Failure
+from skyledger.protocol.work import Backlog, Completion, Failure
 from skyledger.registry.entries import Entry, SlotsUsed, WorkerChange
 from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
 from skyledger.registry.scheduling.scheduler import Scheduler
@@ -27,12 +28,15 @@ RESTART_DELAY_S = 1.0
 BATCH_INTERVAL_PER_WORKER_S = 25e-6
 MAX_BATCH_INTERVAL_S = 0.25
 OVERLOAD_DELAY_S = 2.0
+OVERLOAD_SLOT_SHARE = 0.1
 
 
 class Dispatcher:
-    def __init__(self, context: LeaderContext, link: LedgerLink) -> None:
+    def __init__(self, context: LeaderContext, link: LedgerLink, stores: StoreMonitor) -> None:
         self._context = context
         self._link = link
+        self._stores = stores
+        self._has_stores = False  # As of the last tick.
         self.block_unreadable: EventSource[str, int] = EventSource()  # With the campaign's name.
         self._lease_ids = itertools.count(context.term << 32)
         self._held_batches: dict[str, asyncio.Event] = {}  # By front end.
@@ -103,7 +107,7 @@ class Dispatcher:
             await wait_for_event(has_replies, EMPTY_BATCH_HOLD_S)
             if self._held_batches.get(batch.front_end) is has_replies:
                 del self._held_batches[batch.front_end]
-        return ReplyBatch(session.take_replies(batch.session), self.get_batch_interval())
+        return ReplyBatch(session.take_replies(batch.session), self.get_batch_interval(), self._has_stores)
 
     def _handle_batch(self, batch: PollBatch) -> Session:
         if self._restart_at is None:  # Without a scheduler, a reply would end the workers' campaign.
@@ -154,6 +158,7 @@ class Dispatcher:
             await asyncio.sleep(0)
 
     async def _send_tick(self) -> float:
+        self._has_stores = self._stores.can_store_packs()
         if self._restart_at is None or get_time() >= self._restart_at:
             self._restart_at = None
             with self._run_step():
@@ -190,10 +195,21 @@ class Dispatcher:
             yield from self.scheduler.returns.find_problems(get_time())
 
     def _find_overload(self) -> Iterator[Problem]:
-        delay_s = max((item.queue_delay_s for item in self._machine.sessions.sessions.values()), default=0.0)
-        if delay_s > OVERLOAD_DELAY_S:
+        context, leases = self._context, self.leases
+        shares = {step: leases.backlog_slot_counts[step] / max(1, leases.slot_count) for step in Backlog}
+        if shares[Backlog.UPLOADS] > OVERLOAD_SLOT_SHARE and self._has_stores:
+            url = context.machine.storage.url
             yield Problem(
                 ProblemKind.OVERLOAD,
-                f"the registry leader {self._context.node} is overloaded: workers wait {delay_s:.0f} s",
+                (f"the storage {url} is" if url else f"the stores of {context.site} are")
+                + f" overloaded: {shares[Backlog.UPLOADS]:.0%} of the slots wait to upload their results",
+                f"{'raise its limits' if url else 'add stores'}, or run fewer workers with more slots each",
+            )
+        delay_s = max((item.queue_delay_s for item in self._machine.sessions.sessions.values()), default=0.0)
+        if delay_s > OVERLOAD_DELAY_S or shares[Backlog.REPORTS] > OVERLOAD_SLOT_SHARE:
+            yield Problem(
+                ProblemKind.OVERLOAD,
+                f"the registry leader {context.node} is overloaded: "
+                f"workers wait for over {max(delay_s, OVERLOAD_DELAY_S):.0f} s",
                 "run fewer workers with more slots each, or give the registry nodes faster cores and disks",
             )

@@ -150,12 +150,11 @@ class Reporter:
 
     def _describe_capacity(self) -> Capacity:
         leases, scheduler = self._dispatcher.leases, self._dispatcher.scheduler
-        store_count = self._monitor.count_writable_stores()
-        has_stores = store_count >= self._context.cluster.get_pack_copies(self._context.site)
+        has_stores = self._monitor.can_store_packs()
         return Capacity(
             worker_count=leases.worker_count,
             slot_count=leases.slot_count,
-            store_count=store_count,
+            store_count=self._monitor.count_writable_stores(),
             can_work=has_stores and leases.slot_count > 0 and not self._context.machine.is_paused,
             is_known=self._dispatcher.knows_all_leases,
             has_runnable_jobs=scheduler is None or scheduler.queue.has_jobs,

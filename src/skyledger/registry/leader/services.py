@@ -37,7 +37,7 @@ class LeaderServices:
         replicator = BlockReplicator(context, peers)
         self.monitor = StoreMonitor(context)
         repairer = Repairer(context, link, peers, replicator, self.monitor)
-        self.dispatcher = Dispatcher(context, link)
+        self.dispatcher = Dispatcher(context, link, self.monitor)
         self.recorder = OutcomeRecorder(context, self.dispatcher.get_batch_interval)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context)

@@ -106,6 +106,9 @@ class StoreMonitor:
         down_stores = set(self.list_down_stores())
         return sum(item.is_writable and store not in down_stores for store, item in self._heartbeats.items())
 
+    def can_store_packs(self) -> bool:
+        return self.count_writable_stores() >= self._context.cluster.get_pack_copies(self._context.site)
+
     def _find_disk_problems(self) -> Iterator[Problem]:
         stores_by_problem: defaultdict[Problem, list[str]] = defaultdict(list)
         for store, heartbeat in self._heartbeats.items():

@@ -210,7 +210,7 @@ class DispatchMachine:
         pipeline = None if request.announced == (ledger.name, ledger.pipeline.version) else ledger.pipeline
         if request.campaign != ledger.name:
             return PollReply(request.sequence, ledger.spec.plan, [], [], pipeline) if pipeline else None
-        if self.knows_all_leases and not self.is_paused:
+        if self.knows_all_leases and not (self.is_paused or request.backlog):
             leases = scheduler.grant_leases(worker, now)
         cancelled_ids, recalled_ids = (
             scheduler.cancel_leases(worker),

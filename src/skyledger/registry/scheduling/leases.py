@@ -11,7 +11,7 @@ from skyledger.protocol.resources import (
     Resources,
     count_concurrent_jobs,
 )
-from skyledger.protocol.work import PollRequest
+from skyledger.protocol.work import Backlog, PollRequest
 from skyledger.registry.scheduling.sessions import Session
 
 WorkerCondition = tuple[str | None, str | None]  # Its `problem` and `pipeline_version`.
@@ -47,6 +47,7 @@ class WorkerState:
     resources: Resources = NO_RESOURCES
     pipeline_version: str | None = None
     problem: str | None = None  # Why it cannot run jobs.
+    backlog: Backlog | None = None
     leases: dict[int, ActiveLease] = field(default_factory=dict)
     unfinished_count: int = 0  # Of all its leases.
     session: Session | None = None
@@ -65,6 +66,7 @@ class LeaseTable:
         self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
         self.slot_count = 0  # Of usable workers.
         self.idle_slot_count = 0  # Of usable workers.
+        self.backlog_slot_counts = Counter[Backlog | None]()  # `slot_count`, by the workers' `backlog`.
         self.worker_sizes = Counter[tuple[int, Resources]]()  # Usable workers, by slot count and resources.
         self.job_count = 0  # Of all leases.
         self.unfinished_counts = [0, 0]  # Of the image stage and the patch stage.
@@ -88,11 +90,13 @@ class LeaseTable:
         worker.sequence, worker.slot_count = request.sequence, request.slot_count
         worker.resources = request.resources
         worker.pipeline_version, worker.problem = request.pipeline_version, request.problem
+        worker.backlog = request.backlog
         worker.late_since, worker.reconnect_timeout_s, worker.is_expired = None, None, False
         self.live_workers.setdefault((worker.problem, worker.pipeline_version), {})[worker.name] = None
         if worker.slot_count and worker.problem is None:
             self.usable_workers[worker.name] = worker.slot_count
             self.slot_count += worker.slot_count
+            self.backlog_slot_counts[worker.backlog] += worker.slot_count
             self.worker_sizes[worker.slot_count, worker.resources] += 1
             self.idle_slot_count += max(0, worker.slot_count - worker.unfinished_count)
         return worker
@@ -182,6 +186,7 @@ class LeaseTable:
     def _remove_from_totals(self, worker: WorkerState) -> None:
         slot_count = self.usable_workers.pop(worker.name, 0)
         self.slot_count -= slot_count
+        self.backlog_slot_counts[worker.backlog] -= slot_count
         if slot_count:
             self.worker_sizes[size := (slot_count, worker.resources)] -= 1
             if not self.worker_sizes[size]:

@@ -1,0 +1,69 @@
+"""Workers whose results wait take no more jobs, and their finished jobs never run again (R15)."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode
+from skyledger.protocol.problems import ProblemKind
+from skyledger.protocol.work import REPORT_WORK
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, ONLY_LYRA
+
+WORKER_COUNT = 3
+SETTINGS = {"worker_count": 0, "shares": ONLY_LYRA, "policy": Policy(), "pipeline": {"job_seconds": 3}}
+
+
+async def start_jobs(cluster: SimulatedCluster) -> None:
+    for _ in range(WORKER_COUNT):
+        cluster.add_worker(LYRA, 1)
+    await cluster.submit_campaign()
+    await cluster.wait_until(lambda: len(cluster.pipeline.start_counts) == WORKER_COUNT, "all slots are busy")
+
+
+async def list_overload_causes(cluster: SimulatedCluster) -> list[str]:
+    status = await cluster.operators[LYRA].get_status()
+    assert not status.sites[LYRA].refused_workers
+    return [problem.cause for problem in status.problem_details if problem.kind == ProblemKind.OVERLOAD]
+
+
+async def check_recovery(cluster: SimulatedCluster) -> None:
+    assert len(cluster.pipeline.start_counts) == 2 * WORKER_COUNT
+    cluster.pipeline.job_seconds = 0.1
+    await cluster.wait_for_acceptance()
+    assert set(cluster.pipeline.start_counts.values()) == {1}
+    assert await list_overload_causes(cluster) == []
+
+
+@pytest.mark.parametrize(
+    ("method", "expected_cause"),
+    [(REPORT_WORK, "the registry leader")],
+    ids=["leader"],
+)
+def test_overload_withholds_leases_and_status_names_the_component(method, expected_cause: str) -> None:
+    @simulate_cluster(**SETTINGS)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        await start_jobs(cluster)
+        cluster.fabric.refusals.append((lambda event: event.method is method, ErrorCode.OVERLOADED))
+        await asyncio.sleep(40)
+        (cause,) = await list_overload_causes(cluster)
+        assert cause.startswith(expected_cause)
+        cluster.fabric.refusals.clear()
+        await check_recovery(cluster)
+
+    run_script()
+
+
+@simulate_cluster(**SETTINGS)
+async def test_an_outage_of_all_stores_repeats_no_finished_job(cluster: SimulatedCluster) -> None:
+    await start_jobs(cluster)
+    with contextlib.ExitStack() as stack:
+        for host in cluster.list_hosts(LYRA, Role.STORE):
+            stack.enter_context(host.hang_disk())
+        await asyncio.sleep(60)
+        assert await list_overload_causes(cluster) == []
+    await check_recovery(cluster)
