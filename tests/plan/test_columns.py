@@ -18,22 +18,23 @@ def load_text(directory, text, camera, **columns):
 
 
 @pytest.mark.parametrize(
-    ("text", "has_warning"),
+    ("text", "columns", "has_warning"),
     [
-        ("observationId,fieldRA,fieldDec,rotSkyPos\n1,10,20,30\n", False),
-        ("id,ra,dec,instrument\n1,10,20,LSSTCam\n", False),
-        ("visit,ra,dec\n1,10,20\n", True),
+        ("observationId,fieldRA,fieldDec,rotSkyPos\n1,10,20,30\n", {}, False),
+        ("id,ra,dec,instrument\n1,10,20,LSSTCam\n", {}, True),
+        ("id,ra,dec,instrument\n1,10,20,LSSTCam\n", {"rotation": ""}, False),
     ],
 )
-def test_table_identifies_lsstcam(tmp_path, caplog, text, has_warning):
-    assert load_text(tmp_path, text, NO_CAMERA).camera.is_lsstcam
-    assert ("lsstcam is assumed" in caplog.text) == has_warning
+def test_table_identifies_lsstcam(tmp_path, caplog, text, columns, has_warning):
+    assert load_text(tmp_path, text, NO_CAMERA, **columns).camera.is_lsstcam
+    assert ("has no rotation" in caplog.text) == has_warning
 
 
 @pytest.mark.parametrize(
     ("text", "camera", "message"),
     [
         ("expnum,ra,dec\n1,10,20\n", NO_CAMERA, "does not identify its camera"),
+        ("visit,ra,dec\n1,10,20\n", NO_CAMERA, "does not identify its camera"),
         ("visit,ra,dec,band\n1,10,20,r\n", NO_CAMERA, "does not identify its camera"),
         ("visit,ra,dec,ccdnum\n1,10,20,3\n", NO_CAMERA, "does not identify its camera"),
         ("id,ra,dec,instrument\n1,10,20,DECam\n", NO_CAMERA, "instrument is decam"),

@@ -92,13 +92,10 @@ def test_disagreement_is_refused_with_its_cause(tmp_path, text, centers, cause):
         load_table(tmp_path, text, WEST_CAMERA)
 
 
-def test_corner_table_without_parity_is_not_accepted_silently(tmp_path, caplog):
-    (tmp_path / "camera.csv").write_text(format_corner_table(COMCAM_CENTERS))
-    with pytest.raises(InputError, match=r'camera\.parity = "x_west"'):
-        load_table(tmp_path, "id,ra,dec\n1,10,20\n", 'camera.path = "camera.csv"')
+def test_corner_table_without_parity_is_refused(tmp_path):
     (tmp_path / "camera.csv").write_text(format_corner_table({1: (0.5, 0)}))
-    load_table(tmp_path, None, 'camera.path = "camera.csv"')
-    assert "assumed to point east" in caplog.text
+    with pytest.raises(InputError, match=r"set camera\.parity"):
+        load_table(tmp_path, "id,ra,dec\n1,10,20\n", 'camera.path = "camera.csv"')
 
 
 @requires_survey_data

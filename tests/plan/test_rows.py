@@ -9,7 +9,7 @@ from skyledger.plan.tables import selection
 from skyledger.system.errors import InputError
 from tests.plan.plans import build_plan_around, build_table_plan
 
-CAMERA_KEY = 'camera.path = "camera.csv"'
+CAMERA_KEY = 'camera = { path = "camera.csv", parity = "x_east" }'
 CAMERA_CSV = "detector,x,y\n" + "".join(
     f"{name},{x + offset},{y}\n"
     for name, offset in (("N1", 0), ("S1", 1))

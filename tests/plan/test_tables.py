@@ -26,6 +26,7 @@ COLUMNS = {
     "band": ["g", "r"],
     "mjd": [60000.25, 60001.5],
 }
+EAST_CAMERA = CameraConfig(path="", parity="x_east")
 CAMERA_CSV = "detector,x,y\nA,0,0\nA,1,0.5\nA,1,0\nA,0,0.5\n"
 
 
@@ -178,7 +179,7 @@ def test_obscore_image_encloses_its_field_of_view_and_region(tmp_path, region, e
 
 def test_camera_corners_are_sorted_counterclockwise(tmp_path):
     (tmp_path / "camera.csv").write_text(CAMERA_CSV)
-    camera = read_camera_table(tmp_path / "camera.csv", CameraConfig())
+    camera = read_camera_table(tmp_path / "camera.csv", EAST_CAMERA)
     np.testing.assert_allclose(np.degrees(camera.corners), [[(0, 0), (1, 0), (1, 0.5), (0, 0.5)]], atol=1e-6)
 
 
@@ -217,7 +218,7 @@ def test_public_exposure_tables_are_read(file_name, exposure_count, detector_cou
 @requires_survey_data
 def test_public_corner_tables_are_read():
     directory = DATA_DIRECTORY / "cameras"
-    assert read_camera_table(directory / "DES_ccd_corners.csv", CameraConfig()).detector_count == 61
+    assert read_camera_table(directory / "DES_ccd_corners.csv", EAST_CAMERA).detector_count == 61
     measured = read_camera_table(
         directory / "LSST_detector_corners_100123.csv",
         CameraConfig(path="", angle_unit="rad", parity="x_west"),

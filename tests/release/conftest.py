@@ -43,7 +43,8 @@ def table_release(table_campaign, tmp_path_factory):
 
 @pytest.fixture(scope="module", params=["export", "stores"])
 def table_url(request, table_campaign, table_release):
-    with serve_release(table_release if request.param == "export" else table_campaign) as url:
+    source = table_release if request.param == "export" else table_campaign
+    with serve_release(source, public_columns=["raw"]) as url:
         yield url
 
 

@@ -1,10 +1,12 @@
 import asyncio
 import contextlib
+import errno
 import json
 import shutil
 import subprocess
 from functools import partial
 from types import SimpleNamespace
+from unittest import mock
 
 import pyarrow.parquet as pq
 import pytest
@@ -129,8 +131,9 @@ def test_concurrent_export_to_one_directory_is_refused(campaign, tmp_path):
         assert running.path.exists()
 
 
-def test_exports_that_share_no_lock_never_commit_an_incomplete_directory(tmp_path, monkeypatch):
-    monkeypatch.setattr("fcntl.flock", lambda descriptor, operation: None)
+@pytest.mark.parametrize("error", [None, OSError(errno.ENOSYS, "noflock"), OSError(errno.ENOLCK, "no lockd")])
+def test_exports_that_share_no_lock_never_commit_an_incomplete_directory(tmp_path, monkeypatch, error):
+    monkeypatch.setattr("fcntl.flock", mock.Mock(side_effect=error))
     target = tmp_path / "release"
     with contextlib.closing(StagingDirectory(target)) as earlier:
         earlier.write_file("catalog/first", b"earlier")

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import pyvo
 import requests
@@ -26,7 +27,7 @@ from skyledger.release.collection.model import Collection, CollectionSettings
 from skyledger.release.publish import publish_release
 from skyledger.release.serve import cone, leaves, responses, server, votable
 from skyledger.release.serve.cache import ByteSemaphore
-from skyledger.release.serve.catalog import Catalog, CatalogFile
+from skyledger.release.serve.catalog import Catalog, CatalogFile, iterate_public_exclusions
 from skyledger.release.serve.exported import ExportedRelease
 from skyledger.release.serve.row_cache import RowCache
 from skyledger.system.concurrency import gather_results
@@ -333,3 +334,37 @@ def test_replaced_export_is_not_served_under_the_earlier_root_digest(release_cop
         assert requests.get(f"{url}/{PARTITIONS_PATH}").content == expected
         shutil.rmtree(tmp_path / "previous")
         assert requests.get(f"{url}/{PARTITIONS_PATH}").status_code == 503
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_advertised_urls_open_with_their_margins(table_url, table_release):
+    lsdb, description = pytest.importorskip("lsdb"), requests.get(table_url).json()
+    [listed] = requests.get(table_url.rpartition("/")[0]).json()["releases"]
+    tables = {"catalog": listed, **description["tables"]}
+    names = {name for name in tables if lsdb.open_catalog(tables[name]["hats_url"]).margin is not None}
+    assert names == {path.name for path in (table_release / "margins").iterdir()} > {"catalog"}
+    for table in description["tables"].values():
+        assert len(lsdb.open_catalog(table["hats_url"]).compute()) == table["row_count"]
+
+
+@pytest.mark.parametrize("public_columns", [[], ["raw"]])
+def test_object_page_shows_only_public_columns(table_release, public_columns):
+    object_id = pq.read_table(table_release / "catalog/dataset")["object_id"][0].as_py()
+    with serve_release(table_release, public_columns=public_columns) as url:
+        response = requests.get(f"{url}/object", {"id": object_id})
+    assert (response.status_code, "raw/" in response.text) == (200, bool(public_columns))
+
+
+def test_credentials_of_an_earlier_release_are_not_served():
+    async def iterate_exclusions():
+        yield b'{"patch":1,"reason":"clouds"}\n{"patch":2,"reason":"https://a.example/?sig=ab'
+        yield b'cd"}\n'
+
+    async def read_chunks():
+        files = SimpleNamespace(iterate_exclusions=iterate_exclusions)
+        return [chunk async for chunk in iterate_public_exclusions(files)]
+
+    assert asyncio.run(read_chunks()) == [
+        b'{"patch":1,"reason":"clouds"}\n',
+        b'{"patch":2,"reason":"https://a.example/?[redacted]"}\n',
+    ]

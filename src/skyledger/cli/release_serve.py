@@ -71,6 +71,10 @@ def serve_releases(
         str | None,
         typer.Option(help="The server's URL as readers see it. Default: from each request's headers."),
     ] = None,
+    public_columns: Annotated[
+        list[str] | None,
+        typer.Option("--public-column", help="A column of the exposure table to show on pages. Repeatable."),
+    ] = None,
     process_count: Annotated[
         int | None,
         typer.Option(
@@ -113,13 +117,19 @@ def serve_releases(
         async with _open_releases(
             release_directory, cluster_path, site, campaign, candidate, tasks
         ) as releases:
-            default_origins = [] if is_loopback(listener) else ["*"]
+            web_origins = origins or ([] if is_loopback(listener) else ["*"])
             cache_bytes = (cache_mib << 20) // server_count
             row_cache = (
                 RowCache(Path(directory), row_cache_gib << 30, server_count) if row_cache_gib else None
             )
             application = build_application(
-                releases, tasks, cache_bytes, origins or default_origins, public_url, row_cache
+                releases,
+                tasks,
+                cache_bytes,
+                web_origins,
+                public_url,
+                row_cache,
+                public_columns or (),
             )
             async with open_http_server(application, listener, allowed_hosts or ()) as url:
                 yield ServerUrls(

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.config.campaign import CampaignConfig
+from skyledger.config.redaction import redact_credentials
 from skyledger.ledger.exclusions import list_operator_exclusions
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.matching import PlanMatcher, select_exposure_jobs
@@ -45,7 +46,9 @@ def carry_exclusions(
             if job_sets := [
                 JobSet(block, serialize_jobs(jobs)) for block, jobs in jobs_by_block.items() if jobs
             ]:
-                carried.append(replace(record, action=ExcludeJobs(job_sets)))
+                carried.append(
+                    replace(record, reason=redact_credentials(record.reason), action=ExcludeJobs(job_sets))
+                )
     if problems:
         summary = (
             "keep_exclusions: these excluded images have a changed row or detector, or a [[rerun]] rule; "

@@ -117,6 +117,11 @@ def list_document_credentials(value: Any, key: str = "", name: str = "") -> Iter
         yield f"{key} contains a credential ({description})"
 
 
+def is_secret_variable(name: str, value: str) -> bool:
+    prefix, _, last_word = name.rpartition("_")
+    return _is_secret(name, value) or bool(prefix and _is_signature(last_word, value))
+
+
 def may_name_secret(name: str) -> bool:
     return _is_secret(name, _OPAQUE_EXAMPLE)
 

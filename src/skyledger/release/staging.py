@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 import shutil
@@ -15,7 +16,7 @@ from skyledger.system.errors import SkyledgerError
 class StagingDirectory:
     """Each export has its own, and first removes the others, which killed exports left.
 
-    A lock refuses a concurrent export. Where clients of a file system do not share locks, the later export
+    A lock refuses a concurrent export. Where clients of a file system have no shared locks, the later export
     removes the directory of the earlier one instead, which then fails. Neither commits an incomplete one.
     """
 
@@ -31,6 +32,9 @@ class StagingDirectory:
         except BlockingIOError:
             os.close(self._descriptor)
             raise SkyledgerError(f"another export to {target} is running") from None
+        except OSError as error:  # Lustre with noflock gives ENOSYS, and NFS without lockd ENOLCK.
+            if error.errno not in (errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP):
+                raise
         for directory in list(filter(Path.is_dir, self._parent.iterdir())):
             self._remove_directory(directory)
         self.path = self._parent / uuid.uuid4().hex

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from skyledger.config.redaction import redact_job_text
 from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
 from skyledger.formats.columns import get_value_buffers
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
@@ -57,7 +58,7 @@ class Results:
 
     def add_error(self, row: int, error: object) -> None:
         if isinstance(error, ExcludeJob):
-            self.exclusions[row] = str(error) or "excluded by the pipeline"
+            self.exclusions[row] = redact_job_text(str(error)) or "excluded by the pipeline"
         elif isinstance(error, ProcessError):
             self.failures[row], self.log = format_failure(str(error)), error.log
         else:

@@ -1,6 +1,5 @@
 """Interprets a camera's corner table: four rows of (detector, x, y) for each detector."""
 
-import logging
 import math
 from pathlib import Path
 
@@ -9,17 +8,13 @@ import numpy as np
 from skyledger.config.campaign import CameraConfig
 from skyledger.plan.arrays import FloatArray
 from skyledger.plan.camera import Camera, build_lsstcam, build_single_detector_camera
-from skyledger.plan.tables.alignment import MAX_POSITION_ERROR
 from skyledger.plan.tables.detectors import parse_detectors
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table, parse_number
 from skyledger.tables.reader import read_table
 from skyledger.tables.units import DEGREES_PER_UNIT
 
-logger = logging.getLogger(__name__)
-
 _COLUMN_NAMES = ("detector", "x", "y")
-_FIRST_COMCAM_DETECTOR = 90  # Rubin's commissioning camera has the layout of the central raft.
 _MAX_OFFSET_DEG = 15
 
 
@@ -41,30 +36,12 @@ def read_camera_table(path: Path, config: CameraConfig) -> Camera:
     if config.parity == "x_west":
         offsets[:, 0] *= -1
     corners = [_sort_corners(path, name, offsets[codes == code]) for code, name in enumerate(names)]
-    camera = Camera(config.name or path.stem, names, np.array(corners, np.float32), numbers)
     if config.parity is None:
-        if _is_mirrored_lsstcam(camera):
-            raise InputError(
-                f'{path}: these are Rubin\'s detectors, whose +x points west; set camera.parity = "x_west"'
-            )
-        logger.warning(
-            'warning: +x in %s is assumed to point east; set camera.parity to "x_east" or "x_west"', path
+        raise InputError(
+            f'{path}: set camera.parity to "x_east" or "x_west", the direction of +x when +y points north; '
+            "Rubin's +x points west, and DECam's east"
         )
-    return camera
-
-
-def _is_mirrored_lsstcam(camera: Camera) -> bool:
-    lsstcam = build_lsstcam()
-    try:
-        indexes = np.array([lsstcam.find_detector(name) for name in camera.detector_names])
-    except ValueError:
-        return False
-    mirrored = camera.center_vectors * np.array([[-1], [1], [1]])
-    return np.abs(mirrored[0]).max() > MAX_POSITION_ERROR and any(
-        np.abs(lsstcam.center_vectors.take(indexes + first, axis=1, mode="clip") - mirrored).max()
-        < MAX_POSITION_ERROR
-        for first in (0, _FIRST_COMCAM_DETECTOR)
-    )
+    return Camera(config.name or path.stem, names, np.array(corners, np.float32), numbers)
 
 
 def _get_column(table: Table, name: str) -> Column:

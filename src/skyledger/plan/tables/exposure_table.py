@@ -1,5 +1,6 @@
 """Interprets a survey's exposure table."""
 
+import logging
 import math
 from collections.abc import Mapping
 from dataclasses import replace
@@ -38,6 +39,8 @@ from skyledger.plan.tables.values import (
 )
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table
+
+logger = logging.getLogger(__name__)
 
 _ANGLE_KEYS = ("ra", "dec", "rotation")
 
@@ -95,6 +98,12 @@ def read_exposure_table(
         row_ids = combine_ids(rows.ids, table.parse_column(columns["detector"], parse_detector_name))
     if mosaic:
         check_instrument(table, columns, mosaic)
+        if "rotation" not in columns.keys() | config.columns.keys():
+            logger.warning(
+                "warning: %s has no rotation, so the camera's +y points north in every exposure; "
+                'add the column, or confirm this with exposures.columns.rotation = ""',
+                path,
+            )
     if "detector" not in columns:
         if mosaic:
             check_field_size(table, rows, mosaic)

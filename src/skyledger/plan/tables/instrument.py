@@ -1,14 +1,11 @@
 """Decides whether an exposure table identifies its camera, or contradicts the one that is named."""
 
-import logging
 from collections.abc import Mapping
 
 from skyledger.plan.camera import Camera, build_lsstcam
 from skyledger.plan.tables import selection
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table, normalize_name
-
-logger = logging.getLogger(__name__)
 
 _OPSIM_NAMES = (("observationId", "obsHistID"), ("fieldRA",), ("rotSkyPos",))
 _REMEDY = (
@@ -20,11 +17,6 @@ def identify_camera(table: Table, columns: Mapping[str, Column]) -> Camera:
     """Return the camera of a campaign without `[camera]`. `columns` has the chosen column of each key."""
     if "instrument" in columns or all(map(table.find_columns, _OPSIM_NAMES)):
         return build_lsstcam()  # `check_instrument` refuses any other instrument.
-    # Like [exposures.synthetic], a list with no band, time or file describes no real observation.
-    other_name_count = len(table.names) - ("readable_at" in columns)
-    if other_name_count == 3 and all(table.find_columns([name]) for name in ("visit", "ra", "dec")):
-        logger.warning("warning: %s lists only pointings, so lsstcam is assumed; %s", table.path, _REMEDY)
-        return build_lsstcam()
     raise InputError(f"{table.path}: the table does not identify its camera; {_REMEDY}")
 
 

@@ -47,10 +47,15 @@ def _list_table_descriptions(table: Table) -> dict[str, Callable[[], bytes]]:
         encoders[f"{margin}/partition_info.csv"] = lambda: _encode_cells(table.margin_cells)
         encoders[f"{margin}/dataset/_common_metadata"] = lambda: table.schema_file
     if table.name == CATALOG_OUTPUT:
-        properties = {"obs_collection": table.settings.name, "hats_primary_table_url": directory}
-        properties |= {"all_margins": margin, "default_margin": margin} if table.has_margin else {}
-        encoders[COLLECTION_PATH] = partial(hats.encode_properties, properties)
+        encoders[COLLECTION_PATH] = partial(encode_collection, table)
     return encoders
+
+
+def encode_collection(primary: Table) -> bytes:
+    directory, margin = hats.format_table_directory(primary.name), hats.format_margin_directory(primary.name)
+    properties = {"obs_collection": primary.settings.name, "hats_primary_table_url": directory}
+    properties |= {"all_margins": margin, "default_margin": margin} if primary.has_margin else {}
+    return hats.encode_properties(properties)
 
 
 def _encode_cells(cells: CellList) -> bytes:

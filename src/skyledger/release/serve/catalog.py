@@ -1,11 +1,15 @@
 """A published release, independent of where its files are."""
 
+import asyncio
+import contextlib
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
+import msgspec
 import pyarrow as pa
 
+from skyledger.config.redaction import redact_credentials
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.release import hats
 from skyledger.release.collection.model import Collection
@@ -31,6 +35,7 @@ class ReleaseFiles(Protocol):
 
     campaign: str  # As in `ReleaseSummary.public_name`.
     root_digest: str
+    is_collection: bool  # False for release format 1, which has only catalog/.
 
     async def load_collection(self) -> Collection: ...
 
@@ -68,6 +73,23 @@ class Catalog:
             return self.collection.tables[CATALOG_OUTPUT].row_count
         properties = await self.files.open_document(hats.PROPERTIES_PATH)
         return int(hats.parse_properties(await properties.read_contents())["hats_nrows"])
+
+
+async def iterate_public_exclusions(files: ReleaseFiles) -> AsyncGenerator[bytes, None]:
+    """Yield exclusions.jsonl without the credentials that a release of an earlier skyledger may have."""
+    remainder = b""
+    async with contextlib.aclosing(files.iterate_exclusions()) as chunks:
+        async for chunk in chunks:
+            lines, _, remainder = (remainder + chunk).rpartition(b"\n")
+            if lines:
+                yield await asyncio.to_thread(_redact_reasons, lines)
+
+
+def _redact_reasons(lines: bytes) -> bytes:
+    rows = msgspec.json.Decoder().decode_lines(lines)
+    return msgspec.json.Encoder().encode_lines(
+        row | {"reason": redact_credentials(row["reason"])} for row in rows
+    )
 
 
 async def load_catalog(files: ReleaseFiles) -> Catalog:

@@ -50,6 +50,7 @@ class ExportedRelease:
                 raise SkyledgerError(f"{directory} is damaged: {error}; export the release again") from error
             paths = filter(is_collection_document, self._checksums)
             self._collection = load_collection({path: self._read_file(path) for path in paths})
+            self.is_collection = self._collection.is_indexed
             if CATALOG_OUTPUT not in self._collection.tables:
                 raise InputError(f"{directory} is not an exported release with a catalog")
             cleanup.pop_all()

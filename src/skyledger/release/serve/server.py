@@ -14,9 +14,10 @@ from aiohttp.typedefs import Handler
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.release import hats, layout
+from skyledger.release.collection.descriptions import COLLECTION_PATH, encode_collection
 from skyledger.release.serve import cone, responses, votable
 from skyledger.release.serve.cache import LoadingCache
-from skyledger.release.serve.catalog import Catalog, ReleaseFiles, load_catalog
+from skyledger.release.serve.catalog import Catalog, ReleaseFiles, iterate_public_exclusions, load_catalog
 from skyledger.release.serve.pages.handlers import PageHandlers, accepts_html, send_page
 from skyledger.release.serve.pages.release import render_index
 from skyledger.release.serve.row_cache import RowCache
@@ -53,9 +54,11 @@ def build_application(
     allowed_origins: Sequence[str] = (),
     public_url: str | None = None,
     row_cache: RowCache | None = None,
+    public_columns: Sequence[str] = (),
 ) -> web.Application:
     """`releases` is by campaign name, and may grow. Web pages of `allowed_origins` may read the responses."""
-    handlers = _Handlers(releases, tasks, cone.ConeSearcher(tasks, cache_bytes, row_cache), public_url)
+    searcher = cone.ConeSearcher(tasks, cache_bytes, row_cache)
+    handlers = _Handlers(releases, tasks, searcher, public_url, public_columns)
     application = web.Application(middlewares=[handlers.guard_request])
     application.on_response_prepare.append(partial(_add_default_headers, allowed_origins))
     application.on_startup.append(handlers.load_catalogs)
@@ -67,6 +70,8 @@ def build_application(
         "/{campaign}/object": handlers.show_object,
         f"/{{campaign}}/{layout.SUMMARY_PATH}": handlers.get_summary,
         f"/{{campaign}}/{layout.EXCLUSIONS_PATH}": handlers.get_exclusions,
+        f"/{{campaign}}/collections/{{table}}/{COLLECTION_PATH}": handlers.describe_table_collection,
+        "/{campaign}/collections/{table}/{path:.+}": handlers.get_file,
         "/{campaign}/{path:.*}": handlers.get_file,
     }
     for path, handler in routes.items():
@@ -80,7 +85,7 @@ def describe_urls(base_url: str, release: ReleaseFiles) -> dict[str, str]:
         "campaign": release.campaign,
         "root_digest": release.root_digest,
         "url": url,
-        "hats_url": f"{url}/catalog",
+        "hats_url": url if release.is_collection else f"{url}/catalog",  # Only a collection has a margin.
         "cone_search_url": f"{url}/cone?",
     }
 
@@ -92,13 +97,14 @@ class _Handlers:
         tasks: asyncio.TaskGroup,
         searcher: cone.ConeSearcher,
         public_url: str | None,
+        public_columns: Sequence[str],
     ) -> None:
         self._public_url = public_url
         self._releases = releases
         self._catalogs = LoadingCache[Catalog](tasks, MAX_CACHED_CATALOGS, lambda _: 1)
         self._tasks = tasks
         self._searcher = searcher
-        self._pages = PageHandlers(self._searcher)
+        self._pages = PageHandlers(self._searcher, public_columns)
         self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
     async def load_catalogs(self, _application: web.Application) -> None:
@@ -143,7 +149,7 @@ class _Handlers:
             return await self._pages.show_release(request, catalog, urls["url"])
         tables = {
             name: {
-                "hats_url": f"{urls['url']}/{hats.format_table_directory(name)}",
+                "hats_url": f"{urls['url']}/collections/{name}",
                 "row_count": table.row_count,
                 "columns": _describe_columns(table.schema),
             }
@@ -162,9 +168,24 @@ class _Handlers:
             }
         )
 
+    async def describe_table_collection(self, request: web.Request) -> web.StreamResponse:
+        """HATS links a margin only to a collection's primary table, so each table gets a collection."""
+        catalog, name = await self._get_catalog(request.match_info["campaign"]), request.match_info["table"]
+        if name not in catalog.collection.tables or not catalog.collection.is_indexed:
+            raise web.HTTPNotFound(text=f"the release has no collection {name!r}")
+        return web.Response(
+            body=encode_collection(catalog.collection.tables[name]), content_type="text/plain"
+        )
+
     async def get_file(self, request: web.Request) -> web.StreamResponse:
         catalog, path = await self._get_catalog(request.match_info["campaign"]), request.match_info["path"]
-        if path.removesuffix("/") in ("", *map(hats.format_table_directory, catalog.collection.tables)):
+        names = catalog.collection.tables
+        directories = (
+            "",
+            *map(hats.format_table_directory, names),
+            *(f"collections/{name}" for name in names),
+        )
+        if path.removesuffix("/") in directories and "table" not in request.match_info:
             raise web.HTTPFound("../" * (path.count("/") + 1) + catalog.files.campaign)
         if (file := await catalog.files.open_public_file(catalog.collection, path)) is None:
             raise web.HTTPNotFound(text=f"the release has no file {path!r}")
@@ -183,7 +204,7 @@ class _Handlers:
     async def get_exclusions(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])
         response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: "application/jsonl"})
-        return await responses.send_chunks(request, response, catalog.files.iterate_exclusions())
+        return await responses.send_chunks(request, response, iterate_public_exclusions(catalog.files))
 
     async def search_cone(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])

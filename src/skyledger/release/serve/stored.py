@@ -26,7 +26,13 @@ from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import BlockRecord, Release
 from skyledger.release import hats
 from skyledger.release.accepted import build_summary
-from skyledger.release.collection.model import Collection, Table, is_collection_document, load_collection
+from skyledger.release.collection.model import (
+    SETTINGS_PATH,
+    Collection,
+    Table,
+    is_collection_document,
+    load_collection,
+)
 from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.layout import OPERATIONS_PATH, PLAN_PATH, ReleaseSummary
 from skyledger.release.operations import Operations
@@ -68,6 +74,7 @@ class StoredRelease:
     ) -> None:
         self.campaign = campaign.name
         self.root_digest = release.root_digest.hex()
+        self.is_collection = SETTINGS_PATH in release.documents
         self._client = client
         self._run_read = client.stores.run_hedged_read
         self._records = campaign.records

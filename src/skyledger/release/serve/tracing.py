@@ -1,11 +1,13 @@
 """Follows an object of a served release to its patch job and exposures."""
 
 import asyncio
+from collections.abc import Sequence
 from functools import partial
 
 import msgspec
 from cachetools import TTLCache
 
+from skyledger.config.redaction import redact_credentials
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.records import find_jobs, select_rows
 from skyledger.plan.expansion import PlanExpander
@@ -25,7 +27,8 @@ PLAN_LIFETIME_S = 600.0
 class ObjectTracer:
     """Runs one trace at a time, and keeps one plan, because both plans and manifests are large."""
 
-    def __init__(self) -> None:
+    def __init__(self, public_columns: Sequence[str]) -> None:
+        self._public_columns = public_columns
         self._lock = asyncio.Lock()
         self._tracers: TTLCache[str, Tracer] = TTLCache(1, PLAN_LIFETIME_S)
 
@@ -33,7 +36,14 @@ class ObjectTracer:
         async with self._lock:
             tracer = self._tracers.get(files.root_digest) or await _open_tracer(files)
             self._tracers[files.root_digest] = tracer
-            return await tracer.trace_object(object_id, Page(offset, PAGE_IMAGE_COUNT))
+            trace = await tracer.trace_object(object_id, Page(offset, PAGE_IMAGE_COUNT))
+        for image in trace.images:
+            image.exposure = {
+                name: value for name, value in image.exposure.items() if name in self._public_columns
+            }
+            if image.result and (reason := image.result.get("exclusion_reason")):
+                image.result["exclusion_reason"] = redact_credentials(reason)
+        return trace
 
 
 async def _open_tracer(files: ReleaseFiles) -> Tracer:

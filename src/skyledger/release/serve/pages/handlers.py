@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import html
 import re
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 from aiohttp import hdrs, web
 
 from skyledger.release.serve import cone, responses, votable
-from skyledger.release.serve.catalog import Catalog, ReleaseFiles
+from skyledger.release.serve.catalog import Catalog, ReleaseFiles, iterate_public_exclusions
 from skyledger.release.serve.pages import objects
 from skyledger.release.serve.pages.markup import CONTENT_SECURITY_POLICY
 from skyledger.release.serve.pages.release import render_release
@@ -41,9 +42,9 @@ async def send_page(request: web.Request, page: str, status: int = 200) -> web.S
 
 
 class PageHandlers:
-    def __init__(self, searcher: cone.ConeSearcher) -> None:
+    def __init__(self, searcher: cone.ConeSearcher, public_columns: Sequence[str]) -> None:
         self._searcher = searcher
-        self._tracer = ObjectTracer()
+        self._tracer = ObjectTracer(public_columns)
 
     async def show_release(self, request: web.Request, catalog: Catalog, url: str) -> web.StreamResponse:
         summary, exclusions = await catalog.files.read_summary(), await _read_first_exclusions(catalog.files)
@@ -104,7 +105,7 @@ def _list_rows(result: cone.ConeResult) -> list[objects.Row]:
 
 async def _read_first_exclusions(files: ReleaseFiles) -> list[dict[str, Any]]:
     contents = b""
-    async with contextlib.aclosing(files.iterate_exclusions()) as chunks:
+    async with contextlib.aclosing(iterate_public_exclusions(files)) as chunks:
         async for chunk in chunks:
             if (contents := contents + chunk).count(b"\n") >= MAX_LISTED_EXCLUSIONS:
                 break

@@ -99,7 +99,7 @@ def render_object(
     links = [build_link("First images", f"object?id={trace.object_id}")] * bool(offset)
     if trace.next_offset is not None:
         links.append(build_link("Next images", f"object?id={trace.object_id}&offset={trace.next_offset}"))
-    caption = "The detector images that overlap the object's patch, with their rows of the exposure table."
+    caption = "The detector images that overlap the object's patch."
     return build_document(
         f"Object {trace.object_id}",
         _list_parents(trace.campaign),
