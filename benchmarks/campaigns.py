@@ -57,7 +57,7 @@ def isolate_image_stage(
 
 async def wait_for_status(operator: OperatorClient, condition: Callable[[Status], bool]) -> Status:
     while not condition(status := await operator.get_status(timeout_s=STATUS_TIMEOUT_S)):
-        if status.problems:
+        if status.campaign and status.problems:  # New site storage has a problem until its marker exists.
             raise RuntimeError(f"campaign {status.campaign!r} has problems: {status.problems}")
         await asyncio.sleep(POLL_INTERVAL_S)
     return status

@@ -34,6 +34,7 @@ async def finish_without_losses(cluster: SimulatedCluster) -> None:
     assert MoveReason.LOSS not in list_move_reasons(cluster)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("store_count", [2, 3])
 def test_store_that_reads_wrong_bytes_is_named_and_removes_no_file(store_count: int) -> None:
     @simulate_cluster(**AT_LYRA, store_count=store_count)
@@ -52,6 +53,7 @@ def test_store_that_reads_wrong_bytes_is_named_and_removes_no_file(store_count: 
     run_script()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["corrupt", "absent"])
 def test_loss_needs_two_hosts_and_ends_when_the_bytes_are_readable(fault: str) -> None:
     @simulate_cluster(**AT_LYRA, pipeline=SHORT_JOBS)
@@ -81,6 +83,7 @@ def test_loss_needs_two_hosts_and_ends_when_the_bytes_are_readable(fault: str) -
     run_script()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("hosts", "store_count", "copy_age_s", "restarts"),
     [
