@@ -20,7 +20,6 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.operator import GET_STATUS
 from skyledger.protocol.records import MoveReason, Release
 from skyledger.protocol.work import Lease
-from skyledger.raft.group import RaftGroup
 from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.release.publish import publish_release
 from skyledger.system.clock import get_time
@@ -40,14 +39,13 @@ from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNet
 from tests.simulation.pipeline import PipelineBehavior
 from tests.simulation.settings import (
     LYRA,
-    RAFT_LIMITS,
     SITES,
-    SMALL_CONSTANTS,
     Settings,
     build_shared_expander,
     build_small_plan,
     restrict_plan,
 )
+from tests.simulation.transport import SocketFabric
 
 logger = logging.getLogger(__name__)
 
@@ -65,11 +63,13 @@ class SimulatedCluster:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self.config = settings.build_cluster_config()
-        self.plan = restrict_plan(build_small_plan(settings.plan_seed), settings.site_sets)
+        plan = build_small_plan(settings.plan_seed, settings.exposure_count)
+        self.plan = restrict_plan(plan, settings.site_sets)
         self.has_one_plan = True  # Otherwise `plan` is that of the latest campaign.
         self.monitor = Monitor(self.config)
         self.pipeline = PipelineBehavior(Random(f"pipeline-{settings.seed}"), **settings.pipeline)
-        self.fabric = SimulatedFabric(self.config, Random(f"network-{settings.seed}"))
+        create_fabric = SocketFabric if settings.has_finite_capacity else SimulatedFabric
+        self.fabric = create_fabric(self.config, Random(f"network-{settings.seed}"))
         self.fabric.observers.append(self._observe_event)
         self.hosts: dict[str, Host] = {}
         self.filesystems = {
@@ -269,19 +269,20 @@ def run_cluster(
             cluster.monitor.observe_lease(machine._registry, machine.scheduler.campaign.name, lease)
         return leases
 
-    replacements = SMALL_CONSTANTS | {
+    replacements = settings.list_constants() | {
         "skyledger.registry.scheduling.dispatch.DispatchMachine._answer_poll": answer_poll,
         # Child processes cannot run in virtual time.
         "skyledger.worker.leases.LOSSES_TO_ISOLATE_LEASE": float("inf"),
         "skyledger.worker.leases.LOSSES_TO_ISOLATE_WORKER": float("inf"),
         "skyledger.node.registry.RegistryNode": create_node,
-        "skyledger.node.registry.RaftGroup": partial(RaftGroup, limits=RAFT_LIMITS),
         "skyledger.worker.loading.PlanExpander": lambda plan: (
             build_shared_expander(cluster.plan) if cluster.has_one_plan else PlanExpander(plan)
         ),
         "skyledger.blobs.backends.SharedDisk": lambda root: Mount(cluster.filesystems[root.name]),
         "tests.simulation.pipeline.behavior": cluster.pipeline,
     }
+    if settings.has_finite_capacity:
+        replacements |= cluster.fabric.list_replacements()
     with contextlib.ExitStack() as patches:
         for target, value in replacements.items():
             patches.enter_context(mock.patch(target, value))

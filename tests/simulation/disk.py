@@ -10,6 +10,7 @@ from random import Random
 from typing import NamedTuple
 
 from skyledger.system.disk import Buffer
+from tests.simulation.capacity import Device
 from tests.simulation.loop import raise_if_killed
 
 SECTOR_BYTES = 512
@@ -123,6 +124,7 @@ class SimulatedFile:
     def sync(self) -> None:
         inode = self._get_inode()
         changes, inode.unsynced_changes = inode.unsynced_changes, []
+        self._disk.device.queue_sync()
         self._disk.observe_sync(self._path, [change.data for change in changes if change.data])
 
     def close(self) -> None:
@@ -138,6 +140,7 @@ class SimulatedFile:
 
 class SimulatedDisk:
     def __init__(self) -> None:
+        self.device = Device()
         self._root = _Directory()
         self._unsynced_operations: list[_Operation] = []
         self._free_bytes: int | None = None  # None is unlimited.
@@ -173,6 +176,7 @@ class SimulatedDisk:
             else:
                 unsynced.append(operation)
         self._unsynced_operations = unsynced[::-1]
+        self.device.queue_sync()
         self.observe_sync(path, [])
 
     def rename_file(self, source: str, target: str) -> None:

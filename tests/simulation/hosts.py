@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 from collections.abc import Coroutine, Iterator
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -18,11 +19,13 @@ from skyledger.node.store import run_store
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import find_first_error
 from skyledger.worker.service import run_worker
+from tests.simulation.capacity import LOG_ENTRY_S, consume_cpu_time
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.invariants.files import get_site
 from tests.simulation.invariants.monitor import Monitor
-from tests.simulation.loop import SimulatedProcess
+from tests.simulation.loop import SimulatedProcess, get_current_process
 from tests.simulation.network import SimulatedFabric, SimulatedNetwork
+from tests.simulation.transport import ObservedNetwork
 
 CLUSTER_ID = "simulated"
 
@@ -116,7 +119,8 @@ class StoreHost(Host):
 
     async def _run_node(self, network: SimulatedNetwork, random: Random) -> None:
         async with open_background_tasks() as start_task:
-            start_task(run_front_end(self.name, self._fabric.cluster, network, random))
+            run = partial(run_front_end, self.name, self._fabric.cluster, random=random)
+            start_task(network.fork_front_end(run) if isinstance(network, ObservedNetwork) else run(network))
             await run_store(self.name, self._fabric.cluster, network, self.disk, random)
 
 
@@ -141,6 +145,7 @@ class RegistryHost(Host):
     def __init__(self, name: str, fabric: SimulatedFabric, monitor: Monitor, random: Random) -> None:
         super().__init__(name, fabric, monitor.registry_disks[name], random)
         self.node: RegistryNode | None = None
+        self.entry_slowdown = 1.0  # The factor on the CPU time of each registry entry.
         self._monitor = monitor
         initialize_registry(self.disk)
 
@@ -160,6 +165,8 @@ class RegistryHost(Host):
 
         def apply_registry_entry(index: int, data: bytes) -> object:
             verdict = apply_registry(index, data)
+            if get_current_process().run_queues:  # A callback for each entry makes the loop busy, not hung.
+                asyncio.get_running_loop().call_soon(consume_cpu_time, LOG_ENTRY_S * self.entry_slowdown)
             monitor.observe_registry_entry(self.name, index, data, verdict)
             return verdict
 

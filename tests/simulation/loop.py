@@ -7,6 +7,8 @@ import itertools
 import os
 import traceback
 from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from random import Random
 from typing import Any, TypeVar
 from unittest import mock
@@ -14,6 +16,13 @@ from unittest import mock
 import msgspec
 
 from skyledger.system.errors import SkyledgerError
+from tests.simulation.capacity import (
+    DEFAULT_THREAD_COUNT,
+    RunQueue,
+    ThreadPool,
+    capture_outcome,
+    current_run_queue,
+)
 
 ResultT = TypeVar("ResultT")
 
@@ -69,6 +78,26 @@ class SimulatedProcess:
         self.blocked_calls: list[_Handle] | None = None  # Executor calls, while its threads are blocked.
         self.context = contextvars.Context()
         self.context.run(_current_process.set, self)
+        self.run_queues: list[RunQueue] = []  # The main loop's is first. Empty for infinite capacity.
+        self._thread_pools: dict[ThreadPoolExecutor | None, ThreadPool] = {}
+
+    def limit_capacity(self, get_slowdown: Callable[[], float]) -> None:
+        """Make the callbacks and executor calls of later tasks take time, and queue."""
+        self.run_queues.append(RunQueue(get_slowdown))
+        self.context.run(current_run_queue.set, self.run_queues[0])
+
+    def create_loop_context(self) -> contextvars.Context:
+        """Return the context of another event loop, which has its own core."""
+        context = self.context.copy()
+        self.run_queues.append(RunQueue(self.run_queues[0].get_slowdown))
+        context.run(current_run_queue.set, self.run_queues[-1])
+        return context
+
+    def get_thread_pool(self, executor: ThreadPoolExecutor | None) -> ThreadPool:
+        if executor not in self._thread_pools:
+            thread_count = executor._max_workers if executor else DEFAULT_THREAD_COUNT
+            self._thread_pools[executor] = ThreadPool(thread_count)
+        return self._thread_pools[executor]
 
     def create_task(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
         return asyncio.create_task(coroutine, name=self.name, context=self.context.copy())
@@ -95,6 +124,8 @@ class SimulatedProcess:
     def kill(self) -> None:
         """Drop timers and executor calls, and cancel all tasks. They unwind without disk or network."""
         self.is_killed = True
+        for run_queue in self.run_queues:
+            run_queue.discard_backlog()
         asyncio.get_running_loop().cancel_tasks(self)
         self.resume()
 
@@ -168,23 +199,40 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         return task
 
     def run_in_executor(self, executor, func, *args):
-        future = self.create_future()
+        future, process, function = self.create_future(), get_current_process(), partial(func, *args)
+        if process is not None and process.run_queues:
+            process.get_thread_pool(executor).submit_call(future, function)
+        else:
+            self.start_thread(lambda: capture_outcome(future, function)())
+        return future
+
+    def start_thread(self, function: Callable[..., None], *arguments: object) -> None:
+        """Call `function` after a random scheduling delay, and once the process's threads are not blocked."""
 
         def run_function() -> None:
             process = get_current_process()
             if process is not None and process.blocked_calls is not None:
                 process.blocked_calls.append(_Handle(run_function, (), contextvars.copy_context()))
-                return
-            try:
-                outcome, set_outcome = func(*args), future.set_result
-            except Exception as error:
-                outcome, set_outcome = error, future.set_exception
-            if not future.cancelled():
-                set_outcome(outcome)
+            else:
+                function(*arguments)
 
         max_delay_s = 0.05 if self._random.random() < SLOW_EXECUTOR_PROBABILITY else 0.001
         self.call_later(self._random.uniform(0.00005, max_delay_s), run_function)
-        return future
+
+    def run_handle(self, handle: _Handle) -> bool:
+        """Return whether `handle` ran in a live process."""
+        if handle.is_cancelled:
+            return False
+        process = handle.context.get(_current_process)
+        if process is not None and process.is_paused:
+            process.deferred_handles.append(handle)
+            return False
+        try:
+            handle.context.run(handle.callback, *handle.arguments)
+        except (Exception, asyncio.CancelledError) as error:
+            details = {"message": f"Exception in callback {handle.callback}", "exception": error}
+            handle.context.run(self.call_exception_handler, details)
+        return process is None or not process.is_killed
 
     def call_exception_handler(self, context) -> None:
         error = context.get("exception") or SimulationError(context["message"])
@@ -261,17 +309,10 @@ class SimulatedLoop(asyncio.BaseEventLoop):
                 ready.append(timer)
         for _ in range(len(ready)):
             handle = ready.popleft()
-            if handle.is_cancelled:
-                continue
-            process = handle.context.get(_current_process)
-            if process is not None and process.is_paused:
-                process.deferred_handles.append(handle)
-                continue
-            try:
-                handle.context.run(handle.callback, *handle.arguments)
-            except (Exception, asyncio.CancelledError) as error:
-                details = {"message": f"Exception in callback {handle.callback}", "exception": error}
-                handle.context.run(self.call_exception_handler, details)
+            if run_queue := handle.context.get(current_run_queue):
+                run_queue.submit_handle(handle)
+            else:
+                self.run_handle(handle)
 
     def _check_running(self) -> None:
         """`run_forever` has already made this the running loop."""

@@ -31,6 +31,7 @@ JobKey = tuple[int, ...]  # (exposure_id, detector) or (patch,)
 class PipelineBehavior:
     random: Random
     job_seconds: float = 0.5
+    duration_spread: float = 0.2  # The largest relative deviation from `job_seconds`.
     image_bytes: int = 16
     failure_rate: float = 0.0
     permanent_failure_rate: float = 0.0  # The share of the jobs of which every attempt fails.
@@ -50,7 +51,8 @@ class PipelineBehavior:
         self.start_counts[key] += 1
         for hook in (self.on_start, *self.crash_hooks):
             hook(key)
-        slowdown = 12 if self.random.random() < self.straggler_rate else self.random.uniform(0.8, 1.2)
+        is_straggler, spread = self.random.random() < self.straggler_rate, self.duration_spread
+        slowdown = 12 if is_straggler else self.random.uniform(1 - spread, 1 + spread)
         self.running_job_count += 1
         try:
             await asyncio.sleep(self.job_seconds * slowdown + self.first_start_delays_s.pop(key, 0.0))

@@ -11,7 +11,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
-from tests.simulation.loop import START_TIMESTAMP, get_current_process
+from tests.simulation.logs import configure_logging
 from tests.simulation.seeds import draw_settings, run_seed
 
 
@@ -35,16 +35,8 @@ def measure_seed(seed: int) -> SeedResult:
     return SeedResult(seed, time.process_time() - start, None, trace, tuple(+cluster.monitor.event_counts))
 
 
-def _annotate_record(record: logging.LogRecord) -> bool:
-    process = get_current_process()
-    record.node = process.name if process else "simulation"
-    record.virtual_time = max(0.0, time.time() - START_TIMESTAMP)
-    return True
-
-
 def _initialize_process(log_level: str) -> None:
-    logging.basicConfig(level=log_level, format="%(virtual_time)8.3f %(node)s %(module)s: %(message)s")
-    logging.getLogger().handlers[0].addFilter(_annotate_record)
+    configure_logging(log_level)
     gc.freeze()
     gc.disable()  # `measure_seed` collects between seeds.
 

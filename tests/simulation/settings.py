@@ -15,13 +15,15 @@ from skyledger.plan.camera import Camera
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.plan.synthetic import generate_exposures
-from skyledger.raft.group import Limits
+from skyledger.raft.group import Limits, RaftGroup
 from tests.simulation import pipeline
 from tests.simulation.mount import LOOKUP_CACHE_S
 
 SITES = LYRA, WESTHAVEN, NORTHMOOR = ("lyra", "westhaven", "northmoor")
 ONLY_LYRA = (1, 0, 0)  # A value of `Settings.shares`.
 SKY = SkyConfig(patch_order=6, shard_order=5, shard_jobs=1000)
+SMALL_EXPOSURE_COUNT = 24
+MAX_EXPOSURES_PER_DEGREE = 32
 
 # Small enough that a tiny campaign compacts, relocates, scrubs and sweeps. Protocol timeouts are unchanged.
 RAFT_LIMITS = Limits(batch_bytes=2048, window_bytes=32 << 10, cache_bytes=8 << 10, segment_bytes=8 << 10)
@@ -29,6 +31,7 @@ SMALL_CONSTANTS = {
     "skyledger.blobs.filesystem.NFS_CACHE_LIFETIME_S": LOOKUP_CACHE_S,
     "skyledger.ledger.server.COMPACTION_CHECK_INTERVAL_S": 2.0,
     "skyledger.ledger.server.ENTRIES_PER_SNAPSHOT": 6,
+    "skyledger.node.registry.RaftGroup": functools.partial(RaftGroup, limits=RAFT_LIMITS),
     "skyledger.registry.compaction.MIN_BYTES_PER_SNAPSHOT": 4096,
     "skyledger.registry.compaction.LOG_TO_SNAPSHOT_RATIO": 1,
     "skyledger.registry.leader.node_health.SILENCE_TIMEOUT_S": 8.0,
@@ -50,6 +53,8 @@ SMALL_CONSTANTS = {
     "skyledger.store.staging.PROBE_BYTES": 4096,
     "skyledger.system.disk_monitor.STALL_TIMEOUT_S": 1.5,
 }
+# The invariants and `Mount` assume the values of `SMALL_CONSTANTS` in these modules.
+ASSUMED_MODULES = ("skyledger.blobs.", "skyledger.registry.stalls.")
 
 
 @dataclass(frozen=True)
@@ -60,12 +65,19 @@ class Settings:
     worker_count: int = 2
     slot_count: int = 2
     plan_seed: int = 0
+    exposure_count: int = SMALL_EXPOSURE_COUNT
     liveness_timeout_s: float = 180.0
     policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0, reassign="all"))
     shares: tuple[float, ...] = (40, 35, 25)
     site_sets: tuple[tuple[str, ...], ...] = ()  # Image blocks take turns at being readable only there.
     storage_sites: tuple[str, ...] = ()  # Those with a shared filesystem.
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
+    has_finite_capacity: bool = False  # Processes run the production transport, and all work takes time.
+    has_small_constants: bool = True  # Otherwise only those that the invariants assume are replaced.
+
+    def list_constants(self) -> dict[str, object]:
+        prefixes = "" if self.has_small_constants else ASSUMED_MODULES
+        return {name: value for name, value in SMALL_CONSTANTS.items() if name.startswith(prefixes)}
 
     def build_cluster_config(self) -> ClusterConfig:
         return ClusterConfig(
@@ -83,21 +95,22 @@ class Settings:
         )
 
     def build_campaign_config(self, name: str) -> CampaignConfig:
-        exposures = ExposuresConfig(synthetic=_describe_exposures(self.plan_seed))
+        exposures = ExposuresConfig(synthetic=_describe_exposures(self.plan_seed, self.exposure_count))
         shares = dict(zip(SITES, self.shares, strict=True))
         return CampaignConfig(name, exposures, pipeline.PIPELINE, sky=SKY, shares=shares, policy=self.policy)
 
 
-def _describe_exposures(plan_seed: int) -> SyntheticExposures:
-    return SyntheticExposures(count=24, seed=plan_seed, ra=(10, 18), dec=(0.45, 0.9))
+def _describe_exposures(plan_seed: int, count: int) -> SyntheticExposures:
+    max_ra = 10 + max(8, count // MAX_EXPOSURES_PER_DEGREE)
+    return SyntheticExposures(count=count, seed=plan_seed, ra=(10, max_ra), dec=(0.45, 0.9))
 
 
 @functools.cache
-def build_small_plan(plan_seed: int) -> Plan:
-    """Return a strip of about seven shards, observed by a camera with two detectors."""
+def build_small_plan(plan_seed: int, exposure_count: int = SMALL_EXPOSURE_COUNT) -> Plan:
+    """Return a strip of about seven shards or more, observed by a camera with two detectors."""
     square = np.array([(-0.15, -0.15), (0.15, -0.15), (0.15, 0.15), (-0.15, 0.15)])
     corners = np.radians([square + np.array([offset, 0]) for offset in (-0.16, 0.16)]).astype(np.float32)
-    exposures = generate_exposures(_describe_exposures(plan_seed))
+    exposures = generate_exposures(_describe_exposures(plan_seed, exposure_count))
     return assemble_plan(
         exposures, Camera("pair", ("0", "1"), corners), SKY, resolve_pipeline(pipeline.PIPELINE)
     )

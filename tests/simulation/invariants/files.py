@@ -38,6 +38,7 @@ class StoreDisk(SimulatedDisk):
         self.copy_count = copy_count  # What one file here counts as.
         self.paths: dict[FileRef, str] = {}  # Every file that was ever installed here.
         self.loss_times: dict[FileRef, float] = {}  # Of durable copies; infinite until a fault destroys one.
+        self.write_count = 0  # Installations of files, repeated ones included.
         self._index = index
         self._corrupted_paths: set[str] = set()
         self._unsynced_files: dict[FileRef, None] = {}
@@ -47,6 +48,7 @@ class StoreDisk(SimulatedDisk):
         super().rename_file(source, target)
         if file := _parse_path(target):
             self.paths[file] = target
+            self.write_count += 1
             self._unsynced_files[file] = None
             # A staged file that a fault has corrupted cannot be the reference for other copies.
             if source not in self._corrupted_paths:
