@@ -1,6 +1,7 @@
 """T17: accepted jobs/s against the offered load, which rises above one component's capacity and falls again.
 
 One-slot workers at one site offer `workers / job duration` jobs/s. Needs eight cores.
+The phase `site-off-xSECONDS` cuts the site's power. `servers-off-xSECONDS` leaves its workers running.
 """
 
 import argparse
@@ -10,6 +11,8 @@ import ctypes
 import os
 import re
 import signal
+import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -24,11 +27,14 @@ from benchmarks.harness import REPOSITORY
 from benchmarks.overload_storage import SITE, limit_filesystem, limit_s3
 from skyledger.config.cluster import Role, load_cluster
 from skyledger.config.scenario import load_scenario
+from skyledger.net.rpc import RpcError
 from skyledger.plan.builder import build_plan
 from skyledger.system.process import raise_descriptor_limit
 from skyledger.testbed.cluster import Testbed
+from skyledger.testbed.nodes import Effect
 
 DEFAULT_PHASES = ["0.5x60", "0.8x60", "1x60", "1.5x60", "3x300", "0.5x30", "0.5x60"]
+POWER_CUTS = {"servers-off-": (Role.REGISTRY, Role.STORE), "site-off-": tuple(Role)}
 IN_MOVED_TO = 0x80
 
 
@@ -71,8 +77,24 @@ def limit_stores(_scenario: dict[str, Any], _directory: Path) -> Iterator[Callab
     yield lambda testbed: pin_role(testbed, Role.STORE)
 
 
+@contextlib.contextmanager
+def limit_leader(scenario: dict[str, Any], _directory: Path) -> Iterator[Callable[[Testbed], None]]:
+    """The site's registry nodes share one core with a busy loop. Empty outputs need no packs."""
+
+    def limit_testbed(testbed: Testbed) -> None:
+        pin_role(testbed, Role.REGISTRY)
+        os.sched_setaffinity(competitor.pid, [min(os.sched_getaffinity(0))])
+
+    scenario["pipeline"]["parameters"]["output_bytes"] = 0
+    with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as competitor:
+        try:
+            yield limit_testbed
+        finally:
+            competitor.kill()
+
+
 # Each may change the scenario or start a server, and yields a function that limits the started testbed.
-BOTTLENECKS = {"stores": limit_stores, "filesystem": limit_filesystem, "s3": limit_s3}
+BOTTLENECKS = {"stores": limit_stores, "leader": limit_leader, "filesystem": limit_filesystem, "s3": limit_s3}
 
 
 class WriteCounter:
@@ -107,17 +129,47 @@ def set_mean_duration(directory: Path, duration_s: float) -> None:
     (directory / "duration.new").rename(directory / "duration")
 
 
+async def cut_power(testbed: Testbed, roles: tuple[Role, ...], duration_s: float) -> None:
+    nodes = [node for node in testbed.list_nodes(SITE) if node.role in roles]
+    for node in nodes:
+        node.add_effect(Effect.DOWN)
+    for node in nodes:
+        await node.process.kill()
+        node.delete_runtime_directory()
+    await asyncio.sleep(duration_s)
+    for node in nodes:
+        node.remove_effect(Effect.DOWN)
+
+
+async def measure_slowest_status(testbed: Testbed, duration_s: float) -> float:
+    deadline, slowest_s = time.monotonic() + duration_s, 0.0
+    while (sent_at := time.monotonic()) < deadline:
+        with contextlib.suppress(RpcError):
+            await testbed.operators[SITE].get_status()
+        slowest_s = max(slowest_s, time.monotonic() - sent_at)
+        await asyncio.sleep(min(1.0, deadline - time.monotonic()))
+    return slowest_s
+
+
 async def measure_phases(testbed: Testbed, options: argparse.Namespace, directory: Path) -> None:
     operator, writes = testbed.operators[SITE], WriteCounter(testbed, directory / "writes")
     set_mean_duration(directory, options.workers / options.capacity)
     await operator.submit_campaign(testbed.scenario.campaign, build_plan(testbed.scenario.campaign))
     started_at, election_count = time.monotonic(), count_elections(testbed)
     previous = await operator.get_status()
-    print("time_s offered/s done/s accepted/s unaccepted elections writes/copy problems", flush=True)
+    print(
+        "time_s offered/s done/s accepted/s unaccepted elections writes/copy status_s workers problems",
+        flush=True,
+    )
     for phase in options.phases:
-        load, duration_s = map(float, phase.split("x"))
+        name, seconds = phase.split("x")
+        if name in POWER_CUTS:
+            await cut_power(testbed, POWER_CUTS[name], float(seconds))
+            previous.time = time.time()
+            continue
+        load, duration_s = float(name), float(seconds)
         set_mean_duration(directory, options.workers / (load * options.capacity))
-        await asyncio.sleep(duration_s)
+        status_s = await measure_slowest_status(testbed, duration_s)
         status = await operator.get_status(timeout_s=120)
         elapsed_s = status.time - previous.time
         print(
@@ -126,6 +178,7 @@ async def measure_phases(testbed: Testbed, options: argparse.Namespace, director
             f"{(status.accepted_job_count - previous.accepted_job_count) / elapsed_s:10.1f}",
             f"{status.done_job_count - status.accepted_job_count:10}",
             f"{count_elections(testbed) - election_count:9} {writes.compute_writes_per_copy():11.3f}",
+            f"{status_s:8.2f} {status.sites[SITE].worker_count:7}",
             *(problem[:80] for problem in status.problems[:2]),
             flush=True,
         )

@@ -24,9 +24,10 @@ async def simulate_work(job) -> None:
 
 async def calibrate_image(job) -> dict[str, bytes]:
     await simulate_work(job)
-    return {"image": random.randbytes(300), "mask": random.randbytes(job.parameters["output_bytes"])}
+    size = job.parameters["output_bytes"]
+    return {"image": random.randbytes(min(size, 300)), "mask": random.randbytes(size)}
 
 
 async def stack_images(job) -> dict[str, bytes]:
     await simulate_work(job)
-    return {"coadd": random.randbytes(300)}
+    return {"coadd": random.randbytes(min(job.parameters["output_bytes"], 300))}

@@ -23,6 +23,7 @@ from skyledger.net.transport import TlsNetwork
 from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import SkyledgerError
+from skyledger.system.process import exit_with_parent
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ class FrontEndProcess:
         self._channel, child_channel = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         if os.fork() == 0:
             try:
+                exit_with_parent()
                 self._channel.close()
                 run_child(child_channel)
             except SkyledgerError:

@@ -5,6 +5,7 @@ import gc
 import os
 import platform
 import resource
+import signal
 import sys
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from skyledger.system.errors import InputError
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
+_PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 # By default glibc returns each large buffer to the kernel, and the next one pays a page fault per 4 KiB.
 _MALLOC_OPTIONS = {_M_MMAP_THRESHOLD: 32 << 20, _M_TRIM_THRESHOLD: 256 << 20, _M_ARENA_MAX: 1}
@@ -42,6 +44,11 @@ def raise_descriptor_limit() -> None:
     """The usual soft limit of 1,024 is too low for a connection to every node of a large cluster."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def exit_with_parent() -> None:
+    """Have the kernel kill this process when its parent exits, even while this process is stopped."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 def count_cores() -> int:

@@ -1,8 +1,10 @@
 """One node of the testbed: its process, its directories and the effects of the faults that hit it."""
 
 import asyncio
+import contextlib
 import enum
 import logging
+import os
 import resource
 import signal
 import time
@@ -12,6 +14,7 @@ from random import Random
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.deploy.processes import Process
 from skyledger.system.disk import LocalDisk
+from skyledger.system.procfs import list_descendants
 from skyledger.testbed.disk_hang import get_flag_path
 from skyledger.testbed.disks import corrupt_files, mirror_directory, remove_path
 from skyledger.testbed.foreign import write_foreign_directory
@@ -149,6 +152,10 @@ class LocalNode:
             self.process.send_signal(signal.SIGKILL)
         elif effect == Effect.PAUSED:
             self.process.send_signal(signal.SIGSTOP if is_active or self._is_copying_disk else signal.SIGCONT)
+            if self.role == Role.STORE and self.process.pid is not None:  # Its front end is a child.
+                for pid in list_descendants(self.process.pid):
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, signal.SIGSTOP if is_active else signal.SIGCONT)
         elif effect == Effect.DISK_HUNG and is_active:
             get_flag_path(self.data_directory).touch()
         elif effect == Effect.DISK_HUNG:
