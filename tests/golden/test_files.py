@@ -1,5 +1,6 @@
 """Released Raft logs, store files, plans, exports and wire frames open whole, with the same meaning."""
 
+import html
 import json
 from pathlib import Path
 
@@ -9,13 +10,13 @@ import requests
 
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.net.frames import FrameDecoder, FrameError
+from skyledger.net.frames import VERSION, FrameDecoder, FrameError
 from skyledger.pipeline.versions import InstalledCode, is_same_pipeline
 from skyledger.plan.plan import decode_plan
 from skyledger.raft.directory import GroupDirectory
 from skyledger.raft.recovery import recover_log
 from skyledger.store.container import open_container
-from skyledger.store.layout import FILES_DIRECTORY, format_path, list_files
+from skyledger.store.layout import FILES_DIRECTORY, parse_name
 from skyledger.system.disk import LocalDisk
 from tests.golden.files import CLUSTER_ARCHIVES, RELEASE_DIRECTORIES, extract_cluster, format_test_id
 from tests.release.servers import serve_release
@@ -37,15 +38,12 @@ def test_raft_logs_are_recovered_without_truncation(directory):
 
 
 def test_store_files_have_their_digests(directory):
-    stores = list(directory.glob("data/*-store-*"))
-    assert len(stores) == 6
-    for store in stores:
-        files = list_files(disk := LocalDisk(store), FILES_DIRECTORY)
-        assert len(files) == len(list((store / FILES_DIRECTORY).iterdir())) > 0
-        for file in files:
-            with open_container(disk, format_path(file), file) as container:
-                container.verify_header()
-                assert container.compute_digest() == file.digest
+    paths = [path for path in directory.glob(f"**/{FILES_DIRECTORY}/**/[!.]*") if path.is_file()]
+    assert all(any(site in str(path) for path in paths) for site in ("lyra", "westhaven", "northmoor"))
+    for path in paths:
+        with open_container(LocalDisk(path.parent), path.name, file := parse_name(path.name)) as container:
+            container.verify_header()
+            assert container.compute_digest() == file.digest
 
 
 def test_plan_has_its_exposures_and_pipeline(directory):
@@ -88,7 +86,10 @@ def test_export_is_served(directory):
         for path in filter(Path.is_file, export.glob("catalog/**/*")):
             assert requests.get(f"{url}/{path.relative_to(export)}").content == path.read_bytes()
         assert requests.get(url).json()["row_count"] == pq.read_table(export / "catalog/dataset").num_rows
-        assert f"{url}/catalog" in requests.get(url, headers={"Accept": "text/html"}).text
+        hats_url = url if (export / "collection.properties").exists() else f"{url}/catalog"
+        assert f'open_catalog("{hats_url}")' in html.unescape(
+            requests.get(url, headers={"Accept": "text/html"}).text
+        )
         assert (
             f"<TD>{row['object_id']}<"
             in requests.get(f"{url}/cone?RA={row['ra']}&DEC={row['dec']}&SR=1e-3").text
@@ -108,9 +109,9 @@ def remove_new_keys(value, expected):
 def test_wire_frames_decode(monkeypatch, release_directory):
     """Builds share the frame header, so that each can tell the other why it refuses a connection."""
     data = (release_directory / "wire-frames.bin").read_bytes()
-    if data[2] == 1:  # The layout is unchanged, but a peer that sends no cluster id must not connect.
-        with pytest.raises(FrameError, match="wire format version 1"):
+    if (version := data[2]) != VERSION:  # The header is unchanged, but the messages differ.
+        with pytest.raises(FrameError, match=f"wire format version {version}"):
             FrameDecoder().decode_frames([data])
-        monkeypatch.setattr("skyledger.net.frames.VERSION", 1)
+        monkeypatch.setattr("skyledger.net.frames.VERSION", version)
     frames = FrameDecoder().decode_frames([data])
     assert frames[:7] == [(kind, kind << 32, b"name", b"body") for kind in range(1, 8)]

@@ -1,6 +1,7 @@
 """A cluster that a release stopped in mid-campaign continues on this build's real processes."""
 
 import contextlib
+import hashlib
 import json
 import subprocess
 from pathlib import Path
@@ -17,7 +18,7 @@ from skyledger.plan.plan import decode_plan
 from skyledger.system.version import get_max_cluster_version
 from skyledger.testbed.ports import reserve_address
 from tests.end_to_end.commands import runs_cluster
-from tests.golden.files import RELEASE_DIRECTORIES, extract_cluster, format_test_id
+from tests.golden.files import RELEASE_DIRECTORIES, extract_cluster, format_test_id, link_cluster
 
 
 @pytest.fixture
@@ -34,7 +35,7 @@ def run_json(run_command):
 def directory(request, tmp_path, monkeypatch, run_json):
     monkeypatch.chdir(extract_cluster(request.param, tmp_path))
     cluster = load_cluster(tmp_path / "cluster.toml")
-    with contextlib.ExitStack() as stack:
+    with link_cluster(tmp_path), contextlib.ExitStack() as stack:
 
         def replace_addresses(addresses):
             return tuple(stack.enter_context(reserve_address()) for _ in addresses)
@@ -56,9 +57,10 @@ def directory(request, tmp_path, monkeypatch, run_json):
 
 @runs_cluster
 def test_stopped_cluster_upgrades_and_loses_nothing(directory, run_json):
+    is_first_release = not (directory / "dr0.toml").exists()
     error = run_json("cluster", "upgrade", "--data-directory=elsewhere", expected_exit_code=2)["error"]
     assert "pass --data-directory" in error
-    assert len(run_json("cluster", "upgrade")["stamped"]) == 15
+    assert len(run_json("cluster", "upgrade")["stamped"]) == (15 if is_first_release else 0)
     assert run_json("cluster", "upgrade") == {"stamped": [], "cluster_version": None}
     run_json("cluster", "up")
     run_json("cluster", "check", "--wait-seconds=120", "--samples=0")
@@ -66,14 +68,18 @@ def test_stopped_cluster_upgrades_and_loses_nothing(directory, run_json):
 
     check_release_is_unchanged(directory, run_json)
     check_release_is_served(directory / "export")
-    # The built-in camera has been corrected since, so the same file now describes another campaign.
-    assert (
-        "differs from campaign dr2 in [camera],"
-        in run_json("submit", "dr2.toml", expected_exit_code=2)["error"]
-    )
+    if is_first_release:  # Its built-in camera was mirrored, so the same file now describes another campaign.
+        error = run_json("submit", "dr2.toml", expected_exit_code=2)["error"]
+        assert "differs from campaign dr2 in [camera]," in error
+    else:
+        run_json("submit", "dr2.toml")
+        check_failed_jobs_can_be_excluded(run_json)
     assert run_json("pipeline", "update", "dr2.toml", "--pipeline-only")["version"] == "1"
     check_campaign_keeps_its_done_jobs(directory, run_json)
-    check_successor_reuses_the_release(directory, run_json)
+    if is_first_release:
+        check_successor_reuses_the_release(directory, run_json)
+    else:
+        check_successor_keeps_its_provenance(directory, run_json)
 
 
 def check_release_is_unchanged(directory, run_json):
@@ -98,19 +104,43 @@ def check_release_is_served(export):
             process.kill()
 
 
+def check_failed_jobs_can_be_excluded(run_json):
+    (cause,) = run_json("jobs", "failed")["causes"]
+    assert cause["cause"] == "ValueError: truncated raw file"
+    run_json("jobs", "exclude", "--detector=11", "--reason=truncated")
+
+
 def check_campaign_keeps_its_done_jobs(directory, run_json):
     for site in run_json("status")["sites"]:
         run_json("resume", "--local", f"--site={site}")
     run_json("release", "publish", "--wait", "--timeout=240")
     run_json("release", "export", "--output=dr2")
     run_json("verify", "dr2", "--processes=1")
-    finish_times = {
-        int(path.stem.removeprefix("block-")): pq.read_table(path)["finished_at"].to_pylist()
-        for path in directory.glob("dr2/provenance/*/*.parquet")
-    }
+    rows = read_manifest_rows(directory / "dr2")
     done_jobs = json.loads((directory / "done-jobs.json").read_text())
     assert not all(job["is_accepted"] for job in done_jobs)
-    assert [job for job in done_jobs if finish_times[job["block"]][job["job"]] != job["finished_at"]] == []
+    for job in done_jobs:
+        row = rows[job["block"]][job["job"]]
+        assert (None if row.get("reused_from") else row["finished_at"]) == job["finished_at"], job
+
+
+def check_successor_keeps_its_provenance(directory, run_json):
+    """dr1 reran exposure 2 and carried an exclusion over. dr2 added exposures 5 to 7."""
+    rows = [row for block in read_manifest_rows(directory / "dr2").values() for row in block]
+    images = [row for row in rows if "detector" in row]
+    origins = {(row["exposure_id"], row["reused_from"]) for row in images if row["outcome"] == "succeeded"}
+    assert origins == {(1, "dr0"), (2, "dr1"), (3, "dr0"), (4, "dr0"), (5, None), (6, None), (7, None)}
+    excluded = {(row["exposure_id"], row["detector"]) for row in images if row["outcome"] != "succeeded"}
+    assert excluded == {(each, 7) for each in range(1, 8)} | {(each, 11) for each in range(3, 8)}
+    assert (directory / "dr2/exclusions.jsonl").read_text().count("bad readout") == 1
+    flat_digest = hashlib.sha256((directory / "function_flat.txt").read_bytes()).hexdigest()
+    for exposure_id in (1, 7):
+        trace = run_json("trace", "--release=dr2", f"--exposure={exposure_id}", "--detector=0")
+        assert flat_digest in json.dumps(trace["images"])
+    for campaign in ("dr0", "dr1"):
+        run_json("campaign", "prune", campaign)
+    for campaign in ("dr1", "dr2"):
+        run_json("release", "verify", f"--campaign={campaign}")
 
 
 def check_successor_reuses_the_release(directory, run_json):
@@ -148,6 +178,11 @@ def check_successor_reuses_the_release(directory, run_json):
     assert trace["images"][0]["result"]["reused_from"] == "dr1"
     assert trace["reused_code_digests"] == {"dr1": trace["code_digests"]}
     run_json("release", "verify", "--campaign=dr1")
+
+
+def read_manifest_rows(export):
+    paths = export.glob("provenance/*/*.parquet")
+    return {int(path.stem.removeprefix("block-")): pq.read_table(path).to_pylist() for path in paths}
 
 
 def read_files(directory):

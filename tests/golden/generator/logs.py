@@ -35,7 +35,7 @@ SIMULATIONS = [
     test_outages.test_a_site_without_workers_gives_its_blocks_away,
     test_triage.test_failed_jobs_are_explained_then_retried_and_excluded,
     test_triage.test_isolated_site_pauses_itself_across_a_failover,
-    *(partial(run_seed, seed) for seed in (0, 1, 11, 13, 14, 15, 27)),
+    *(partial(run_seed, seed) for seed in (0, 1, 11, 13, 14, 15, 16, 19, 27, 31)),
 ]
 
 
