@@ -41,7 +41,7 @@ class Site:
         self._copy_ledger()
         self.campaign = self._machine.campaigns[model.campaign.name]
         self.slots = Slots(self.campaign, slot_count, model.draw_durations)
-        self._machine.observers.append(self.slots.scheduler.observe_entry)
+        self._machine.observers.append(lambda entry: self.slots.scheduler.observe_entry(entry, 0.0))
         self._planner = CheckpointPlanner(self.campaign, model.store_counts)
         self._reassignment = reassignment.ReassignmentMachine(self._machine)
         self.downloads: dict[tuple[int, int, bool], Download] = {}  # By block, epoch and `is_input`.

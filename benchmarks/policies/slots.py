@@ -24,7 +24,7 @@ class Slots:
     ) -> None:
         self.slot_count = slot_count
         self.leases = LeaseTable()
-        self.leases.update_worker(PollRequest(WORKER, 0, slot_count, campaign.name, [], [], []))
+        self.leases.update_worker(PollRequest(WORKER, 0, slot_count, campaign.name, [], [], []), 0.0)
         self._lease_ids = itertools.count()
         self.scheduler = Scheduler(campaign, self.leases, self._lease_ids)
         self._draw_durations = draw_durations

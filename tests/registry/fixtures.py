@@ -33,6 +33,7 @@ class SiteHarness:
     def __init__(self, ledger=None, site=NORTHMOOR):
         self.ledger = ledger or LedgerHarness()
         self.machine = RegistryMachine(site)
+        self.polled_at = 0.0
         self._counter = itertools.count(1)
         self.copy_ledger()
         self.elect_leader()
@@ -44,7 +45,10 @@ class SiteHarness:
     def elect_leader(self):
         self.leases = LeaseTable()
         self.scheduler = Scheduler(self.campaign, self.leases, self._counter)
-        self.machine.observers[:] = [self.scheduler.observe_entry, InvariantChecker(self.machine).check_entry]
+        self.machine.observers[:] = [
+            lambda entry: self.scheduler.observe_entry(entry, self.polled_at),
+            InvariantChecker(self.machine).check_entry,
+        ]
         self.finish_rebuild()
 
     def finish_rebuild(self):
@@ -102,8 +106,8 @@ class SiteHarness:
         self.finish_rebuild()
         fields.setdefault("pipeline_version", self.campaign.ledger.pipeline.version)
         request = PollRequest(name, next(self._counter), slot_count, CAMPAIGN, [], [], [], **fields)
-        worker = self.leases.update_worker(request)
-        self.scheduler.record_samples(worker, samples, now)
+        worker = self.leases.update_worker(request, now)
+        self.scheduler.record_samples(worker, samples)
         empty = BitMap().serialize()
         self.scheduler.update_leases(
             worker,
@@ -113,4 +117,5 @@ class SiteHarness:
             ],
             now,
         )
+        self.scheduler.attributor.handle_tick(now)
         return self.scheduler.grant_leases(worker, now)

@@ -81,7 +81,7 @@ def test_exclusion_covers_running_and_exhausted_jobs_but_not_done_ones():
     for _ in range(2):  # The first reply is lost.
         assert describe_leases(site.poll_work("b", 1, problem="no module")) == [([0, 2, 3], "trailed")]
     site.complete_jobs(I1, [0, 2, 3])
-    assert site.scheduler.cancel_leases(site.leases.workers["a"]) == [running.lease_id]
+    assert site.scheduler.cancel_leases(site.leases.workers["a"], 0.0) == [running.lease_id]
 
 
 def test_exclusion_holds_in_a_later_epoch_at_another_site():
@@ -153,7 +153,7 @@ def test_transient_failures_do_not_displace_the_report_of_an_exhausted_job():
     for job in range(1, 500):
         site.fail_jobs(I1, [job], 1)
         site.complete_jobs(I1, [job])
-    (group,) = list_failure_groups(site.campaign)
+    (group,) = list_failure_groups(site.campaign, {})
     assert (group.cause, group.examples, group.retrying) == ("OSError: bad", ["job 0"], [])
 
 

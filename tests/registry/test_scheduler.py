@@ -76,7 +76,7 @@ def test_straggler_gets_one_copy_elsewhere_and_the_loser_is_cancelled():
     site.poll_work("a", 1, [slow], now=21.0)
     assert not site.detect_stragglers()
     site.complete_jobs(copy.block, decode_jobs(copy))
-    assert site.scheduler.cancel_leases(site.leases.workers["a"]) == [slow.lease_id]
+    assert site.scheduler.cancel_leases(site.leases.workers["a"], 0.0) == [slow.lease_id]
 
 
 def test_image_block_whose_readers_are_all_donated_is_still_leased():

@@ -47,6 +47,7 @@ class FailureGroup(Message, frozen=True):
     workers: list[str]
     versions: list[str]
     traceback: str = ""  # The other lines of the latest failure.
+    wait_reasons: tuple[str, ...] = ()  # Why the `exhausted` jobs have no outcome yet (R20).
 
 
 class FailureReport(Message, frozen=True):

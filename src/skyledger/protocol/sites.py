@@ -8,6 +8,7 @@ from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.ledger import Receipt
 from skyledger.protocol.operator import FollowerLags, RefusedWorkers, Route, SlotUsage, StoreBytes, Transfer
 from skyledger.protocol.problems import Problem
+from skyledger.protocol.resources import Resources
 from skyledger.protocol.storage import Availability
 
 OFFER_HOLD_S = 3.0
@@ -24,6 +25,10 @@ class Capacity(Message, frozen=True):
     patch_seconds: float | None = None
     is_paused: bool = False  # By its own operator. It cannot work, but keeps what it has started.
     has_silent_workers: bool = False  # `slot_count` omits many slots that timed out recently and may return.
+    worker_sizes: tuple[Resources, ...] = ()  # The largest ones.
+
+    def can_hold(self, demand: Resources) -> bool:
+        return any(size.can_hold(demand) for size in self.worker_sizes)
 
 
 class RunningLease(Message, frozen=True):

@@ -72,6 +72,9 @@ class SiteCampaign:
         progress = self.progress.get(block)
         return progress.get_state(self.graph.job_counts[block]) if progress else BlockState.PENDING
 
+    def get_stage_name(self, block: int) -> str:
+        return STAGE_NAMES[self.graph.is_patch_block(block)]
+
     def is_assigned(self, block: int, epoch: int | None = None) -> bool:
         """Return whether this site is to produce `block`, under `epoch` if that is given."""
         has_epoch = epoch is None or epoch == self.ledger.records[block].epoch

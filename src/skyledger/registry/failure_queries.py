@@ -1,26 +1,47 @@
 """Describes a site's failed jobs for operators. An excluded job no longer counts as failed."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.ledger.exclusion_limits import FAILED_JOBS_REMEDY
 from skyledger.protocol.jobs import FailureGroup, FailureReport, encode_job_sets
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.failures import MAX_EXAMPLES, CauseGroup
+from skyledger.registry.failures import MAX_EXAMPLES, CauseGroup, ExhaustedState
 from skyledger.specs.policy import POLICY_REASON_PREFIX
 
 MAX_REPORTS_PER_REPLY = 100
 
 Exclusions = dict[int, list[tuple[BitMap, str]]]  # By block: disjoint jobs, and the reason.
+JobsByBlock = Mapping[int, BitMap]
+ExhaustedJobs = Mapping[ExhaustedState, JobsByBlock]
 
 
-def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[Problem]]:
+def describe_waiting_jobs(campaign: SiteCampaign, states: ExhaustedJobs) -> list[Problem]:
+    """Return the problems of the exhausted jobs that nothing will resolve without an operator."""
+    if campaign.policy.on_exhausted == "block":
+        return describe_failed_jobs(campaign)[1]
+    return [
+        replace(
+            problem, cause=f"{problem.cause}; not excluded: {state.value}", is_blocking=state.needs_operator
+        )
+        for state, jobs in states.items()
+        if state.needs_operator or state is ExhaustedState.NEEDS_MACHINE
+        for problem in describe_failed_jobs(campaign, jobs)[1]
+    ]
+
+
+def describe_failed_jobs(
+    campaign: SiteCampaign, within: JobsByBlock | None = None
+) -> tuple[int, list[Problem]]:
     """Return the number of jobs that have exhausted their attempts, and one problem for each cause."""
     lines = []
     for cause, group in campaign.state.failures.groups.items():
-        exhausted = _find_exhausted_jobs(campaign, group)
+        exhausted = (
+            _find_exhausted_jobs(campaign, group) if within is None else _intersect_jobs(group.jobs, within)
+        )
         if job_count := sum(map(len, exhausted.values())):
             labels = _list_examples(group, exhausted)
             examples = ", ".join(labels if len(labels) == job_count else [*labels, "..."])
@@ -33,19 +54,18 @@ def describe_failed_jobs(campaign: SiteCampaign) -> tuple[int, list[Problem]]:
     return sum(job_count for job_count, _ in lines), problems
 
 
-def list_policy_exclusions(campaign: SiteCampaign, is_selected_block: Callable[[int], bool]) -> Exclusions:
-    """Return the exhausted jobs, with a reason that names the cause of their last failure."""
+def list_policy_exclusions(campaign: SiteCampaign, proven: JobsByBlock) -> Exclusions:
+    """Return the `proven` jobs, with a reason that names the cause of their last failure."""
     exclusions: Exclusions = {}
     prefix = f"{POLICY_REASON_PREFIX}failed {campaign.policy.max_attempts} times: "
     for cause, group in campaign.state.failures.groups.items():
-        for block, jobs in _find_exhausted_jobs(campaign, group).items():
-            if is_selected_block(block):
-                reason = prefix + _describe_cause(cause, group, {block: jobs})
-                exclusions.setdefault(block, []).append((jobs, reason))
+        for block, jobs in _intersect_jobs(group.jobs, proven).items():
+            reason = prefix + _describe_cause(cause, group, {block: jobs})
+            exclusions.setdefault(block, []).append((jobs, reason))
     return exclusions
 
 
-def list_failure_groups(campaign: SiteCampaign) -> list[FailureGroup]:
+def list_failure_groups(campaign: SiteCampaign, states: ExhaustedJobs) -> list[FailureGroup]:
     groups = []
     for cause, group in campaign.state.failures.groups.items():
         exhausted = _find_exhausted_jobs(campaign, group)
@@ -67,6 +87,11 @@ def list_failure_groups(campaign: SiteCampaign) -> list[FailureGroup]:
                     workers=list(group.workers),
                     versions=list(group.versions),
                     traceback=traceback,
+                    wait_reasons=tuple(
+                        state.value
+                        for state, waiting in states.items()
+                        if _intersect_jobs(exhausted, waiting)
+                    ),
                 )
             )
     return groups
@@ -96,6 +121,12 @@ def _find_exhausted_jobs(campaign: SiteCampaign, group: CauseGroup) -> dict[int,
         for block, jobs in group.jobs.items()
         if (exhausted := campaign.progress[block].exhausted)
         and (selected := campaign.remove_excluded_jobs(block, jobs & exhausted))
+    }
+
+
+def _intersect_jobs(first: JobsByBlock, second: JobsByBlock) -> dict[int, BitMap]:
+    return {
+        block: common for block, jobs in second.items() if block in first and (common := jobs & first[block])
     }
 
 

@@ -1,5 +1,8 @@
 """A site's failed attempts, grouped by cause. Its size is bounded however many attempts fail."""
 
+import enum
+import errno
+import os
 import re
 from collections.abc import Iterator, Mapping
 
@@ -15,6 +18,9 @@ MAX_REPORTS_PER_CAUSE = 128
 MAX_NAMES = 16
 MAX_EXAMPLES = 5
 OTHER_CAUSES = "other causes"
+LOSS_MESSAGE = "workers were repeatedly lost while holding this job; check their memory and time limits"
+_INFRASTRUCTURE_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.ESTALE, errno.ENOTCONN)
+_INFRASTRUCTURE_MESSAGES = (LOSS_MESSAGE, *map(os.strerror, _INFRASTRUCTURE_ERRNOS))
 
 # Each alternative starts at a token boundary, so that matching is linear in the length of the message.
 _VARIABLE_PARTS = re.compile(
@@ -26,11 +32,31 @@ _VARIABLE_PARTS = re.compile(
 )
 
 
+class ExhaustedState(enum.StrEnum):
+    """How far the leader is in attributing an exhausted job's failures (R20). Operators see the values."""
+
+    PROVEN = "its failure is confirmed"
+    CONFIRMING = "extra attempts are testing whether the job or a machine is at fault"
+    NEEDS_MACHINE = "it must also fail on a second machine, and no other machine can run it now"
+    BROKEN_MACHINES = "the machines that must confirm the failure also fail jobs that have succeeded"
+    NO_SUCCESS = "no job of its stage has succeeded that could test the site's machines"
+    INFRASTRUCTURE = "the cause is a fault of the infrastructure"
+
+    @property
+    def needs_operator(self) -> bool:
+        return self in (self.BROKEN_MACHINES, self.NO_SUCCESS, self.INFRASTRUCTURE)
+
+
 def normalize_cause(message: str) -> str:
     """Return the first line of `message` without its paths and numbers, except for error codes."""
     return _VARIABLE_PARTS.sub(
         lambda match: match["code"] or f"<{match.lastgroup}>", message.partition("\n")[0]
     )
+
+
+def names_infrastructure_fault(message: str) -> bool:
+    """Return whether the cause, traceback or log in `message` names a lost worker or a storage error."""
+    return any(text in message for text in _INFRASTRUCTURE_MESSAGES)
 
 
 class CauseGroup(StoredArray):

@@ -148,7 +148,7 @@ class Dispatcher:
             return
         if self._restart_at is None:
             with self._run_step():
-                self._machine.handle_entry(entry)
+                self._machine.handle_entry(entry, get_time())
 
     async def _offer_work(self) -> None:
         while await self._has_offers.wait():

@@ -1,11 +1,12 @@
-"""Applies `on_exhausted = "exclude"`: has workers record the exclusion of exhausted jobs."""
+"""Applies `on_exhausted = "exclude"`: has workers exclude the jobs that fail by their own fault."""
 
 from msgspec.structs import replace
 
-from skyledger.ledger.exclusion_limits import STAGE_NAMES, find_suspensions
+from skyledger.ledger.exclusion_limits import find_suspensions
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.work import Failure
 from skyledger.registry.failure_queries import describe_failed_jobs, list_policy_exclusions
+from skyledger.registry.failures import ExhaustedState
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.reporting import Reporter
@@ -28,7 +29,7 @@ class JobExcluder:
         )
 
     async def _review_failures(self) -> float | None:
-        campaign = self._context.machine.latest_campaign
+        campaign, scheduler = self._context.machine.latest_campaign, self._dispatcher.scheduler
         if (
             campaign is None
             or campaign.policy.on_exhausted != "exclude"
@@ -44,9 +45,11 @@ class JobExcluder:
         # These only name the causes. Each observer derives the blocking problem from its own reports.
         causes = describe_failed_jobs(campaign)[1] if stages else []
         self._problems = [replace(problem, is_blocking=False) for problem in causes]
-        self._dispatcher.set_policy_exclusions(
-            list_policy_exclusions(
-                campaign, lambda block: STAGE_NAMES[campaign.graph.is_patch_block(block)] not in stages
-            )
-        )
+        states = scheduler.attributor.classify_all_jobs() if scheduler else {}
+        proven = {
+            block: jobs
+            for block, jobs in states.get(ExhaustedState.PROVEN, {}).items()
+            if campaign.get_stage_name(block) not in stages
+        }
+        self._dispatcher.set_policy_exclusions(list_policy_exclusions(campaign, proven))
         return REVIEW_INTERVAL_S

@@ -13,12 +13,15 @@ from skyledger.protocol.jobs import JobGroup, JobState, MissingInput
 from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import find_failure_message
+from skyledger.registry.failures import ExhaustedState
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.system.clock import get_time
+
+_EXHAUSTED_REMEDY = "needs `skyledger jobs retry`, `jobs exclude` or `pipeline update`"
 
 
 class _Part(NamedTuple):
@@ -100,10 +103,16 @@ class JobExplainer:
                 yield _Part(leased, "running", detail)
                 jobs = jobs - leased
         if progress and not is_excluded:
-            if exhausted := jobs & progress.exhausted:
-                message = find_failure_message(campaign, block, exhausted.min())
-                detail = f"needs a retry, an exclusion or a pipeline update: {message}"
-                yield _Part(exhausted, "exhausted", detail, quotes_failure=True)
+            exhausted = unexplained = jobs & progress.exhausted
+            reasons = [
+                (_describe_exhaustion(state), subset)
+                for state, subset in scheduler.attributor.classify_jobs(block)
+            ]
+            for reason, subset in (*reasons, (_EXHAUSTED_REMEDY, exhausted)):
+                if selected := unexplained & subset:
+                    unexplained = unexplained - selected
+                    message = find_failure_message(campaign, block, selected.min())
+                    yield _Part(selected, "exhausted", f"{reason}: {message}", quotes_failure=True)
             failed = jobs & progress.find_failed_jobs()
             if retrying := failed - exhausted:
                 state, detail = self._describe_wait(scheduler, block, retrying.min())
@@ -132,6 +141,11 @@ class JobExplainer:
         ((demand, _),) = scheduler.queue.demands.split_jobs(block, BitMap([job]))
         if not self.dispatcher.leases.count_concurrent_jobs(demand):
             return "queued", f"{detail}, and no worker at {site} has {demand}"
+        if demand.time_limit_s:
+            return (
+                "queued",
+                f"{detail}, and it needs a worker with {demand.time_limit_s} s before its time limit",
+            )
         if scheduler.queue.is_throttled and block not in scheduler.queue.unleased:
             return "queued", f"{detail}, and {site} has reached policy.max_unaccepted_jobs"
         return "queued", f"{detail}, on {self.dispatcher.leases.slot_count:,} slot(s)"
@@ -161,6 +175,12 @@ class JobExplainer:
         if failure := self.receiver.get_failed_transfer(record.seal):
             transfer += f", which has failed for {get_time() - failure.started_at:.0f} s: {failure.cause}"
         return "; ".join([transfer, *filter(None, map(self._describe_silence, sources))])
+
+
+def _describe_exhaustion(state: ExhaustedState) -> str:
+    if state in (ExhaustedState.PROVEN, ExhaustedState.CONFIRMING):
+        return state
+    return f"{_EXHAUSTED_REMEDY}, because {state}"
 
 
 def _find_excluded_jobs(campaign: SiteCampaign, block: int) -> BitMap:

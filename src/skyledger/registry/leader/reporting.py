@@ -9,7 +9,8 @@ from skyledger.net.rpc import Identity
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import Activity, AgedReport, Capacity, RunningLease, SiteReport
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.failure_queries import describe_failed_jobs
+from skyledger.registry.failure_queries import describe_waiting_jobs
+from skyledger.registry.failures import ExhaustedState
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
@@ -74,8 +75,9 @@ class Reporter:
 
     def _build_report(self) -> SiteReport:
         context, campaign = self._context, self._context.machine.latest_campaign
-        needs_operator = campaign and campaign.policy.on_exhausted == "block"
-        problems = describe_failed_jobs(campaign)[1] if campaign and needs_operator else []
+        scheduler = self._dispatcher.scheduler
+        exhausted = scheduler.attributor.classify_all_jobs() if scheduler else {}
+        problems = describe_waiting_jobs(campaign, exhausted) if campaign else []
         for find_problems in context.problem_sources:
             problems += itertools.islice(find_problems(), MAX_PROBLEMS_PER_SOURCE)
         report = SiteReport(
@@ -96,7 +98,7 @@ class Reporter:
         )
         if campaign is None:
             return report
-        records, scheduler = campaign.ledger.records, self._dispatcher.scheduler
+        records = campaign.ledger.records
         exhausted_blocks = tuple(
             (block, records[block].epoch, len(jobs))
             for block, item in campaign.progress.items()
@@ -113,7 +115,10 @@ class Reporter:
                 for block, item in campaign.progress.items()
                 if item.excluded
             ),
-            is_quiescent=self._is_quiescent(campaign),
+            is_quiescent=all(
+                state.needs_operator for state in exhausted if state is not ExhaustedState.PROVEN
+            )
+            and self._is_quiescent(campaign),
             activity=Activity(
                 has_plan=campaign.state.has_plan,
                 lease=self._describe_oldest_lease(),
@@ -162,6 +167,7 @@ class Reporter:
             patch_seconds=scheduler.estimate_slot_seconds("patch") if scheduler else None,
             is_paused=self._context.machine.is_paused,
             has_silent_workers=self._dispatcher.has_silent_workers,
+            worker_sizes=leases.list_largest_sizes(),
         )
 
     def _is_quiescent(self, campaign: SiteCampaign) -> bool:

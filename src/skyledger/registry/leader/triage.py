@@ -29,7 +29,12 @@ class TriageHandler:
         self._explainer = explainer
 
     async def list_failures(self, _caller: Identity, query: CampaignQuery) -> list[FailureGroup]:
-        return failure_queries.list_failure_groups(await self._context.read_campaign(query.campaign))
+        campaign = await self._context.read_campaign(query.campaign)
+        scheduler = self._explainer.dispatcher.scheduler
+        states = (
+            scheduler.attributor.classify_all_jobs() if scheduler and scheduler.campaign is campaign else {}
+        )
+        return failure_queries.list_failure_groups(campaign, states)
 
     async def list_reports(self, _caller: Identity, query: JobQuery) -> list[FailureReport]:
         campaign = await self._context.read_campaign(query.campaign)

@@ -4,7 +4,7 @@ A poll stays open until there is something to tell its worker. No step depends o
 an event touches only the workers that it names, and a tick reviews a fixed number of them in turn (R15).
 """
 
-from collections import deque
+import heapq
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -21,7 +21,7 @@ from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
 from skyledger.registry.scheduling.queue import DemandFilter, accept_any_demand
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.registry.scheduling.sessions import Session, SessionTable
-from skyledger.registry.scheduling.silence import SilentSlots
+from skyledger.registry.scheduling.silence import SILENCE_GRACE_PERIOD_S, SilentSlots
 from skyledger.registry.validation import validate_poll
 
 REVIEWS_PER_TICK = 512
@@ -45,8 +45,8 @@ class DispatchMachine:
         self.silent_slots = SilentSlots()
         self.scheduler: Scheduler | None = None
         self._instructions = Instructions()
-        # Those whose open polls found nothing to lease, by their resources.
-        self._idle_workers: dict[Resources, deque[WorkerState]] = {}
+        # The workers whose open polls found nothing to lease: for each size, a heap by `offer_rank`.
+        self._idle_workers: dict[Resources, list[tuple[tuple[float, int], WorkerState]]] = {}
         self._unreviewed_workers: list[WorkerState] = []
         self._uninformed_workers: list[WorkerState] = []  # Of a new campaign or pipeline version.
         self._pipeline_version: str | None = None
@@ -77,21 +77,26 @@ class DispatchMachine:
             self._review_worker(worker, now)
         return session
 
-    def handle_entry(self, entry: Entry) -> None:
+    def handle_entry(self, entry: Entry, now: float) -> None:
         if isinstance(entry, PlanHeld | LedgerDelta):
             self.follow_campaign()
         if self.scheduler:
-            self.scheduler.observe_entry(entry)
+            self.scheduler.observe_entry(entry, now)
 
     def handle_tick(self, now: float, *, can_checkpoint: bool) -> None:
-        self.sessions.expire_sessions(now)
+        grace_s = self.scheduler.compute_failover_grace_period() if self.scheduler else 0.0
+        self.sessions.expire_sessions(now, grace_s and grace_s + SILENCE_GRACE_PERIOD_S)
         if not self.knows_all_leases:
             return
-        unreviewed = self._unreviewed_workers = self._unreviewed_workers or list(self.leases.workers.values())
-        workers = list(filter(self._is_known, unreviewed[-REVIEWS_PER_TICK:]))
-        del unreviewed[-REVIEWS_PER_TICK:]
+        if not self._unreviewed_workers:
+            self._start_review_round()
+        workers = list(filter(self._is_known, self._unreviewed_workers[-REVIEWS_PER_TICK:]))
+        del self._unreviewed_workers[-REVIEWS_PER_TICK:]
+        # Late workers come last, so that `offer_work` gives their jobs to the best of all idle workers.
+        workers.sort(key=lambda worker: (worker.late_since is not None, worker.offer_rank))
         if self.scheduler:
             self.scheduler.queue.update_throttle(can_checkpoint=can_checkpoint)
+            self.scheduler.attributor.handle_tick(now)
             self.scheduler.detect_stragglers(workers, now)
         for worker in workers:
             if worker.session and worker.session.is_expired:
@@ -108,7 +113,7 @@ class DispatchMachine:
                 worker = self._uninformed_workers.pop()
             elif size := self._find_idle_size():
                 workers = self._idle_workers.pop(size)
-                worker = workers.popleft()
+                _, worker = heapq.heappop(workers)
                 worker.is_idle = False
                 if workers:
                     self._idle_workers[size] = workers  # Last, so that the sizes take turns.
@@ -124,6 +129,14 @@ class DispatchMachine:
             self.leases.remove_worker(worker)
             self._send_reply(worker.session, worker.name, worker.sequence, "the worker has timed out")
 
+    def _start_review_round(self) -> None:
+        self._unreviewed_workers = list(self.leases.workers.values())
+        for size, heap in list(self._idle_workers.items()):
+            if len(heap) > 2 * len(self.leases.workers):  # Old workers rank last, and leave without an offer.
+                heap[:] = sorted(item for item in heap if self._is_known(item[1]))
+                if not heap:
+                    del self._idle_workers[size]
+
     def _record_poll(self, session: Session, poll: RelayedPoll, now: float) -> WorkerState | None:
         request, scheduler = poll.request, self._get_scheduler(poll.request)
         previous = self.leases.workers.get(request.worker)
@@ -137,7 +150,11 @@ class DispatchMachine:
         is_silent = poll.status in (WorkerStatus.LATE, WorkerStatus.LOST)
         if not is_silent and (previous is None or previous.late_since is not None):
             self.silent_slots.record_arrival(request.slot_count)
-        worker = previous if previous and is_silent and not is_new else self.leases.update_worker(request)
+        worker = (
+            previous
+            if previous and is_silent and not is_new
+            else self.leases.update_worker(request, now - poll.age_s)
+        )
         if (worker.session, worker.session_number) != (session, session.number):
             worker.session, worker.session_number = session, session.number
             if poll.status is not WorkerStatus.ANSWERED:  # Any reply of an earlier session is lost.
@@ -149,7 +166,7 @@ class DispatchMachine:
             self._instructions.unreadable_blocks += [
                 (scheduler.campaign.name, block) for block in request.unreadable_blocks
             ]
-            scheduler.record_samples(worker, request.samples, now)
+            scheduler.record_samples(worker, request.samples)
             scheduler.record_memory_requests(request.memory_requests)
             if is_new and is_current:
                 scheduler.update_leases(worker, request.leases, now - poll.age_s)
@@ -213,7 +230,7 @@ class DispatchMachine:
         if self.knows_all_leases and not (self.is_paused or request.backlog):
             leases = scheduler.grant_leases(worker, now)
         cancelled_ids, recalled_ids = (
-            scheduler.cancel_leases(worker),
+            scheduler.cancel_leases(worker, now),
             scheduler.list_recalled_leases(worker, now),
         )
         if leases or cancelled_ids or pipeline or recalled_ids:
@@ -222,7 +239,7 @@ class DispatchMachine:
             )
         if not worker.is_idle and not self._can_lease(worker.resources.can_hold):
             worker.is_idle = True
-            self._idle_workers.setdefault(worker.resources, deque()).append(worker)
+            heapq.heappush(self._idle_workers.setdefault(worker.resources, []), (worker.offer_rank, worker))
         return None
 
     def _send_reply(

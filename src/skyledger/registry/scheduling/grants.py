@@ -1,9 +1,11 @@
 """Chooses the leases of one reply to one worker."""
 
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.protocol.codec import serialize_jobs
@@ -13,14 +15,15 @@ from skyledger.protocol.resources import (
 )
 from skyledger.protocol.work import Lease
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.scheduling.health import StageHealth
-from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable
+from skyledger.registry.scheduling.attribution import FailureAttributor
+from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.sizing import WorkerBudget
+from skyledger.registry.scheduling.stragglers import DurationEstimator
 
 MAX_LEASES_PER_REPLY = 256
-MAX_PROBED_BLOCKS = 8
+MAX_SKIPPED_BLOCKS = 16
 
 
 class _Jobs(NamedTuple):
@@ -42,10 +45,10 @@ class GrantBuilder:
     queue: RunQueue
     table: LeaseTable
     lease_ids: Iterator[int]
-    health: Sequence[StageHealth]  # Of the image stage and the patch stage.
+    attributor: FailureAttributor
     losses: LossCounter
-    worker: str
-    resources: Resources  # Of the worker.
+    estimate_duration: DurationEstimator
+    worker: WorkerState
     budget: WorkerBudget
     now: float
     leases: list[Lease] = field(default_factory=list)
@@ -67,27 +70,54 @@ class GrantBuilder:
     def add_copies(self, stragglers: list[ActiveLease]) -> None:
         """Remove from `stragglers` those that get a copy or no longer need one."""
         for straggler in stragglers[:MAX_LEASES_PER_REPLY]:
-            block, health = straggler.block, self._get_health(straggler.block)
-            if straggler.worker == self.worker and len(self.table.usable_workers) > 1:
+            block, demand = straggler.block, straggler.resources
+            if straggler.worker == self.worker.name and len(self.table.usable_workers) > 1:
                 continue  # The machine may be what is slow.
-            if health.is_quarantined(self.worker) and not health.is_probe_due(self.worker, self.now):
-                continue
-            if not self.resources.can_hold(straggler.resources):
-                continue
             uncopied = self.table.find_uncopied_jobs(straggler)
             needed = self.campaign.select_needed_jobs(block, straggler.epoch, uncopied)
             attempt, jobs = self.campaign.select_next_attempt(block, needed)
             if jobs:
-                if not (job_count := self.budget.size_lease(block, straggler.resources, len(jobs))):
+                if (
+                    not self._accepts_demand(demand)
+                    or self._select_suitable_jobs(block, jobs, demand) != jobs
+                ):
+                    continue
+                if not (job_count := self.budget.size_lease(block, demand, len(jobs))):
                     break
                 loss_count, _ = self.losses.select_most_lost_jobs(block, jobs)
-                copy = _Jobs(
-                    block, jobs, max(attempt, straggler.attempt + 1), loss_count, straggler.resources
-                )
+                copy = _Jobs(block, jobs, max(attempt, straggler.attempt + 1), loss_count, demand)
                 self._add_lease(copy.select_first(job_count), straggler.generation + 1)
                 if job_count < len(jobs):
                     break
             stragglers.remove(straggler)
+
+    def add_confirmations(self, stage: str) -> None:
+        for block, jobs, demand in self.attributor.iterate_confirmations(
+            self.worker.machine, stage, self.now
+        ):
+            if self._accepts_demand(demand) and self._has_time(block, demand) and self.queue.can_start(block):
+                attempt, jobs = self.campaign.progress[block].select_next_attempt(jobs)
+                if job_count := self.budget.size_lease(block, demand, len(jobs)):
+                    lease = self._add_lease(_Jobs(block, jobs[:job_count], attempt, resources=demand))
+                    lease.confirmation_jobs = lease.jobs
+
+    def add_urgent_probe(self, stage: str) -> None:
+        """Probe first if the machine is suspect, or the next queued job cannot attribute its failure."""
+        machine = self.worker.machine
+        if (health := self.attributor.machines.get_health(machine, stage)).is_suspect:
+            if health.should_try_new_job or not self.attributor.probes.has_probe(stage):
+                self._add_new_job_as_probe(stage)
+            self._add_probe(stage)
+        elif (
+            self.attributor.has_pending_confirmation(machine, stage) and self._find_next_block(stage) is None
+        ):
+            self._add_probe(stage)
+
+    def add_idle_probe(self, stage: str) -> None:
+        """Use a free slot to make the machine eligible for confirmations."""
+        health = self.attributor.machines.get_health(self.worker.machine, stage)
+        if not self.leases and (not health.is_verified or health.list_unattributed_blocks()):
+            self._add_probe(stage)
 
     def add_queued_jobs(self) -> None:
         """A large job is not skipped in favour of the smaller ones that occupy its room.
@@ -100,14 +130,14 @@ class GrantBuilder:
             len(self.leases) < MAX_LEASES_PER_REPLY
             and (block := self.queue.find_next_block(self._accepts_demand, min_rank)) is not None
         ):
-            if self._get_health(block).is_quarantined(self.worker):
-                min_rank, skipped_count = self.queue.ranks[block] + 1, skipped_count + 1
-                if self._add_probe(block) or skipped_count == MAX_PROBED_BLOCKS:
+            selected = self._select_jobs(block, unleased := self.queue.unleased[block])
+            if not selected.jobs:
+                if self.campaign.select_runnable_jobs(block, unleased) != unleased:
+                    self.queue.refresh_block(block)  # A last attempt failed on a worker that had timed out.
+                elif (skipped_count := skipped_count + 1) < MAX_SKIPPED_BLOCKS:
+                    min_rank = self.queue.ranks[block] + 1
+                else:
                     return
-                continue
-            selected = self._select_jobs(block, self.queue.unleased[block])
-            if not selected.jobs:  # The last attempt failed on a worker that had timed out.
-                self.queue.refresh_block(block)
             elif job_count := self.budget.size_lease(block, selected.resources, len(selected.jobs)):
                 if large_job and self.budget.fits_without_smaller_jobs(large_job.resources):
                     selected, large_job = large_job, None
@@ -119,40 +149,83 @@ class GrantBuilder:
                 large_job = large_job or selected.select_first(1)
 
     def _accepts_demand(self, demand: Resources) -> bool:
-        return self.resources.can_hold(demand) and demand not in self._full_demands
+        has_time = self.now + demand.time_limit_s <= self.worker.deadline
+        return has_time and self.worker.resources.can_hold(demand) and demand not in self._full_demands
+
+    def _has_time(self, block: int, demand: Resources) -> bool:
+        """Return whether a job of `block` should start before the worker's time limit.
+
+        The estimate may exceed every limit, so the site's longest-lived workers try while they are young.
+        """
+        if (remaining_s := self.worker.deadline - self.now) == math.inf:
+            return True
+        estimate, limit_s = self.estimate_duration(block), self.worker.resources.time_limit_s
+        if estimate is None or estimate.p90_s <= remaining_s:
+            return True
+        longer_demand = replace(demand, time_limit_s=max(math.ceil(estimate.p90_s), limit_s + 1))
+        return remaining_s >= limit_s / 2 and not self.table.count_concurrent_jobs(longer_demand)
+
+    def _select_suitable_jobs(self, block: int, jobs: BitMap, demand: Resources) -> BitMap:
+        if not self._has_time(block, demand):
+            return BitMap()
+        return self.attributor.select_preferred_jobs(self.worker.machine, block, jobs, demand, self.now)
 
     def _select_jobs(self, block: int, candidates: BitMap) -> _Jobs:
         """Return those of `candidates` to lease first. There may be none."""
         for demand, jobs in self.queue.demands.split_jobs(block, candidates):
-            if self._accepts_demand(demand):
+            if self._accepts_demand(demand) and (jobs := self._select_suitable_jobs(block, jobs, demand)):
                 attempt, jobs = self.campaign.select_next_attempt(block, jobs)
                 loss_count, jobs = self.losses.select_most_lost_jobs(block, jobs)
                 return _Jobs(block, jobs, attempt, loss_count, demand)
         return _Jobs(block, BitMap())
 
-    def _add_probe(self, block: int) -> bool:
-        """Lease one job that has never failed, if the worker's backoff has passed."""
-        if not self._get_health(block).is_probe_due(self.worker, self.now):
-            return False
+    def _find_next_block(self, stage: str) -> int | None:
+        """Return the first queued block, if it belongs to `stage`."""
+        block = self.queue.find_next_block(self._accepts_demand)
+        return block if block is not None and self.campaign.get_stage_name(block) == stage else None
+
+    def _add_new_job_as_probe(self, stage: str) -> None:
+        """An avoided machine must be able to recover even if no done job can run again."""
+        machines, machine = self.attributor.machines, self.worker.machine
+        health = machines.get_health(machine, stage)
+        if not health.can_probe(self.now) or (block := self._find_next_block(stage)) is None:
+            return
         jobs, progress = self.queue.unleased[block], self.campaign.progress.get(block)
-        probe = self._select_jobs(block, jobs - progress.find_failed_jobs() if progress else jobs)
-        if not probe.jobs or self.budget.size_lease(block, probe.resources, 1) == 0:
-            return False
-        self._add_lease(probe.select_first(1))
-        return True
+        groups = self.queue.demands.split_jobs(
+            block, jobs - progress.find_failed_jobs() if progress else jobs
+        )
+        for demand, new_jobs in groups[-1:]:
+            if machines.is_avoided(machine, stage, demand) and self._has_room(block, demand):
+                health.probe_lease_id = self._add_lease(_Jobs(block, new_jobs[:1], resources=demand)).lease_id
 
-    def _get_health(self, block: int) -> StageHealth:
-        return self.health[self.campaign.graph.is_patch_block(block)]
+    def _has_room(self, block: int, demand: Resources) -> bool:
+        return self._accepts_demand(demand) and self.budget.size_lease(block, demand, 1) > 0
 
-    def _add_lease(self, selected: _Jobs, generation: int = 0, exclusion_reason: str | None = None) -> None:
+    def _add_probe(self, stage: str) -> None:
+        health = self.attributor.machines.get_health(self.worker.machine, stage)
+        if health.can_probe(self.now) and (probe := self.attributor.probes.select_probe(stage)):
+            block, job = probe
+            ((demand, _),) = self.queue.demands.split_jobs(block, job)
+            if self.queue.can_start(block) and self._has_room(block, demand):
+                # The job may have succeeded only at its last attempt.
+                jobs = _Jobs(block, job, self.campaign.policy.max_attempts, resources=demand)
+                health.probe_lease_id = self._add_lease(jobs, is_probe=True).lease_id
+
+    def _add_lease(
+        self,
+        selected: _Jobs,
+        generation: int = 0,
+        exclusion_reason: str | None = None,
+        is_probe: bool = False,
+    ) -> ActiveLease:
         block, jobs, attempt, loss_count, resources = selected
         lease_id, epoch = next(self.lease_ids), self.campaign.ledger.records[block].epoch
-        lease = ActiveLease(lease_id, self.worker, block, epoch, jobs, jobs, self.now, attempt)
+        lease = ActiveLease(lease_id, self.worker.name, block, epoch, jobs, jobs, self.now, attempt)
         lease.is_exclusion, lease.resources = exclusion_reason is not None, resources
         if not lease.is_exclusion:
             self.budget.add_jobs(block, resources, len(jobs))
         lease.queue_s, lease.generation = self.budget.estimate_queue_time(resources), generation
-        lease.is_patch = self.campaign.graph.is_patch_block(block)
+        lease.is_patch, lease.is_probe = self.campaign.graph.is_patch_block(block), is_probe
         self.table.add_lease(lease)
         self.queue.remove_jobs(block, jobs)
         self.leases.append(
@@ -163,9 +236,11 @@ class GrantBuilder:
                 jobs=serialize_jobs(jobs),
                 attempt=attempt,
                 inputs=self.campaign.get_inputs(block) or [],
-                is_urgent=attempt > 1,
+                is_urgent=attempt > 1 or is_probe,
                 exclusion_reason=exclusion_reason,
                 loss_count=loss_count,
                 resources=resources,
+                is_probe=is_probe,
             )
         )
+        return lease

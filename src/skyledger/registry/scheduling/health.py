@@ -1,61 +1,106 @@
-"""Detects workers that only fail, so that one broken machine cannot use up the attempts of many jobs."""
+"""Whether a machine can run a stage, and so whether its failures were the jobs' faults or its own (R20).
 
-from collections.abc import Collection
-from dataclasses import dataclass
+A failure is *unattributed* until the machine succeeds at a later lease, or fails a *probe*, which is a job
+that has already succeeded. Lease ids rise, so they order these events without a clock.
+"""
 
-MIN_PROBE_DELAY_S = 0.1
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from pyroaring import BitMap
+
+FAILURES_TO_SUSPECT = 8
+FAILED_PROBES_TO_BREAK = 8  # So many that a pipeline's random failures do not reach it.
+MIN_PROBE_DELAY_S = 0.05
 MAX_PROBE_DELAY_S = 30.0
+
+BlockEpoch = tuple[int, int]
+
+
+class _Failures(NamedTuple):
+    jobs: BitMap
+    last_lease_id: int  # The highest that had been granted at the latest failure of `jobs`.
 
 
 @dataclass(slots=True)
-class _FailureStreak:
-    has_new_failure: bool = False
-    poll_count: int = 0
-    probe_delay_s: float = 0.0
-    next_probe_at: float = 0.0
+class MachineHealth:
+    """One machine's state for one stage."""
 
+    cause: str = ""  # The first line of the latest failure.
+    probe_lease_id: int | None = (
+        None  # The running probe, until a success or a later failure makes it useless.
+    )
+    _succeeded_lease_id: int = -1  # The highest lease with a success.
+    _failure_count: int = 0  # The failed jobs since the latest success.
+    _failed_probe_count: int = 0  # The failed probes since the latest success.
+    _probe_delay_s: float = 0.0
+    _next_probe_at: float = 0.0
+    _unattributed: dict[BlockEpoch, _Failures] = field(default_factory=dict)  # By rising `last_lease_id`.
 
-class StageHealth:
-    """A worker is *quarantined* for one stage once several of its polls followed failures and no success.
+    @property
+    def is_verified(self) -> bool:
+        """Whether the latest outcome is a success."""
+        return self._succeeded_lease_id >= 0 and not (self._failure_count or self._failed_probe_count)
 
-    It then gets no retries, and new jobs only one at a time, with exponential backoff, until one succeeds.
-    If every worker fails, the cause is the pipeline or the data, and none is quarantined.
-    """
+    @property
+    def is_suspect(self) -> bool:
+        return self._failure_count >= FAILURES_TO_SUSPECT or self.has_failed_probe
 
-    def __init__(self, max_attempts: int, usable_workers: Collection[str]) -> None:
-        self._max_poll_count = 2 if max_attempts > 2 else 1  # Leaves the last attempt to another worker.
-        self._usable_workers = usable_workers
-        self._streaks: dict[str, _FailureStreak] = {}
-        self._failing_workers: dict[str, None] = {}
+    @property
+    def has_failed_probe(self) -> bool:
+        return self._failed_probe_count > 0
 
-    def is_quarantined(self, worker: str) -> bool:
-        return worker in self.get_quarantined_workers()
+    @property
+    def is_broken(self) -> bool:
+        return self._failed_probe_count >= FAILED_PROBES_TO_BREAK
 
-    def is_probe_due(self, worker: str, now: float) -> bool:
-        return now >= self._streaks[worker].next_probe_at
+    @property
+    def should_try_new_job(self) -> bool:
+        """Every second probe of a broken machine is a new job, since done jobs' raw files may be gone."""
+        return self.is_broken and self._failed_probe_count % 2 == 1
 
-    def get_quarantined_workers(self) -> Collection[str]:
-        return self._failing_workers if len(self._failing_workers) < len(self._usable_workers) else ()
+    def can_probe(self, now: float) -> bool:
+        return self.probe_lease_id is None and now >= self._next_probe_at
 
-    def record_failure(self, worker: str) -> None:
-        if worker in self._usable_workers:
-            self._streaks.setdefault(worker, _FailureStreak()).has_new_failure = True
+    def list_unattributed_blocks(self) -> list[BlockEpoch]:
+        return list(self._unattributed)
 
-    def record_poll(self, worker: str, now: float, *, has_success: bool) -> None:
-        if (streak := self._streaks.get(worker)) is None:
-            return
-        if has_success or worker not in self._usable_workers:
-            self.remove_worker(worker)
-        elif streak.has_new_failure:
-            streak.has_new_failure = False
-            streak.poll_count += 1
-            if streak.poll_count >= self._max_poll_count:
-                self._failing_workers[worker] = None
-                streak.probe_delay_s = min(
-                    max(2 * streak.probe_delay_s, MIN_PROBE_DELAY_S), MAX_PROBE_DELAY_S
-                )
-                streak.next_probe_at = now + streak.probe_delay_s
+    def get_unattributed_jobs(self, key: BlockEpoch) -> BitMap:
+        return self._unattributed[key].jobs if key in self._unattributed else BitMap()
 
-    def remove_worker(self, worker: str) -> None:
-        self._streaks.pop(worker, None)
-        self._failing_workers.pop(worker, None)
+    def record_failure(self, key: BlockEpoch, jobs: BitMap, lease_id: int, last_lease_id: int) -> None:
+        """`jobs` failed in the lease `lease_id`. `last_lease_id` is the highest granted to any worker."""
+        if lease_id > self._succeeded_lease_id:
+            self._failure_count += len(jobs)
+        previous = self._unattributed.pop(key, None)
+        self._unattributed[key] = _Failures(jobs | previous.jobs if previous else jobs, last_lease_id)
+
+    def record_success(self, lease_id: int) -> dict[BlockEpoch, BitMap]:
+        """Return the jobs whose failures are now attributed to the jobs themselves."""
+        self._succeeded_lease_id = max(self._succeeded_lease_id, lease_id)
+        if self.probe_lease_id is not None and lease_id >= self.probe_lease_id:
+            self.probe_lease_id = None
+        self._failure_count = self._failed_probe_count = 0
+        self._probe_delay_s = self._next_probe_at = 0.0
+        attributed = {}
+        for key, failures in self._unattributed.items():
+            if failures.last_lease_id >= lease_id:
+                break
+            attributed[key] = failures.jobs
+        for key in attributed:
+            del self._unattributed[key]
+        return attributed
+
+    def record_failed_probe(self, now: float) -> dict[BlockEpoch, BitMap]:
+        """The probe ended without a success. Return the jobs whose failures are the machine's fault."""
+        self.probe_lease_id = None
+        self._failed_probe_count += 1
+        self._probe_delay_s = min(2 * self._probe_delay_s or MIN_PROBE_DELAY_S, MAX_PROBE_DELAY_S)
+        self._next_probe_at = now + self._probe_delay_s
+        return self.record_fault()
+
+    def record_fault(self) -> dict[BlockEpoch, BitMap]:
+        """Record a fault of the machine itself. Return the jobs whose failures it may have caused."""
+        self._failure_count += 1
+        unattributed, self._unattributed = self._unattributed, {}
+        return {key: failures.jobs for key, failures in unattributed.items()}

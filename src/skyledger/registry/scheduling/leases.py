@@ -1,5 +1,6 @@
 """Which worker holds which jobs. These are hints in the leader's memory, rebuilt from polls (R3)."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -32,6 +33,8 @@ class ActiveLease:
     is_confirmed: bool = False  # A poll has listed it.
     is_cancelled: bool = False
     is_exclusion: bool = False
+    is_probe: bool = False
+    confirmation_jobs: BitMap | None = None  # In a confirmation: the jobs that have not failed yet.
     resources: Resources = NO_RESOURCES  # Of each job.
     is_patch: bool = False
     running: BitMap = field(default_factory=BitMap)  # `unfinished`, without the jobs that wait for a slot.
@@ -42,6 +45,10 @@ class ActiveLease:
 @dataclass(slots=True, eq=False)
 class WorkerState:
     name: str
+    machine: str
+    join_index: int  # It rises with each worker that joins.
+    deadline: float = math.inf  # The time of the worker's time limit.
+    is_draining: bool = False
     sequence: int = -1
     slot_count: int = 0
     resources: Resources = NO_RESOURCES
@@ -59,10 +66,19 @@ class WorkerState:
     reconnect_timeout_s: float | None = None  # Replaces the grace period once its connection has closed.
     is_expired: bool = False  # Its loss is being recorded.
 
+    @property
+    def offer_rank(self) -> tuple[float, int]:
+        """Work goes first to the lowest rank: the latest deadline, and then the youngest worker."""
+        return -self.deadline, -self.join_index
+
 
 class LeaseTable:
     def __init__(self) -> None:
         self.workers: dict[str, WorkerState] = {}
+        self.machines: dict[str, dict[str, WorkerState]] = {}  # `workers`, by machine.
+        self.seen_sizes: set[Resources] = set()  # The resources of present and former workers.
+        self.last_lease_id = 0
+        self._join_count = 0
         self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
         self.slot_count = 0  # Of usable workers.
         self.idle_slot_count = 0  # Of usable workers.
@@ -83,12 +99,17 @@ class LeaseTable:
     def worker_count(self) -> int:
         return sum(map(len, self.live_workers.values()))
 
-    def update_worker(self, request: PollRequest) -> WorkerState:
+    def update_worker(self, request: PollRequest, sent_at: float) -> WorkerState:
         if (worker := self.workers.get(request.worker)) is None:
-            worker = self.workers[request.worker] = WorkerState(request.worker)
+            self._join_count += 1
+            worker = WorkerState(request.worker, request.machine or request.worker, self._join_count)
+            self.workers[worker.name] = self.machines.setdefault(worker.machine, {})[worker.name] = worker
+            self.seen_sizes.add(request.resources)
+        if request.remaining_s is not None:  # A repeated or delayed poll overstates `remaining_s`.
+            worker.deadline = min(worker.deadline, sent_at + request.remaining_s)
         self._remove_from_totals(worker)
         worker.sequence, worker.slot_count = request.sequence, request.slot_count
-        worker.resources = request.resources
+        worker.resources, worker.is_draining = request.resources, request.is_draining
         worker.pipeline_version, worker.problem = request.pipeline_version, request.problem
         worker.backlog = request.backlog
         worker.late_since, worker.reconnect_timeout_s, worker.is_expired = None, None, False
@@ -109,6 +130,9 @@ class LeaseTable:
     def remove_worker(self, worker: WorkerState) -> None:
         """Forget a worker that has no leases."""
         self._remove_from_totals(self.workers.pop(worker.name))
+        del self.machines[worker.machine][worker.name]
+        if not self.machines[worker.machine]:
+            del self.machines[worker.machine]
 
     def add_lease(self, lease: ActiveLease) -> None:
         block, lease_id = lease.block, lease.lease_id
@@ -146,6 +170,17 @@ class LeaseTable:
     def count_concurrent_jobs(self, job: Resources) -> int:
         """Return how many such jobs all usable workers can run at once."""
         return sum(count * count_concurrent_jobs(*size, job) for size, count in self.worker_sizes.items())
+
+    def list_largest_sizes(self) -> tuple[Resources, ...]:
+        """Return the sizes of usable workers, without those that another size exceeds in every resource."""
+        largest: list[Resources] = []
+        sizes = {size for _, size in self.worker_sizes}
+        for size in sorted(
+            sizes, key=lambda item: (-(item.time_limit_s or math.inf), -item.memory_mib, -item.cores)
+        ):
+            if not any(other.can_hold(size) for other in largest):
+                largest.append(size)
+        return tuple(largest)
 
     def is_leased(self, block: int) -> bool:
         return block in self._by_block

@@ -5,17 +5,13 @@ from pyroaring import BitMap
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.work import LOSSES_TO_ISOLATE_WORKER, Failure
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.failures import MAX_EXAMPLES
+from skyledger.registry.failures import LOSS_MESSAGE, MAX_EXAMPLES
 from skyledger.registry.scheduling.leases import ActiveLease, WorkerState
 from skyledger.registry.scheduling.silence import SILENCE_GRACE_PERIOD_S
 
 # Bounds the retries of a job that ends its worker even from a child process. The first loss after
 # LOSSES_TO_ISOLATE_WORKER uses an attempt, but not each later one, because most are preemptions.
 LOSSES_PER_ATTEMPT = 3
-LOSS_MESSAGE = (
-    f"over {LOSSES_TO_ISOLATE_WORKER} workers were lost while holding this job, even with it "
-    "in a child process; check the workers' memory and time limits"
-)
 
 
 class LossCounter:
@@ -47,7 +43,8 @@ class LossCounter:
         for lease in worker.leases.values():
             if self._campaign.is_assigned(lease.block, lease.epoch):
                 self._lost_at[lease.block, lease.epoch] = now
-                failures += self._build_failures(lease, self._count_loss(lease))
+                if not worker.is_draining:
+                    failures += self._build_failures(lease, self._count_loss(lease))
         return failures
 
     def record_return(self, lease: ActiveLease) -> None:

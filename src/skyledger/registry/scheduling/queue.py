@@ -2,7 +2,7 @@
 
 import bisect
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from pyroaring import BitMap
 
@@ -84,6 +84,9 @@ class RunQueue:
         else:
             self._unreadable_blocks.add(block)
 
+    def can_start(self, block: int) -> bool:
+        return self._unreadable_blocks.isdisjoint(self._graph.inputs[block])
+
     def is_unopened(self, block: int) -> bool:
         """Return whether `find_next_block` will refresh `block` later."""
         if not self._unopened or not self._is_opened_lazily(block):
@@ -94,14 +97,14 @@ class RunQueue:
     def can_lease(self, accept: DemandFilter = accept_any_demand) -> bool:
         if self.is_rebuilding:
             return False
-        return self.find_next_block(accept) is not None or any(map(self._can_start, self._excludable))
+        return self.find_next_block(accept) is not None or any(map(self.can_start, self._excludable))
 
-    def list_waiting_demands(self) -> dict[Resources, int]:
-        """Return the least that each runnable block's jobs need, with one such block."""
-        demands = (
-            {self.demands.get_initial_demand(self._unopened[0]): self._unopened[0]} if self._unopened else {}
+    def list_waiting_blocks(self) -> list[tuple[Resources, Sequence[int]]]:
+        """Return the runnable blocks, grouped by the least that their jobs need."""
+        unopened = (
+            [(self.demands.get_initial_demand(self._unopened[0]), self._unopened)] if self._unopened else []
         )
-        return demands | {demand: blocks[0] for demand, blocks in self._open.items()}
+        return [*unopened, *self._open.items()]
 
     def is_waiting_for_inputs(self) -> bool:
         """Return whether nothing can start, and a patch block lacks an input."""
@@ -190,7 +193,7 @@ class RunQueue:
             for demand in filter(accept, self._open):
                 blocks = self._open[demand]
                 indexes = range(self._find_rank(blocks, min_rank) if min_rank else 0, len(blocks))
-                found = next(filter(self._can_start, map(blocks.__getitem__, indexes)), None)
+                found = next(filter(self.can_start, map(blocks.__getitem__, indexes)), None)
                 if found is not None and (first is None or self.ranks[found] < self.ranks[first]):
                     first = found
             if not (
@@ -217,7 +220,7 @@ class RunQueue:
 
     def pop_excludable_block(self) -> int | None:
         """Return a block with excluded jobs that may have neither an outcome nor a lease to record one."""
-        while (block := next(filter(self._can_start, self._excludable), None)) is not None:
+        while (block := next(filter(self.can_start, self._excludable), None)) is not None:
             del self._excludable[block]
             if self._is_runnable(block):
                 return block
@@ -257,9 +260,6 @@ class RunQueue:
             and not campaign.awaits_reuse(block)
             and campaign.get_inputs(block) is not None
         )
-
-    def _can_start(self, block: int) -> bool:
-        return self._unreadable_blocks.isdisjoint(self._graph.inputs[block])
 
     def _index_block(self, block: int) -> None:
         """Make `_open` and `_min_demands` agree with `unleased`."""

@@ -3,12 +3,15 @@
 The machine takes events and the time, and returns instructions. It does no I/O.
 """
 
+import math
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from skyledger.ledger.mobility import find_movable_blocks
 from skyledger.protocol.ledger import Move, Reassign, Rejoin
 from skyledger.protocol.records import MoveReason
+from skyledger.protocol.resources import NO_RESOURCES, Resources
 from skyledger.protocol.sites import SiteReport
 from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
@@ -60,6 +63,7 @@ class ReassignmentMachine:
         self._site = registry.site
         self._stalled_since: float | None = None
         self._stall_count = (-1, 0)  # An `ownership_sequence`, and `_count_stalls` at that sequence.
+        self._oversized_since: dict[Resources, float] = {}  # By the demand that no worker fits.
         self._recipient: str | None = None
         self._recipient_since = 0.0
         self._link_rate = LinkRateEstimator()
@@ -122,6 +126,8 @@ class ReassignmentMachine:
             return []
         if commands := self._propose_pending_moves(campaign):
             return commands
+        if moves := self._plan_oversized_moves(scheduler, reports, now):
+            return [Reassign(campaign.name, MoveReason.STALL, site, moves)]
         if site in modes.drained:
             moves = self._plan_drain(scheduler, reports, withheld, now)
         else:
@@ -150,18 +156,42 @@ class ReassignmentMachine:
         return balancer.plan_takeover(owner) if takes_all else balancer.plan_demand(owner)
 
     def _plan_stall_reassignment(self, campaign: SiteCampaign, reports: Reports, now: float) -> list[Move]:
-        """Give up everything if this site has long been unable to work, since nobody will fence it.
-
-        The timeout doubles whenever a block moves for this reason, because its jobs may be the cause.
-        """
+        """Give up everything if this site has long been unable to work, since nobody will fence it."""
         if self._stalled_since is None or not any(item.capacity.can_work for item in reports.values()):
             return []
-        if self._stall_count[0] != campaign.ledger.ownership_sequence:
-            self._stall_count = campaign.ledger.ownership_sequence, _count_stalls(campaign)
-        timeout_s = max(MIN_STALL_S, STALL_FENCE_RATIO * campaign.policy.fence_after_s)
-        if now - self._stalled_since <= timeout_s * 2 ** self._stall_count[1]:
+        if now - self._stalled_since <= self._compute_stall_timeout(campaign, may_recover=True):
             return []
         return Balancer(campaign, reports).plan_takeover(self._site)
+
+    def _plan_oversized_moves(self, scheduler: Scheduler, reports: Reports, now: float) -> list[Move]:
+        """Give the blocks whose remaining jobs fit no worker here to the sites where they fit one."""
+        campaign, site = scheduler.campaign, self._site
+        oversized = scheduler.list_oversized_blocks() if reports[site].capacity.is_known else []
+        self._oversized_since = {demand: self._oversized_since.get(demand, now) for demand, _ in oversized}
+        for demand, blocks in oversized:
+            may_recover = any(size.can_hold(demand) for size in scheduler.leases.seen_sizes)
+            if now - self._oversized_since[demand] <= self._compute_stall_timeout(campaign, may_recover):
+                continue
+            recipients = {
+                name: report
+                for name, report in reports.items()
+                if name == site or (report.capacity.can_work and report.capacity.can_hold(demand))
+            }
+            movable = find_movable_blocks(campaign.ledger, site, recipients)
+            moved = {block for block in blocks if block in movable and not scheduler.leases.is_leased(block)}
+            # A shard follows its interior, whose images would otherwise all cross a link.
+            all_readers = [campaign.graph.readers[block] for block in moved]
+            moved.update(readers[0] for readers in all_readers if len(readers) == 1 and readers[0] in movable)
+            if moved:
+                return Balancer(campaign, recipients).divide_blocks(site, sorted(moved))
+        return []
+
+    def _compute_stall_timeout(self, campaign: SiteCampaign, may_recover: bool) -> float:
+        """The timeout doubles whenever a block moves because of a stall, since its jobs may be the cause."""
+        if self._stall_count[0] != campaign.ledger.ownership_sequence:
+            self._stall_count = campaign.ledger.ownership_sequence, _count_stalls(campaign)
+        recovery_s = STALL_FENCE_RATIO * campaign.policy.fence_after_s if may_recover else 0.0
+        return math.ldexp(max(MIN_STALL_S, recovery_s), self._stall_count[1])
 
     def _plan_drain(
         self, scheduler: Scheduler, reports: Reports, surplus: frozenset[int], now: float
@@ -188,6 +218,9 @@ class ReassignmentMachine:
 
         def is_unstarted(block: int) -> bool:
             if campaign.get_block_state(block) is not BlockState.PENDING or scheduler.is_started(block, now):
+                return False
+            demand = scheduler.queue.demands.get_initial_demand(block)
+            if demand != NO_RESOURCES and not reports[recipient].capacity.can_hold(demand):
                 return False
             if campaign.can_match(block):  # Its results may be at this site.
                 return False

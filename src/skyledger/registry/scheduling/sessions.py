@@ -1,5 +1,6 @@
 """The front ends through which workers reach the leader, and the replies that wait for each."""
 
+import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -33,6 +34,7 @@ class SessionTable:
         # Nothing is leased until these have said what their workers are running, or have timed out (R3).
         self.awaited_front_ends = set(registered_front_ends)
         self._started_at = now
+        self._first_batch_at = math.inf
         self._await_timeout_s = compute_worker_timeout(MIN_HOLD_S)
 
     def record_batch(self, batch: PollBatch, now: float) -> Session:
@@ -46,13 +48,15 @@ class SessionTable:
             raise RpcError(ErrorCode.UNAVAILABLE, f"session {batch.session} of {batch.front_end} has ended")
         session.expires_at, session.queue_delay_s = now + batch.worker_timeout_s, batch.queue_delay_s
         self._await_timeout_s = max(self._await_timeout_s, batch.worker_timeout_s)
+        self._first_batch_at = min(self._first_batch_at, now)
         if batch.is_complete:
             self.awaited_front_ends.discard(batch.front_end)
         return session
 
-    def expire_sessions(self, now: float) -> None:
+    def expire_sessions(self, now: float, grace_s: float) -> None:
+        """While every front end is silent, no worker can list its leases, which it keeps for `grace_s`."""
         for session in [item for item in self.sessions.values() if item.expires_at < now]:
             session.is_expired = True
             del self.sessions[session.front_end]
-        if now - self._started_at > self._await_timeout_s:
+        if now - min(self._first_batch_at, self._started_at + grace_s) > self._await_timeout_s:
             self.awaited_front_ends &= self.sessions.keys()

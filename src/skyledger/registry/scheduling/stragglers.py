@@ -34,7 +34,7 @@ def find_overdue_leases(
     delay_factor = BUSY_DELAY_FACTOR if is_busy else 1.0
     for lease in (lease for worker in workers for lease in worker.leases.values()):
         estimate = estimate_duration(lease.block)
-        if estimate is None or lease.is_cancelled or lease.generation >= MAX_GENERATION:
+        if estimate is None or lease.is_cancelled or lease.is_probe or lease.generation >= MAX_GENERATION:
             continue
         # The first jobs to finish are the fastest, so the estimate is too low while most are unfinished.
         censoring_factor = 1 + leases.unfinished_counts[lease.is_patch] / estimate.job_count

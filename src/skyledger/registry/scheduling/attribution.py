@@ -1,0 +1,235 @@
+"""Decides where failed jobs run again, and which exhausted jobs fail by their own fault (R20).
+
+An exhausted job gets *confirmations*: extra attempts, one at a time, on a machine whose latest job succeeded.
+A failed confirmation counts once that machine has succeeded again, and two that count prove the job's fault.
+An outage that starts and ends once therefore proves nothing, however many attempts it used.
+
+The evidence is only in the leader's memory. A new leader excludes nothing until it has gathered its own.
+"""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from pyroaring import BitMap
+
+from skyledger.protocol.resources import Resources
+from skyledger.protocol.work import DurationSample, Failure
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.failures import ExhaustedState, names_infrastructure_fault
+from skyledger.registry.scheduling.demands import JobDemands
+from skyledger.registry.scheduling.failure_history import FailureHistory
+from skyledger.registry.scheduling.health import BlockEpoch, MachineHealth
+from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
+from skyledger.registry.scheduling.machines import MachineTable
+from skyledger.registry.scheduling.probes import ProbeSelector
+from skyledger.registry.scheduling.stragglers import DurationEstimator
+
+MIN_PREFERENCE_S = 5.0
+MAX_BLOCKS_PER_GRANT = 16
+
+
+class FailureAttributor:
+    def __init__(
+        self, campaign: SiteCampaign, leases: LeaseTable, demands: JobDemands, estimate: DurationEstimator
+    ) -> None:
+        self._campaign = campaign
+        self._leases = leases
+        self._demands = demands
+        self._estimate_duration = estimate
+        self._is_excluding = campaign.policy.on_exhausted == "exclude"
+        self.machines = MachineTable(campaign, leases)
+        self.probes = ProbeSelector(campaign)
+        self._histories: defaultdict[BlockEpoch, FailureHistory] = defaultdict(FailureHistory)
+        for block, progress in campaign.progress.items():
+            if progress.exhausted:
+                self._histories[self._get_key(block)] = FailureHistory()
+        # By stage: the blocks whose jobs awaited a confirmation or its attribution at the latest tick.
+        self._confirming_blocks: dict[str, dict[int, None]] = {}
+
+    def record_failure(self, failure: Failure, now: float) -> None:
+        key, jobs = (failure.block, failure.epoch), BitMap.deserialize(failure.jobs)
+        history = self._histories[key]
+        if (worker := self._leases.workers.get(failure.worker)) is None:
+            return
+        history.record_failure(worker.machine, jobs, now)
+        health = self.get_health(worker, failure.block)
+        lease_id = last_lease_id = self._leases.last_lease_id
+        for lease in worker.leases.values():
+            if (lease.block, lease.epoch, lease.attempt) == (*key, failure.attempt) and lease.jobs & jobs:
+                lease_id = lease.lease_id
+                if lease.confirmation_jobs and (failed := lease.confirmation_jobs & jobs):
+                    lease.confirmation_jobs = lease.confirmation_jobs - jobs  # A report may be repeated.
+                    health.probe_lease_id = None  # An earlier probe cannot detect a fault that began since.
+                    history.record_failed_confirmation(
+                        worker.machine, failed, is_infrastructure=names_infrastructure_fault(failure.message)
+                    )
+        health.cause = failure.message.partition("\n")[0]
+        health.record_failure(key, jobs, lease_id, last_lease_id)
+        self._attribute_to_machine(
+            worker, failure.block, health.record_fault() if health.has_failed_probe else {}
+        )
+
+    def record_success(self, worker: WorkerState, sample: DurationSample) -> None:
+        for key, jobs in self.get_health(worker, sample.block).record_success(sample.lease_id).items():
+            if history := self._histories.get(key):
+                history.attribute_to_jobs(worker.machine, jobs)
+
+    def record_lease_end(self, worker: WorkerState, lease: ActiveLease, now: float) -> None:
+        if (health := self.get_health(worker, lease.block)).probe_lease_id == lease.lease_id:
+            self._attribute_to_machine(worker, lease.block, health.record_failed_probe(now))
+
+    def record_local_fault(self, worker: WorkerState, lease: ActiveLease, jobs: BitMap, now: float) -> None:
+        """`worker` gave `jobs` back because of its `problem`."""
+        self._histories[lease.block, lease.epoch].record_failure(worker.machine, jobs, now)
+        health = self.get_health(worker, lease.block)
+        health.cause = worker.problem or ""
+        self._attribute_to_machine(worker, lease.block, health.record_fault())
+
+    def reset_jobs(self, block: int, jobs: BitMap) -> None:
+        if history := self._histories.get(self._get_key(block)):
+            history.reset_jobs(jobs)
+
+    def record_pipeline_update(self) -> None:
+        self._histories.clear()
+        self.machines.reset_health()
+
+    def handle_tick(self, now: float) -> None:
+        self.machines.handle_tick(now)
+        self.probes.clear_cache()
+        for key, history in list(self._histories.items()):
+            if not self._campaign.is_assigned(*key):
+                del self._histories[key]
+            for machine, jobs in list(history.pending.items()):
+                if not self.machines.is_usable(machine, self._demands.get_initial_demand(key[0])):
+                    history.attribute_to_machine(machine, jobs)
+        blocks = {block for block, _ in self._histories if self._find_unproven_jobs(block)}
+        # Blocks keep their order, in which they take turns.
+        ordered_blocks = [*itertools.chain(*self._confirming_blocks.values()), *sorted(blocks)]
+        self._confirming_blocks = {}
+        for block in filter(blocks.__contains__, ordered_blocks):
+            self._confirming_blocks.setdefault(self._campaign.get_stage_name(block), {})[block] = None
+
+    def get_health(self, worker: WorkerState, block: int) -> MachineHealth:
+        return self.machines.get_health(worker.machine, self._campaign.get_stage_name(block))
+
+    def select_preferred_jobs(
+        self, machine: str, block: int, jobs: BitMap, demand: Resources, now: float
+    ) -> BitMap:
+        """Return those of `jobs` that should not wait for a machine other than `machine`."""
+        stage = self._campaign.get_stage_name(block)
+        if self.machines.is_avoided(machine, stage, demand):
+            return BitMap()
+        if (history := self._histories.get(self._get_key(block))) is None:
+            return jobs
+        healthy_machines = self.machines.list_healthy_machines(stage, demand)
+        return history.select_preferred_jobs(
+            jobs, machine, healthy_machines, is_overdue=self._is_overdue(block, now)
+        )
+
+    def list_active_stages(self, machine: str) -> list[str]:
+        """Return the stages for which `machine` may need a probe or a confirmation."""
+        can_avoid = len(self._leases.machines) > 1
+        return [
+            stage
+            for stage in self._campaign.ledger.pipeline.stages
+            if stage in self._confirming_blocks
+            or (can_avoid and self.machines.get_health(machine, stage).is_suspect)
+        ]
+
+    def has_pending_confirmation(self, machine: str, stage: str) -> bool:
+        histories = map(
+            self._histories.get, self.machines.get_health(machine, stage).list_unattributed_blocks()
+        )
+        return any(history and machine in history.pending for history in histories)
+
+    def iterate_confirmations(
+        self, machine: str, stage: str, now: float
+    ) -> Iterator[tuple[int, BitMap, Resources]]:
+        """Yield the exhausted jobs that `machine` may run, each set with its block and demand."""
+        health, blocks = self.machines.get_health(machine, stage), self._confirming_blocks.get(stage, {})
+        for block in list(itertools.islice(blocks, MAX_BLOCKS_PER_GRANT if health.is_verified else 0)):
+            blocks[block] = blocks.pop(block)
+            if not (unproven := self._find_unproven_jobs(block)):
+                continue
+            history = self._histories[key := self._get_key(block)]
+            leased = filter(None, (lease.confirmation_jobs for lease in self._leases.list_leases(*key)))
+            unproven -= BitMap.union(health.get_unattributed_jobs(key), *history.pending.values(), *leased)
+            for demand, jobs in self._demands.split_jobs(block, unproven):
+                if self._is_excluding and not self.machines.has_one_machine(demand):
+                    jobs = jobs - history.confirmed.get(machine, BitMap())
+                if not self._is_overdue(block, now):
+                    jobs = self.select_preferred_jobs(machine, block, jobs, demand, now)
+                if jobs:
+                    yield block, jobs, demand
+
+    def classify_all_jobs(self) -> dict[ExhaustedState, dict[int, BitMap]]:
+        """Return the results of `classify_jobs` by state, and then by block."""
+        self.probes.clear_cache()  # A stale NO_SUCCESS could make the campaign "blocked".
+        states: dict[ExhaustedState, dict[int, BitMap]] = {}
+        for block, _ in self._histories:
+            for state, jobs in self.classify_jobs(block):
+                if jobs:
+                    states.setdefault(state, {}).setdefault(block, BitMap()).update(jobs)
+        return states
+
+    def classify_jobs(self, block: int) -> Iterator[tuple[ExhaustedState, BitMap]]:
+        """Yield the exhausted jobs that get confirmations, by state. A set may be empty."""
+        if not (exhausted := self._find_exhausted_jobs(block)):
+            return
+        history, stage = self._histories[self._get_key(block)], self._campaign.get_stage_name(block)
+        unproven = self._find_unproven_jobs(block)
+        yield ExhaustedState.INFRASTRUCTURE, exhausted & history.unconfirmable
+        yield ExhaustedState.PROVEN, exhausted - history.unconfirmable - unproven
+        if not self.probes.has_probe(stage):
+            yield ExhaustedState.NO_SUCCESS, unproven
+            return
+        for demand, jobs in self._demands.split_jobs(block, unproven):
+            names = self.machines.list_fitting_machines(demand)
+            is_broken = {name: self.machines.get_health(name, stage).is_broken for name in names}
+            usable = [name for name in names if not is_broken[name] and self.machines.is_usable(name, demand)]
+            usable += self.machines.list_healthy_machines(stage, demand)
+            confirmed = {} if self.machines.has_one_machine(demand) else history.confirmed
+            waiting = BitMap.intersection(jobs, *(confirmed.get(name, BitMap()) for name in usable))
+            yield ExhaustedState.CONFIRMING, jobs - waiting
+            yield (
+                ExhaustedState.BROKEN_MACHINES if any(is_broken.values()) else ExhaustedState.NEEDS_MACHINE,
+                waiting,
+            )
+
+    def _find_exhausted_jobs(self, block: int) -> BitMap:
+        """Unless the policy excludes jobs, only those that lost an attempt to a machine's fault count."""
+        progress, history = self._campaign.progress.get(block), self._histories.get(self._get_key(block))
+        if not (progress and progress.exhausted and history):
+            return BitMap()
+        jobs = progress.exhausted if self._is_excluding else progress.exhausted & history.refunded
+        return self._campaign.remove_excluded_jobs(block, jobs)
+
+    def _find_unproven_jobs(self, block: int) -> BitMap:
+        """Return the exhausted jobs that need further confirmations."""
+        if not (exhausted := self._find_exhausted_jobs(block)):
+            return BitMap()
+        history = self._histories[self._get_key(block)]
+        unproven = exhausted - history.unconfirmable
+        if self._is_excluding:
+            unproven -= history.confirmed_on_two_machines
+            for demand, jobs in self._demands.split_jobs(block, unproven & history.confirmed_twice):
+                if self.machines.has_one_machine(demand):
+                    (machine,) = self.machines.list_fitting_machines(demand)
+                    unproven -= jobs & history.confirmed.get(machine, BitMap())
+        return unproven
+
+    def _is_overdue(self, block: int, now: float) -> bool:
+        """Return whether a busy machine should have freed a slot since the block's latest failure."""
+        estimate = self._estimate_duration(block)
+        timeout_s = MIN_PREFERENCE_S + (2 * estimate.p90_s if estimate else math.inf)
+        return now - self._histories[self._get_key(block)].failed_at > timeout_s
+
+    def _attribute_to_machine(self, worker: WorkerState, block: int, jobs: dict[BlockEpoch, BitMap]) -> None:
+        self.machines.track_suspect(worker.machine, self._campaign.get_stage_name(block))
+        for key in jobs.keys() & self._histories.keys():
+            self._histories[key].attribute_to_machine(worker.machine, jobs[key])
+
+    def _get_key(self, block: int) -> BlockEpoch:
+        return block, self._campaign.ledger.records[block].epoch
