@@ -72,8 +72,20 @@ def test_a_new_leader_leases_nothing_before_the_last_poll_of_the_last_front_end(
     assert list(leader.send_batch()) == ["early"]
 
 
+def test_a_new_leader_that_hears_no_front_end_waits_for_the_grace_period():
+    leader = Leader("a", "b")
+    leader.machine.handle_tick(100, can_checkpoint=True)
+    leader.send_batch(now=100)
+    leader.machine.handle_tick(101, can_checkpoint=True)
+    assert not leader.machine.knows_all_leases
+    silent_leader = Leader("a")
+    silent_leader.machine.handle_tick(160, can_checkpoint=True)
+    assert silent_leader.machine.knows_all_leases
+
+
 def test_a_new_leader_stops_waiting_for_a_dead_front_end():
     leader = Leader("dead")
+    leader.send_batch()
     leader.machine.handle_tick(TIMEOUT_S - 1, can_checkpoint=True)
     assert not leader.machine.knows_all_leases
     leader.machine.handle_tick(TIMEOUT_S + 1, can_checkpoint=True)

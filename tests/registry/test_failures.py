@@ -120,7 +120,8 @@ def test_broken_worker_exhausts_no_job_and_recovers_after_a_success():
     assert describe_failed_jobs(site.campaign) == (0, [])
     assert [item.workers for item in site.scheduler.list_refused_workers()] == [("broken",)]
     leases = site.poll_work("broken", 4, now=100.0, samples=[DurationSample(I1, 1000.0, 1)])
-    assert describe_leases(leases) == [([1, 2, 3, 4], 3)]
+    assert [(len(decode_jobs(lease)), lease.attempt) for lease in leases] == [(4, 1)]
+    assert describe_leases(site.poll_work("healthy", 4, now=100.0)) == [([1, 2, 3, 4], 2)]
 
 
 def test_jobs_that_fail_on_every_worker_are_exhausted():

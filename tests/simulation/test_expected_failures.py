@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from skyledger.client.jobs import JobsClient
 from skyledger.config.campaign import Policy
+from skyledger.registry.failures import ExhaustedState
 from skyledger.release.publish import publish_release
 from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.cluster import SimulatedCluster
@@ -67,7 +68,7 @@ async def test_a_broken_site_excludes_nothing(cluster: SimulatedCluster) -> None
             raise RuntimeError("no such mount")
 
     cluster.pipeline.on_start = fail_at_lyra
-    await check_suspension_and_recover(cluster, "the site may be broken")
+    await check_suspension_and_recover(cluster, ExhaustedState.BROKEN_MACHINES)
 
 
 @simulate_cluster(

@@ -143,4 +143,4 @@ async def test_a_job_that_crashes_its_worker_runs_out_of_attempts(cluster: Simul
     await wait_until_blocked(cluster)
     assert cluster.pipeline.start_counts[1, 0] == 4  # The fourth loss is the first to use an attempt.
     (problem,) = (await cluster.operators[LYRA].get_status()).problems
-    assert "workers were lost" in problem and "in a child process" in problem
+    assert "workers were repeatedly lost" in problem

@@ -1,4 +1,4 @@
-"""`skyledger pause`, `resume`, `cancel` and `audit`."""
+"""`skyledger pause`, `resume`, `cancel`, `campaign raise-limit` and `audit`."""
 
 import datetime
 from functools import partial
@@ -15,11 +15,12 @@ from skyledger.cli.common import (
     ReasonOption,
     SiteOption,
     print_json,
+    reject_nan,
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.audit_log import AuditEntry, build_audit_log
-from skyledger.protocol.control import Cancel, Pause, Resume
+from skyledger.protocol.control import Cancel, Pause, RaiseExclusionLimit, Resume
 from skyledger.protocol.operator import CLOSED_STATES, Status
 from skyledger.system.errors import InputError
 
@@ -70,6 +71,25 @@ def cancel_campaign(
         cancel_confirmed_campaign, campaign=campaign, reason=reason, is_confirmed=is_confirmed
     )
     _print_state(run_as_operator(cluster_path, site, commit_cancel), as_json=as_json)
+
+
+def raise_exclusion_limit(
+    max_excluded_fraction: Annotated[
+        float, typer.Option(min=0, max=1, callback=reject_nan, help="The new limit for each stage.")
+    ],
+    reason: ReasonOption,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Allow a larger fraction of each stage's jobs to be excluded from the release."""
+
+    async def commit_limit(client: OperatorClient) -> Status:
+        await client.commit_action(campaign, RaiseExclusionLimit(max_excluded_fraction), reason)
+        return await client.get_status(campaign)
+
+    _print_state(run_as_operator(cluster_path, site, commit_limit), as_json=as_json)
 
 
 def show_audit_log(

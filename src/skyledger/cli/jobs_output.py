@@ -28,6 +28,7 @@ def format_failures(answer: Mapping[str, Any]) -> Iterator[str]:
         yield f"  sites     {', '.join(f'{site} ({count:,})' for site, count in item.sites.items())}"
         yield f"  workers   {_join_names(item.workers[:MAX_LISTED_WORKERS], len(item.workers))}"
         yield f"  versions  {', '.join(item.versions)}"
+        yield from (f"  waiting   {reason}" for reason in item.wait_reasons)
         yield f"  traceback `skyledger jobs logs --cause {item.id}`"
     if answer["exhausted_job_count"]:
         yield (

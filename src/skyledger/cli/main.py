@@ -31,6 +31,7 @@ COMMANDS = {
     "trace": "trace:show_trace",
     "campaign list": "campaigns:list_campaigns",
     "campaign prune": "campaigns:prune_campaign",
+    "campaign raise-limit": "control:raise_exclusion_limit",
     "jobs failed": "jobs:show_failures",
     "jobs logs": "jobs:show_logs",
     "jobs why": "jobs:explain_jobs",
@@ -61,7 +62,7 @@ COMMANDS = {
 
 GROUP_DESCRIPTIONS = {
     "jobs": "Inspect, debug, retry and exclude jobs.",
-    "campaign": "List campaigns, and free the storage of closed ones.",
+    "campaign": "List campaigns, raise the limit on exclusions, and free the storage of closed ones.",
     "pipeline": "Change a running campaign's pipeline.",
     "site": "Take a site out of service, or return it.",
     "release": "Check, publish, verify, export and serve a release.",

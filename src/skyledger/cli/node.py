@@ -22,8 +22,10 @@ from skyledger.cli.common import (
     ClusterOption,
     JsonOption,
     create_directory,
+    create_duration_option,
     create_memory_option,
     print_json,
+    reject_nan,
     run_coroutine,
 )
 from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
@@ -42,11 +44,12 @@ from skyledger.protocol.resources import (
     Resources,
     convert_to_mib,
 )
+from skyledger.system.clock import get_time
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 from skyledger.system.garbage import collect_garbage_on_growth
-from skyledger.system.limits import detect_core_count, detect_memory_mib
+from skyledger.system.limits import detect_core_count, detect_memory_mib, detect_time_limit
 from skyledger.system.logs import configure_logging
 from skyledger.system.process import pin_process, tune_process
 
@@ -149,6 +152,27 @@ def serve_worker(
         int | None, typer.Option("--cores", min=1, max=MAX_COUNT, help=f"Cores for jobs. {_LIMIT_DEFAULT}")
     ] = None,
     memory_gb: Annotated[float | None, create_memory_option(f"Memory for jobs. {_LIMIT_DEFAULT}")] = None,
+    reserved_memory_gb: Annotated[
+        float,
+        typer.Option(
+            min=0,
+            max=1e6,
+            callback=reject_nan,
+            help="Leave this much of that memory, and at most a quarter, to the worker itself.",
+        ),
+    ] = 0,
+    time_limit_s: Annotated[
+        float | None,
+        create_duration_option(
+            "--time-limit-s",
+            "Exit after this time, and take only jobs that can finish. Default: any Slurm allocation's.",
+            min_s=1,
+        ),
+    ] = None,
+    machine: Annotated[
+        str | None,
+        typer.Option(help="Workers with the same value share their health. Default: the host name."),
+    ] = None,
     core: Annotated[int | None, typer.Option(help="Run on this CPU core only. Default: on any.")] = None,
     pipeline_path: Annotated[
         Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")
@@ -184,9 +208,13 @@ def serve_worker(
         pipeline_path = pipeline_path.resolve()
         sys.path.append(str(pipeline_path))
 
+    # In a cluster on one host, such as a testbed, each worker process stands for a machine.
+    machine = machine or (os.uname().nodename if len(cluster.list_hosts()) > 1 else worker_name)
+    memory_mib = convert_to_mib(memory_gb) or detect_memory_mib(os.environ)
     resources = Resources(
         core_count or detect_core_count(os.environ),
-        convert_to_mib(memory_gb) or detect_memory_mib(os.environ),
+        memory_mib - min(convert_to_mib(reserved_memory_gb), memory_mib // 4),
+        detect_time_limit(os.environ, time_limit_s),
     )
     identity, drain, loader = Identity(site, Role.WORKER), asyncio.Event(), CampaignLoader()
 
@@ -199,6 +227,8 @@ def serve_worker(
             Random(),
             slot_count or (1 if worker_count else resources.cores),
             resources=resources,
+            machine=machine,
+            started_at=get_time(),
             drain=drain,
             loader=loader,
             pipeline_path=pipeline_path,

@@ -24,6 +24,7 @@ class CauseSummary(msgspec.Struct):
     sites: dict[str, int]  # Job counts.
     workers: list[str]  # The latest few of each site.
     versions: list[str]
+    wait_reasons: list[str]  # Why the exhausted jobs have no outcome yet.
 
 
 class AttemptLog(msgspec.Struct):
@@ -67,6 +68,7 @@ def _summarize_cause(by_site: dict[str, FailureGroup]) -> CauseSummary:
         sites=dict(exhausted + retrying),
         workers=sorted({worker for group in groups for worker in group.workers}),
         versions=sorted({version for group in groups for version in group.versions}),
+        wait_reasons=sorted({reason for group in groups for reason in group.wait_reasons}),
     )
 
 

@@ -16,12 +16,24 @@ from skyledger.system.errors import InputError, SkyledgerError
 
 COMMAND_TIMEOUT_S = 120.0
 MAX_SIGNAL_ADVANCE_S = 60  # sbatch(1): the signal of --signal may come this much earlier than requested.
+WORKER_MEMORY_GB = 1  # For the worker's libraries, plan and undelivered results.
+# At the start of a preemption's GraceTime, Slurm signals only a job's steps. This idle step relays SIGTERM to
+# the worker alone, so that the running jobs can finish.
+_SIGNAL_RELAY = """if [ -n "$SLURM_JOB_ID" ]; then
+  (srun --overlap --nodes=1 --ntasks=1 sh -c 'trap "exit 99" TERM; sleep infinity & wait'
+   [ $? = 99 ] && kill -TERM $$) &
+fi
+"""
 
 _DURATION = re.compile(r"(?:(?:(\d+)-)?(\d+):)?(\d+):(\d+)")
 # sbatch accepts the abbreviation --cluster.
 _CLUSTERS_OPTION = re.compile(r"(?:--clusters?(?:=|$)|-M)(.*)")
 # A user's defaults for these would hide pilots, make scancel skip them, or make sbatch block or submit many.
 _IGNORED_VARIABLE = re.compile(r"SQUEUE_.*|SCANCEL_.*|SBATCH_(ARRAY_INX|WAIT)")
+# These describe the allocation in which this process runs, and sbatch would export them to each pilot.
+_ALLOCATION_VARIABLE = re.compile(
+    r"SLURM_(MEM_PER_.*|CPUS_.*|CPU_BIND.*|TRES_.*|JOB.*|STEP.*|NTASKS.*|NPROCS)"
+)
 _UNSUPPORTED_OPTION = re.compile(r"--array(=.*)?|-a(\d.*)?|--wait|-W|--wrap(=.*)?|--test-only")
 
 
@@ -124,10 +136,13 @@ def format_script(settings: PilotSettings) -> str:
     options = [
         f"--cluster={settings.cluster_path}",
         f"--site={settings.site}",
+        f"--time-limit-s={60 * settings.time_limit_minutes}",
+        f"--reserved-memory-gb={WORKER_MEMORY_GB}",
         *([f"--slots={settings.slot_count}"] if settings.slot_count else []),
     ]
     command = shlex.join([*SKYLEDGER_COMMAND, "node", "worker", *options, f"--name={settings.site}-pilot-"])
-    return f'#!/bin/sh\nexec {command}"$SLURM_JOB_ID-$SLURMD_NODENAME"\n'
+    node_options = '"$SLURM_JOB_ID-$SLURMD_NODENAME" --machine="$SLURMD_NODENAME"'
+    return f"#!/bin/sh\n{_SIGNAL_RELAY}exec {command}{node_options}\n"
 
 
 def parse_duration(text: str) -> float:
@@ -139,7 +154,11 @@ def parse_duration(text: str) -> float:
 
 
 def _run_command(command: list[str], input_text: str = "") -> str:
-    environment = {name: value for name, value in os.environ.items() if not _IGNORED_VARIABLE.fullmatch(name)}
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not (_IGNORED_VARIABLE.fullmatch(name) or _ALLOCATION_VARIABLE.fullmatch(name))
+    }
     try:
         result = subprocess.run(
             command,

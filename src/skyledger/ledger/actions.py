@@ -38,10 +38,12 @@ def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | Non
     if campaign.is_closed:
         return f"campaign {campaign.name!r} is {campaign.closed_state}"
     match record.action:
-        case control.ExcludeJobs() if not record.reason.strip():
+        case control.ExcludeJobs() | control.RaiseExclusionLimit() if not record.reason.strip():
             return "reason is empty; an exclusion needs one"
         case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
             return find_invalid_jobs(campaign.graph, job_sets)
+        case control.RaiseExclusionLimit(fraction) if not campaign.max_excluded_fraction <= fraction <= 1:
+            return f"max_excluded_fraction = {fraction:g}; expected {campaign.max_excluded_fraction:g} to 1"
         case control.UpdatePipeline(pipeline):
             return _find_pipeline_conflict(campaign, pipeline)
     return None

@@ -52,6 +52,7 @@ class Campaign:
         self.records: dict[int, BlockRecord] = {}
         self.history: list[OwnershipEvent] = []
         self.actions: list[AuditRecord] = []
+        self.max_excluded_fraction = spec.policy.max_excluded_fraction
         self.is_paused = False
         self.is_cancelled = False
         self.superseded_by: str | None = None
@@ -217,6 +218,8 @@ class Campaign:
                 self.superseded_by = successor
             case control.Prune():
                 self.prune_sequence = sequence
+            case control.RaiseExclusionLimit(fraction):
+                self.max_excluded_fraction = fraction
             case control.UpdatePipeline(pipeline):
                 self.pipeline = pipeline
                 if pipeline not in self.pipelines:

@@ -1,55 +1,44 @@
-"""When `on_exhausted = "exclude"` may act, and when exclusions prevent a release.
+"""The limit on a stage's exclusions, above which the policy excludes nothing and the release is refused."""
 
-An exclusion is permanent, whereas an exhausted job can be retried. A site therefore suspends automatic
-exclusions while the failures suggest a broken pipeline or site (journal/expected-failures.md).
-"""
-
+from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
 
 from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import SiteReport
+from skyledger.specs.reuse import STAGE_NAMES
 
-STAGE_NAMES = ("image", "patch")  # Indexed by `BlockGraph.is_patch_block`.
-MAX_SITE_FAILURE_FRACTION = 0.5
-# A site may exceed that fraction with as many failures as it has successes, within these bounds. The upper
-# one allows for a few whole exposures.
-MIN_TOLERATED_FAILURES = 10
-MAX_TOLERATED_FAILURES = 1000
 FAILED_JOBS_REMEDY = "see `skyledger jobs failed`, then run `jobs retry`, `jobs exclude` or `pipeline update`"
+RAISE_LIMIT_REMEDY = "run `skyledger campaign raise-limit --max-excluded-fraction FRACTION --reason TEXT`"
 
 
-@dataclass(slots=True)
-class _StageCounts:
-    """One site's jobs of one stage."""
+def find_excess_failures(campaign: Campaign, reports: Iterable[SiteReport]) -> dict[tuple[str, str], Problem]:
+    """Return a problem for each site and stage whose exhausted jobs would exceed the limit.
 
-    done: int
-    excluded: int  # Of the done ones.
-    exhausted: int = 0
-    succeeded_in_failing_blocks: int = 0
-
-
-def find_suspensions(campaign: Campaign, reports: Iterable[SiteReport]) -> dict[tuple[str, str], Problem]:
-    """Return, by site and stage, why the policy does not exclude the jobs that are exhausted there."""
+    An exclusion is permanent, so the limit applies to the jobs that have finished so far.
+    """
     if campaign.spec.policy.on_exhausted != "exclude":
         return {}
-    counts = {report.site: _count_site_jobs(campaign, report) for report in reports}
-    limit, problems = campaign.spec.policy.max_excluded_fraction, {}
-    for index, stage in enumerate(STAGE_NAMES):
-        sites = {site: stages[index] for site, stages in counts.items()}
-        done_count = sum(item.done for item in sites.values())
-        excluded_count = sum(item.excluded for item in sites.values())
-        for site, item in sites.items():
-            if item.exhausted and (
-                cause := _describe_excess(
-                    stage, excluded_count + item.exhausted, done_count + item.exhausted, limit
-                )
-                or _describe_failing_site(item, limit)
+    done_counts, excluded_counts = Counter[str](), Counter[str]()  # By stage.
+    exhausted_counts: dict[str, Counter[str]] = {}  # By site, then by stage.
+    for report in reports:
+        totals = campaign.totals[report.site]
+        done_counts.update(image=totals.accepted_image_job_count, patch=totals.accepted_patch_job_count)
+        done_counts += _sum_by_stage(campaign, report, report.done_blocks)
+        excluded_counts.update(dict(zip(STAGE_NAMES, totals.excluded_job_counts, strict=True)))
+        excluded_counts += _sum_by_stage(campaign, report, report.excluded_blocks)
+        exhausted_counts[report.site] = _sum_by_stage(campaign, report, report.exhausted_blocks)
+    problems = {}
+    for site, counts in exhausted_counts.items():
+        for stage, count in counts.items():
+            if cause := _describe_excess(
+                campaign, stage, excluded_counts[stage] + count, done_counts[stage] + count
             ):
-                subject = f"{item.exhausted:,} failed {stage} job(s) at {site} are not excluded automatically"
                 problems[site, stage] = Problem(
-                    ProblemKind.FAILED_JOBS, f"{subject}: {cause}", FAILED_JOBS_REMEDY, is_blocking=True
+                    ProblemKind.FAILED_JOBS,
+                    f"{count:,} failed {stage} job(s) at {site} are not excluded automatically: {cause}",
+                    f"{FAILED_JOBS_REMEDY}; if so many are unusable, {RAISE_LIMIT_REMEDY}",
+                    is_blocking=True,
                 )
     return problems
 
@@ -61,43 +50,28 @@ def find_release_problems(campaign: Campaign) -> Iterator[Problem]:
     job_counts = campaign.graph.image_job_count, campaign.graph.patch_job_count
     for index, stage in enumerate(STAGE_NAMES):
         count = sum(totals.excluded_job_counts[index] for totals in campaign.totals.values())
-        if cause := _describe_excess(
-            stage, count, job_counts[index], campaign.spec.policy.max_excluded_fraction
-        ):
-            remedy = (
-                "correct the cause or raise the limit in a successor, and run `skyledger submit --supersede`"
-            )
+        if cause := _describe_excess(campaign, stage, count, job_counts[index]):
+            remedy = f"correct the cause and run `skyledger submit --supersede`, or {RAISE_LIMIT_REMEDY}"
             yield Problem(ProblemKind.EXCLUSION_LIMIT, cause, remedy, is_blocking=True)
 
 
-def _count_site_jobs(campaign: Campaign, report: SiteReport) -> list[_StageCounts]:
-    totals = campaign.totals[report.site]
-    accepted_counts = totals.accepted_image_job_count, totals.accepted_patch_job_count
-    stages = list(map(_StageCounts, accepted_counts, totals.excluded_job_counts))
-    excluded_counts = dict(campaign.select_current_counts(report, report.excluded_blocks))
-    exhausted_counts = dict(campaign.select_current_counts(report, report.exhausted_blocks))
-    for block, done_count in campaign.iterate_done_blocks(report):
-        counts, excluded_count = stages[campaign.graph.is_patch_block(block)], excluded_counts.get(block, 0)
-        counts.done += done_count
-        counts.excluded += excluded_count
-        if block in exhausted_counts:
-            counts.exhausted += exhausted_counts[block]
-            counts.succeeded_in_failing_blocks += done_count - excluded_count
-    return stages
+def _sum_by_stage(
+    campaign: Campaign, report: SiteReport, blocks: tuple[tuple[int, int, int], ...]
+) -> Counter[str]:
+    counts = Counter[str]()
+    for block, job_count in campaign.select_current_counts(report, blocks):
+        counts[STAGE_NAMES[campaign.graph.is_patch_block(block)]] += job_count
+    return counts
 
 
-def _describe_excess(stage: str, excluded_count: int, job_count: int, limit: float) -> str | None:
-    if not excluded_count or excluded_count / job_count <= limit:
+def _describe_excess(campaign: Campaign, stage: str, excluded_count: int, job_count: int) -> str | None:
+    limit = campaign.max_excluded_fraction
+    if (
+        excluded_count <= campaign.spec.policy.tolerated_exclusion_count
+        or excluded_count / job_count <= limit
+    ):
         return None
     return (
         f"{excluded_count:,} of {job_count:,} {stage} jobs have no result, "
         f"more than policy.max_excluded_fraction = {limit:g}"
     )
-
-
-def _describe_failing_site(counts: _StageCounts, limit: float) -> str | None:
-    tolerated_count = min(max(counts.done - counts.excluded, MIN_TOLERATED_FAILURES), MAX_TOLERATED_FAILURES)
-    fraction = counts.exhausted / (counts.exhausted + counts.succeeded_in_failing_blocks)
-    if counts.exhausted <= tolerated_count or fraction <= max(limit, MAX_SITE_FAILURE_FRACTION):
-        return None
-    return f"{fraction:.0%} of the finished jobs of their blocks failed, so the site may be broken"

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 
 from skyledger.ledger import outages, replicas
 from skyledger.ledger.campaign import Campaign, SiteTotals
-from skyledger.ledger.exclusion_limits import find_release_problems, find_suspensions
+from skyledger.ledger.exclusion_limits import find_excess_failures, find_release_problems
 from skyledger.ledger.results import ResultTotals
 from skyledger.ledger.state import Ledger
 from skyledger.ledger.succession import find_source_refusal
@@ -132,7 +132,7 @@ def _find_problems(
         yield from replicas.describe_shortage(each, reports, sites)
     if campaign and not campaign.is_closed:
         yield from outages.describe_unrunnable_jobs(campaign, sites)
-        yield from find_suspensions(campaign, (aged.report for aged in reports.values())).values()
+        yield from find_excess_failures(campaign, (aged.report for aged in reports.values())).values()
         yield from find_release_problems(campaign)
 
 
@@ -197,5 +197,5 @@ def _classify_campaign(
         for aged in unfinished
     )
     is_blocked = any(problem.is_blocking for aged in unfinished for problem in aged.report.problems)
-    is_blocked |= bool(find_suspensions(campaign, (aged.report for aged in reports.values())))
+    is_blocked |= bool(find_excess_failures(campaign, (aged.report for aged in reports.values())))
     return "blocked" if is_quiescent and is_blocked else "running"

@@ -37,6 +37,10 @@ class RetryJobs(Message, frozen=True, tag="retry"):
     jobs: list[JobSet]
 
 
+class RaiseExclusionLimit(Message, frozen=True, tag="raise_exclusion_limit"):
+    max_excluded_fraction: float
+
+
 class UpdatePipeline(Message, frozen=True, tag="update_pipeline"):
     pipeline: PipelineSpec
 
@@ -74,7 +78,17 @@ class Published(Message, frozen=True, tag="publish"):
 
 
 SiteAction = DrainSite | FenceSite | ResumeSite
-Action = Pause | Resume | Cancel | Prune | ExcludeJobs | RetryJobs | UpdatePipeline | SiteAction
+Action = (
+    Pause
+    | Resume
+    | Cancel
+    | Prune
+    | ExcludeJobs
+    | RetryJobs
+    | RaiseExclusionLimit
+    | UpdatePipeline
+    | SiteAction
+)
 # The ledger writes these records itself, when it applies the corresponding command.
 LedgerEvent = Submitted | Rejoined | Superseded | Published
 

@@ -1,7 +1,8 @@
-"""The cores and memory that this process may use: the lowest limit of machine, cgroups and Slurm."""
+"""The cores, memory and time that this process may use: the lowest limit of machine, cgroups and Slurm."""
 
 import contextlib
 import os
+import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from skyledger.system.process import count_cores
 
 CGROUP_LIST_PATH = Path("/proc/self/cgroup")
 CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
+MIN_ROUNDED_TIME_LIMIT_S = 600
 
 
 def detect_core_count(environment: Mapping[str, str]) -> int:
@@ -28,6 +30,16 @@ def detect_memory_mib(environment: Mapping[str, str]) -> int:
     for directory in _iterate_cgroups("memory"):
         limits += [limit >> 20 for limit in _read_limits(directory, "memory.max", "memory.limit_in_bytes")]
     return min(limits)
+
+
+def detect_time_limit(environment: Mapping[str, str], limit_s: float | None) -> int:
+    """Return the lower of `limit_s` and the seconds left in a Slurm allocation, or 0 if there is neither."""
+    limits = [int(limit_s or 0)]
+    for end_time in _parse_limits(environment.get("SLURM_JOB_END_TIME", "")):
+        remaining_s = end_time - int(time.time())
+        # The leader groups workers by their resources, so pilots of one pool should state the same limit.
+        limits.append(remaining_s // 60 * 60 if remaining_s > MIN_ROUNDED_TIME_LIMIT_S else remaining_s)
+    return min((limit for limit in limits if limit > 0), default=0)
 
 
 def _iterate_cgroups(controller: str) -> Iterator[Path]:

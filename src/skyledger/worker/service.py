@@ -53,12 +53,13 @@ async def run_worker(
     pipeline_path: Path | None = None,
     resources: Resources = NO_RESOURCES,
     machine: str | None = None,
+    started_at: float | None = None,
 ) -> None:
     """Run jobs until cancelled. Once `drain` is set, give back queued jobs, report running ones, and return.
 
     `pipeline_path` is the absolute path of a directory with pipeline code, and must be in `sys.path`.
-    `machine` defaults to `name`. The worker also drains shortly before `resources.time_limit_s`, and gives
-    back the jobs that still run at that limit.
+    `machine` defaults to `name`. `resources.time_limit_s` counts from `started_at`, which defaults to now.
+    The worker drains shortly before that limit, and gives back the jobs that still run at the limit.
     """
     if slot_count < 1:
         raise InputError(f"slot_count = {slot_count} must be at least 1")
@@ -86,14 +87,22 @@ async def run_worker(
     )
     with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:
-            await _Worker(context, tasks, machine or name).run(drain or asyncio.Event())
+            await _Worker(context, tasks, machine or name, started_at or get_time()).run(
+                drain or asyncio.Event()
+            )
 
 
 class _Worker:
-    def __init__(self, context: WorkerContext, tasks: asyncio.TaskGroup, machine: str) -> None:
+    def __init__(
+        self, context: WorkerContext, tasks: asyncio.TaskGroup, machine: str, started_at: float
+    ) -> None:
         self._context = context
         self._machine = machine
-        self._deadline = get_time() + (context.resources.time_limit_s or math.inf)
+        time_limit_s = context.resources.time_limit_s or math.inf
+        self._drain_at, self._deadline = (
+            started_at + DRAIN_START_SHARE * time_limit_s,
+            started_at + time_limit_s,
+        )
         self._tasks = tasks
         self._announced: tuple[str, str] | None = None
         self._plan_file: FileRef | None = None
@@ -104,7 +113,7 @@ class _Worker:
     async def run(self, drain: asyncio.Event) -> None:
         polling_task = self._tasks.create_task(self._context.poller.run(self._build_poll, self._apply_reply))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(DRAIN_START_SHARE * self._context.resources.time_limit_s or None):
+            async with asyncio.timeout_at(self._drain_at if self._drain_at < math.inf else None):
                 await drain.wait()
         logger.info("%s is draining", self._context.worker_id)
         self._is_draining = True

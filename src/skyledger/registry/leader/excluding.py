@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from skyledger.ledger.exclusion_limits import find_suspensions
+from skyledger.ledger.exclusion_limits import find_excess_failures
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.work import Failure
 from skyledger.registry.failure_queries import describe_failed_jobs, list_policy_exclusions
@@ -40,7 +40,7 @@ class JobExcluder:
         self._reporter.refresh_report()  # The limits must count every job that is excluded below.
         reports = [aged.report for aged in self._reporter.collect_reports().values()]
         stages = {
-            stage for site, stage in find_suspensions(campaign.ledger, reports) if site == campaign.site
+            stage for site, stage in find_excess_failures(campaign.ledger, reports) if site == campaign.site
         }
         # These only name the causes. Each observer derives the blocking problem from its own reports.
         causes = describe_failed_jobs(campaign)[1] if stages else []
