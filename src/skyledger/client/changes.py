@@ -5,12 +5,14 @@ import dataclasses
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
-from skyledger.config.campaign import CampaignConfig
+from skyledger.config.campaign import CampaignConfig, Policy
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan, decode_plan, encode_plan
+from skyledger.specs.policy import PolicySpec
 
 
 async def list_changed_sections(client: OperatorClient, config: CampaignConfig) -> list[str]:
@@ -19,7 +21,7 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
     sections = await asyncio.to_thread(_compare_plans, await read_plan(client, spec), config)
     if config.shares != spec.shares:
         sections.append("shares")
-    if config.policy.build_spec() != spec.policy:
+    if spec.policy not in (config.policy.build_spec(), _build_version_2_policy(config.policy)):
         sections.append("policy")
     parent = spec.reuse.sources[0] if spec.reuse else None
     if config.reuse_from != (parent and parent.campaign):
@@ -29,6 +31,13 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
     if spec.reuse and config.pipeline.get_reuse_versions() != spec.reuse.reuse_versions:
         sections.append("reuse_versions")
     return sections
+
+
+def _build_version_2_policy(policy: Policy) -> PolicySpec:
+    """Return what a campaign that was submitted under cluster version 2 or earlier stores for `policy`."""
+    if policy.max_excluded_fraction is None:
+        policy = replace(policy, max_excluded_fraction=0.1 if policy.on_exhausted == "exclude" else 1.0)
+    return policy.build_spec()
 
 
 def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:

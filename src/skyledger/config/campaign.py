@@ -28,7 +28,9 @@ from skyledger.specs.reuse import RerunRule
 from skyledger.system.errors import InputError
 
 MAX_PATCH_ORDER = 13
-DEFAULT_MAX_EXCLUDED_FRACTIONS = {"block": 1.0, "exclude": 0.1}  # By `on_exhausted`.
+# Without `max_excluded_fraction`, a stage must exceed both of these.
+DEFAULT_MAX_EXCLUDED_FRACTION = 0.1
+DEFAULT_TOLERATED_EXCLUSION_COUNT = 100
 # These two also apply to a plan of version 2, so they cannot change.
 DEFAULT_CATALOG_MARGIN_ARCSEC = 5.0
 DEFAULT_CATALOG_PARTITION_MIB = 32.0
@@ -166,9 +168,10 @@ class Policy(Section, frozen=True):
     max_excluded_fraction: Fraction | None = None
 
     def build_spec(self) -> PolicySpec:
-        if (fraction := self.max_excluded_fraction) is None:
-            fraction = DEFAULT_MAX_EXCLUDED_FRACTIONS[self.on_exhausted]
-        return convert_section(replace(self, max_excluded_fraction=fraction), PolicySpec)
+        if self.max_excluded_fraction is not None:
+            return convert_section(self, PolicySpec)
+        spec = convert_section(replace(self, max_excluded_fraction=DEFAULT_MAX_EXCLUDED_FRACTION), PolicySpec)
+        return replace(spec, tolerated_exclusion_count=DEFAULT_TOLERATED_EXCLUSION_COUNT)
 
 
 class OutputSizes(Section, frozen=True):
