@@ -6,7 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.pipeline.command_files import find_uncovered_placeholder, names_whole_directory
-from skyledger.pipeline.versions import CodeMismatchError, InstalledCode, find_code_files, pin_pipeline
+from skyledger.pipeline.versions import (
+    CodeMismatchError,
+    InstalledCode,
+    find_code_files,
+    is_same_pipeline,
+    pin_pipeline,
+)
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 
@@ -60,9 +66,13 @@ def test_argument_without_a_definite_set_of_files_is_refused(directory, argument
         pin_pipeline(build_spec(argument), directory)
 
 
-def test_stored_digest_keeps_its_rules(directory):
-    spec = replace(build_spec("{pipeline}/config/{band}.cfg"), code_digest_version=2)
-    assert find_code_files(spec, directory) == {}
+@pytest.mark.parametrize("digest_version", [1, 2])
+def test_stored_digest_keeps_its_rules(directory, digest_version):
+    spec = replace(build_spec("{pipeline}/steps/{band}.py"), parameters={"gain": 1})
+    stored = pin_pipeline(spec, directory, digest_version)
+    assert find_code_files(stored, directory) == {}
+    assert is_same_pipeline(spec, directory, stored)
+    assert not is_same_pipeline(replace(spec, parameters={"gain": 1.0}), directory, stored)
 
 
 @pytest.mark.parametrize("name", ["config/deep/i.cfg", "config/wide/r.cfg"])

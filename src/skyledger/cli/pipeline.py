@@ -45,7 +45,11 @@ def update_pipeline(
         update, spec = pipeline, resolve_pipeline(config.pipeline)
         for stored in (await client.get_outline(config.name)).pipelines:
             # An earlier release may have pinned this version under other digest rules.
-            if stored.version == spec.version and is_same_pipeline(spec, campaign_path.parent, stored):
+            if stored.version == spec.version:
+                if not is_same_pipeline(spec, campaign_path.parent, stored):
+                    raise InputError(
+                        f"pipeline.version = {spec.version!r} already names other code or settings"
+                    )
                 update = stored
         return await client.update_pipeline(config.name, update, reason), update.code_digest
 

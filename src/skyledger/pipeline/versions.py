@@ -21,10 +21,18 @@ class CodeMismatchError(InputError):
     """The installed code is not that of the pipeline version."""
 
 
-def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
+def pin_pipeline(
+    spec: PipelineSpec, directory: str | Path, digest_version: int = CODE_DIGEST_VERSION
+) -> PipelineSpec:
     """Return `spec` with the digest of its code, which is installed or in the campaign's `directory`."""
     directory = Path(directory).resolve()
-    spec = replace(spec, code_digest_version=CODE_DIGEST_VERSION)
+    spec = replace(spec, code_digest_version=digest_version)
+    if digest_version >= 2:
+        spec = _pin_stages(spec, directory)
+    return replace(spec, code_digest=_hash_files(find_code_files(spec, directory)))
+
+
+def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
     # The spec lists the imports, because a worker could not tell them from libraries once all are installed.
     modules: set[str] = set()
     files, stages = list(spec.files), {}
@@ -39,22 +47,19 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
         stages[key] = replace(stage, code_digest=_hash_files(code), files_digest=_hash_files(declared_files))
         modules.update(stage_modules)
         files += scripts
-    spec = replace(
+    return replace(
         spec,
         **stages,
         files=tuple(dict.fromkeys(files)),
         imported_modules=tuple(sorted(modules - {stage.module_name for stage in spec.stages.values()})),
     )
-    return replace(spec, code_digest=_hash_files(find_code_files(spec, directory)))
 
 
 def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
     """Whether `stored` is the unpinned `spec` with its code, under the digest rules that `stored` has."""
-    if stored.code_digest_version == CODE_DIGEST_VERSION:
-        # Equality would ignore the order of a table, and take 1.0 for 1.
-        return msgspec.msgpack.encode(pin_pipeline(spec, directory)) == msgspec.msgpack.encode(stored)
-    spec = replace(spec, code_digest_version=stored.code_digest_version)
-    return replace(spec, code_digest=_hash_files(find_code_files(spec, directory.resolve()))) == stored
+    pinned = pin_pipeline(spec, directory, stored.code_digest_version)
+    # Equality would ignore the order of a table, and take 1.0 for 1.
+    return msgspec.msgpack.encode(pinned) == msgspec.msgpack.encode(stored)
 
 
 class InstalledCode:
@@ -116,10 +121,8 @@ def _find_files(
         stage = spec.stages[key]
         if stage.command is None:
             files |= _find_module_files(key, stage.module_name, directory, follow_links)
-        elif spec.code_digest_version >= 3 and directory:
-            names += find_command_paths(stage, spec.get_parameters(key), directory)
         else:
-            names += list_literal_paths(stage)
+            names += _list_command_paths(spec, key, directory)
     for name in module_names:
         files |= _find_imported_file(name, directory)
     for name in names:
@@ -130,8 +133,14 @@ def _find_files(
     return files
 
 
+def _list_command_paths(spec: PipelineSpec, key: str, directory: Path | None) -> Iterable[str]:
+    if spec.code_digest_version >= 3 and directory:
+        return find_command_paths(spec.stages[key], spec.get_parameters(key), directory)
+    return list_literal_paths(spec.stages[key])
+
+
 def _list_script_imports(spec: PipelineSpec, key: str, directory: Path) -> Iterator[str]:
-    for name in find_command_paths(spec.stages[key], spec.get_parameters(key), directory):
+    for name in _list_command_paths(spec, key, directory):
         for path in sorted(imports.find_script_imports(directory / name)):
             if ".." in path.parts or not path.is_relative_to(directory):
                 raise InputError(
