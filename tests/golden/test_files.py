@@ -4,6 +4,7 @@ import html
 import json
 from pathlib import Path
 
+import msgspec
 import pyarrow.parquet as pq
 import pytest
 import requests
@@ -58,7 +59,9 @@ def test_installed_code_still_has_the_released_digest(directory):
     assert pipeline.code_digest
     InstalledCode(pipeline, directory).verify_digest()
     config = load_campaign(directory / "dr1.toml")
-    assert is_same_pipeline(resolve_pipeline(config.pipeline), directory, pipeline)
+    # Unlike the ledger, a plan stores the pipeline's tables with sorted keys.
+    fields = msgspec.to_builtins(resolve_pipeline(config.pipeline), order="deterministic")
+    assert is_same_pipeline(msgspec.convert(fields, type(pipeline)), directory, pipeline)
 
 
 def test_export_verifies(directory, run_command):
