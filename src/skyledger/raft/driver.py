@@ -166,6 +166,11 @@ class Driver:
             self._renew_keepalives()
             await asyncio.sleep(heartbeat_s)
 
+    def _record_keepalive(self, message: Message) -> None:
+        previous, self._keepalives[message.target] = self._keepalives.get(message.target), message
+        if previous is None or previous.term != message.term:  # A new leader is busy before its next tick.
+            self._renew_keepalives()
+
     def _renew_keepalives(self) -> None:
         """Keepalives only duplicate sent messages, as a network may, so they cannot affect safety."""
         state, has_role = self.core.state, self.core.leader or self.core.follower
@@ -219,7 +224,7 @@ class Driver:
             for message in self.core.take_messages():
                 self._network.send(message.target, self._method, message)
                 if isinstance(message.body, Heartbeat | Ack):
-                    self._keepalives[message.target] = message
+                    self._record_keepalive(message)
             for peer in self.core.state.peers:
                 self._start_transfers(peer, tasks)
             await self._changed.wait()
