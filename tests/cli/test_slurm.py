@@ -49,6 +49,11 @@ def test_pilots_start_drain_and_are_replaced(run_with_slurm, run_command, cluste
     assert start_pilot() != job_id
     assert run_pilots("--count=0", "--interval=0.2")["draining"] == []
     assert list_states() == ["COMPLETED"] * 2
+    start_pilot()
+    wait_until(lambda: ".0" in run_with_slurm("squeue", "--all", "--steps", "--format=%i"))
+    # The pilot must drain at the start of its GraceTime, which is an hour.
+    run_with_slurm("sbatch", "--partition=urgent", "--ntasks=64", "--output=/dev/null", "--wrap=true")
+    wait_until(lambda: not {"RUNNING", "PENDING", "COMPLETING"}.intersection(list_states()))
     held_ids = run_pilots("--count=1", "--once", "--", "--hold")["pending"]
     assert run_pilots("--count=1", "--once")["pending_reasons"] == {"JobHeldUser": held_ids}
 

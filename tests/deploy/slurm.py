@@ -29,7 +29,10 @@ SchedulerParameters=batch_sched_delay=0
 SlurmdParameters=config_overrides
 MailProg=/bin/true
 NodeName={host} NodeAddr=127.0.0.1 CPUs=64
-PartitionName=main Nodes=ALL Default=YES Hidden=YES State=UP
+PreemptType=preempt/partition_prio
+PreemptMode=CANCEL
+PartitionName=main Nodes=ALL Default=YES Hidden=YES State=UP GraceTime=3600
+PartitionName=urgent Nodes=ALL State=UP PriorityTier=2
 """
 
 

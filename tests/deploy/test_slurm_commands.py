@@ -1,9 +1,12 @@
 """Checks the arguments of Slurm commands with stubs, because a second real cluster needs slurmdbd."""
 
+import time
+
 import pytest
 
 from skyledger.deploy.slurm import Pilot, PilotSettings, SlurmQueue
 from skyledger.system.errors import InputError
+from skyledger.system.limits import detect_time_limit
 
 OUTPUTS = {
     "sbatch": "7;south",
@@ -33,6 +36,40 @@ def test_cluster_applies_to_every_command(tmp_path, monkeypatch, options):
     arguments = {name: (tmp_path / f"{name}.arguments").read_text().split() for name in OUTPUTS}
     assert all("--clusters=south" in values for values in arguments.values())
     assert "--all" in arguments["squeue"]
+
+
+def test_pilot_does_not_inherit_the_allocation_of_its_submitter(tmp_path, monkeypatch):
+    (sbatch := tmp_path / "sbatch").write_text('#!/bin/sh\nexport -p > "$0.environment"\necho 7\n')
+    sbatch.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    names = [
+        "SLURM_CONF",
+        "SLURM_MEM_PER_CPU",
+        "SLURM_MEM_PER_NODE",
+        "SLURM_CPUS_ON_NODE",
+        "SLURM_JOB_END_TIME",
+    ]
+    for name in names:
+        monkeypatch.setenv(name, "500")
+    create_queue(tmp_path).submit_pilot()
+    environment = (tmp_path / "sbatch.environment").read_text()
+    assert [name for name in names if name in environment] == ["SLURM_CONF"]
+
+
+@pytest.mark.parametrize(
+    ("remaining_s", "limit_s", "expected"),
+    [
+        (None, None, 0),
+        (None, 90.5, 90),
+        (3630, None, 3600),
+        (3630, 7200, 3600),
+        (3630, 90, 90),
+        (-5, None, 0),
+    ],
+)
+def test_time_limit_is_the_lower_of_the_option_and_the_allocation(remaining_s, limit_s, expected):
+    environment = {"SLURM_JOB_END_TIME": str(int(time.time()) + remaining_s)} if remaining_s else {}
+    assert detect_time_limit(environment, limit_s) == expected
 
 
 @pytest.mark.parametrize("option", ["--clusters=north,south", "--clusters=all", "--array=1-4", "--wait"])

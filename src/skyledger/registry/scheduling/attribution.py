@@ -123,7 +123,7 @@ class FailureAttributor:
             return BitMap()
         if (history := self._histories.get(self._get_key(block))) is None:
             return jobs
-        healthy_machines = self.machines.list_healthy_machines(stage, demand)
+        healthy_machines = self.machines.find_machines(stage, demand).healthy
         return history.select_preferred_jobs(
             jobs, machine, healthy_machines, is_overdue=self._is_overdue(block, now)
         )
@@ -157,7 +157,7 @@ class FailureAttributor:
             leased = filter(None, (lease.confirmation_jobs for lease in self._leases.list_leases(*key)))
             unproven -= BitMap.union(health.get_unattributed_jobs(key), *history.pending.values(), *leased)
             for demand, jobs in self._demands.split_jobs(block, unproven):
-                if self._is_excluding and not self.machines.has_one_machine(demand):
+                if self._is_excluding and not self.machines.find_machines(stage, demand).only_machine:
                     jobs = jobs - history.confirmed.get(machine, BitMap())
                 if not self._is_overdue(block, now):
                     jobs = self.select_preferred_jobs(machine, block, jobs, demand, now)
@@ -166,7 +166,8 @@ class FailureAttributor:
 
     def classify_all_jobs(self) -> dict[ExhaustedState, dict[int, BitMap]]:
         """Return the results of `classify_jobs` by state, and then by block."""
-        self.probes.clear_cache()  # A stale NO_SUCCESS could make the campaign "blocked".
+        self.probes.clear_cache()  # A stale state could make the campaign "blocked".
+        self.machines.find_machines.cache_clear()
         states: dict[ExhaustedState, dict[int, BitMap]] = {}
         for block, _ in self._histories:
             for state, jobs in self.classify_jobs(block):
@@ -186,17 +187,14 @@ class FailureAttributor:
             yield ExhaustedState.NO_SUCCESS, unproven
             return
         for demand, jobs in self._demands.split_jobs(block, unproven):
-            names = self.machines.list_fitting_machines(demand)
-            is_broken = {name: self.machines.get_health(name, stage).is_broken for name in names}
-            usable = [name for name in names if not is_broken[name] and self.machines.is_usable(name, demand)]
-            usable += self.machines.list_healthy_machines(stage, demand)
-            confirmed = {} if self.machines.has_one_machine(demand) else history.confirmed
-            waiting = BitMap.intersection(jobs, *(confirmed.get(name, BitMap()) for name in usable))
+            machines = self.machines.find_machines(stage, demand)
+            confirmed = history.confirmed if self._is_excluding and not machines.only_machine else {}
+            waiting = BitMap.intersection(jobs, *(confirmed.get(name, BitMap()) for name in machines.working))
             yield ExhaustedState.CONFIRMING, jobs - waiting
-            yield (
-                ExhaustedState.BROKEN_MACHINES if any(is_broken.values()) else ExhaustedState.NEEDS_MACHINE,
-                waiting,
-            )
+            if machines.has_broken_machine:
+                yield ExhaustedState.BROKEN_MACHINES, waiting
+            else:
+                yield ExhaustedState.NEEDS_MACHINE, waiting
 
     def _find_exhausted_jobs(self, block: int) -> BitMap:
         """Unless the policy excludes jobs, only those that lost an attempt to a machine's fault count."""
@@ -215,8 +213,9 @@ class FailureAttributor:
         if self._is_excluding:
             unproven -= history.confirmed_on_two_machines
             for demand, jobs in self._demands.split_jobs(block, unproven & history.confirmed_twice):
-                if self.machines.has_one_machine(demand):
-                    (machine,) = self.machines.list_fitting_machines(demand)
+                if machine := self.machines.find_machines(
+                    self._campaign.get_stage_name(block), demand
+                ).only_machine:
                     unproven -= jobs & history.confirmed.get(machine, BitMap())
         return unproven
 

@@ -76,7 +76,7 @@ class LeaseTable:
     def __init__(self) -> None:
         self.workers: dict[str, WorkerState] = {}
         self.machines: dict[str, dict[str, WorkerState]] = {}  # `workers`, by machine.
-        self.seen_sizes: set[Resources] = set()  # The resources of present and former workers.
+        self.size_counts = Counter[Resources]()  # All workers. A size stays, with 0, after its last worker.
         self.last_lease_id = 0
         self._join_count = 0
         self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
@@ -104,7 +104,9 @@ class LeaseTable:
             self._join_count += 1
             worker = WorkerState(request.worker, request.machine or request.worker, self._join_count)
             self.workers[worker.name] = self.machines.setdefault(worker.machine, {})[worker.name] = worker
-            self.seen_sizes.add(request.resources)
+        else:
+            self.size_counts[worker.resources] -= 1
+        self.size_counts[request.resources] += 1
         if request.remaining_s is not None:  # A repeated or delayed poll overstates `remaining_s`.
             worker.deadline = min(worker.deadline, sent_at + request.remaining_s)
         self._remove_from_totals(worker)
@@ -130,6 +132,7 @@ class LeaseTable:
     def remove_worker(self, worker: WorkerState) -> None:
         """Forget a worker that has no leases."""
         self._remove_from_totals(self.workers.pop(worker.name))
+        self.size_counts[worker.resources] -= 1
         del self.machines[worker.machine][worker.name]
         if not self.machines[worker.machine]:
             del self.machines[worker.machine]
@@ -144,6 +147,7 @@ class LeaseTable:
         if lease.generation:
             self.copies[lease_id] = lease
         self._leased_jobs[block] |= lease.jobs
+        self.last_lease_id = max(self.last_lease_id, lease_id)
         self.job_count += len(lease.jobs)
         self._add_unfinished_jobs(lease, len(lease.unfinished))
         self.set_running_jobs(lease, lease.unfinished)

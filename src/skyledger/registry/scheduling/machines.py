@@ -1,8 +1,10 @@
 """A site's machines: the health of each, and which of them can run a job."""
 
+import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 from skyledger.protocol.resources import Resources, get_stage_resources
 from skyledger.registry.campaign import SiteCampaign
@@ -15,6 +17,15 @@ ABSENCE_TIMEOUT_S = 60.0
 MAX_LISTED_MACHINES = 8
 
 
+class FittingMachines(NamedTuple):
+    """The machines that are large enough for a job. Each list has at most MAX_LISTED_MACHINES."""
+
+    healthy: list[str]  # They can run the job now, and are not suspect.
+    working: list[str]  # They can run the job now, and are not broken.
+    has_broken_machine: bool
+    only_machine: str | None  # Set if the site has had no second one for ABSENCE_TIMEOUT_S.
+
+
 class MachineTable:
     def __init__(self, campaign: SiteCampaign, leases: LeaseTable) -> None:
         self._campaign = campaign
@@ -22,7 +33,7 @@ class MachineTable:
         self._health: dict[str, defaultdict[str, MachineHealth]] = {}  # By machine, then by stage.
         self._suspects: dict[tuple[str, str], None] = {}  # Machines and stages; each listing prunes it.
         self._departure_times: dict[tuple[str, Resources], float] = {}  # Oldest first.
-        self._healthy_machines: dict[tuple[str, Resources], list[str]] = {}  # A cache, until the next tick.
+        self.find_machines = functools.cache(self._find_machines)  # Each tick clears the cache.
         # An earlier leader of a started campaign may have known a machine that is now restarting.
         self._may_lack_machines = any(campaign.state.job_seconds)
         self._first_tick_at: float | None = None
@@ -43,34 +54,13 @@ class MachineTable:
 
     def is_avoided(self, machine: str, stage: str, demand: Resources) -> bool:
         """A suspect machine still gets the jobs that no healthy machine can run."""
-        return self.get_health(machine, stage).is_suspect and bool(self.list_healthy_machines(stage, demand))
-
-    def list_healthy_machines(self, stage: str, demand: Resources) -> list[str]:
-        """Return up to MAX_LISTED_MACHINES that can run such a job now, and are not suspect."""
-        if (stage, demand) not in self._healthy_machines:
-            self._healthy_machines[stage, demand] = self._list_machines(
-                lambda name: not self.get_health(name, stage).is_suspect and self.is_usable(name, demand)
-            )
-        return self._healthy_machines[stage, demand]
-
-    def list_fitting_machines(self, demand: Resources) -> list[str]:
-        """Return up to MAX_LISTED_MACHINES that are large enough for `demand`, whatever their health."""
-        machines = self._leases.machines
-        return self._list_machines(
-            lambda name: any(worker.resources.can_hold(demand) for worker in machines[name].values())
-        )
+        return self.get_health(machine, stage).is_suspect and bool(self.find_machines(stage, demand).healthy)
 
     def has_fitting_worker(self, demand: Resources) -> bool:
         """Also count a worker that asks for no job at the moment."""
-        return bool(self._leases.count_concurrent_jobs(demand)) or any(
-            self.is_usable(name, demand) for name in self.list_fitting_machines(demand)
+        return any(
+            size.can_hold(demand) for size, worker_count in self._leases.size_counts.items() if worker_count
         )
-
-    def has_one_machine(self, demand: Resources) -> bool:
-        """Return whether only one machine has been large enough for the last ABSENCE_TIMEOUT_S."""
-        names = self.list_fitting_machines(demand)
-        departed = (name for name, size in self._departure_times if size.can_hold(demand))
-        return len(names) == 1 and not self._may_lack_machines and all(name in names for name in departed)
 
     def describe_suspects(self) -> Iterator[tuple[str, str]]:
         """Yield each machine that is avoided or broken, with the reason."""
@@ -98,7 +88,7 @@ class MachineTable:
         self._health.clear()
 
     def handle_tick(self, now: float) -> None:
-        self._healthy_machines.clear()
+        self.find_machines.cache_clear()
         if self._first_tick_at is None:
             self._first_tick_at = now
         self._may_lack_machines &= now - self._first_tick_at < ABSENCE_TIMEOUT_S
@@ -107,6 +97,23 @@ class MachineTable:
             del times[key]
             if key[0] not in self._leases.machines:
                 self._health.pop(key[0], None)
+
+    def _find_machines(self, stage: str, demand: Resources) -> FittingMachines:
+        def is_fitting(name: str) -> bool:
+            return any(worker.resources.can_hold(demand) for worker in self._leases.machines[name].values())
+
+        get_health = functools.partial(self.get_health, stage=stage)
+        names = self._list_machines(is_fitting)
+        departed = (name for name, size in self._departure_times if size.can_hold(demand))
+        is_alone = len(names) == 1 and not self._may_lack_machines and all(name in names for name in departed)
+        return FittingMachines(
+            self._list_machines(
+                lambda name: not get_health(name).is_suspect and self.is_usable(name, demand)
+            ),
+            self._list_machines(lambda name: not get_health(name).is_broken and self.is_usable(name, demand)),
+            has_broken_machine=any(get_health(name).is_broken for name in names),
+            only_machine=names[0] if is_alone else None,
+        )
 
     def _list_machines(self, is_selected: Callable[[str], bool]) -> list[str]:
         return list(itertools.islice(filter(is_selected, self._leases.machines), MAX_LISTED_MACHINES))

@@ -1,0 +1,169 @@
+"""Only a job's own fault can exclude it (R20)."""
+
+from collections import Counter
+
+import pytest
+
+from skyledger.protocol.control import RetryJobs
+from skyledger.protocol.work import DurationSample
+from skyledger.registry.failure_queries import describe_waiting_jobs
+from skyledger.registry.failures import ExhaustedState
+from skyledger.registry.scheduling.machines import ABSENCE_TIMEOUT_S
+from tests.ledger.fixtures import I1, LedgerHarness
+from tests.registry.fixtures import SiteHarness, decode_jobs
+from tests.registry.test_failures import commit_action, select_jobs
+
+BAD_JOB = (I1, 3)
+IMAGE_JOB_COUNT = 220
+
+
+class RunningSite(SiteHarness):
+    """Each worker's name starts with the letter that names its machine."""
+
+    def __init__(self, on_exhausted="exclude", max_attempts=2):
+        super().__init__(LedgerHarness(on_exhausted=on_exhausted, max_attempts=max_attempts))
+        self.failure_counts = Counter()  # By machine and job.
+
+    def run_rounds(self, workers, should_fail, round_count=200, message="OSError: bad", interval_s=0.25):
+        """In a round, each worker polls and finishes its jobs. `should_fail` takes a machine and a job."""
+        for _ in range(round_count):
+            now = self.polled_at + interval_s
+            for name in workers:
+                leases, samples = self.poll_work(name, 4, now=now, machine=name[0]), []
+                for lease, job in [(item, index) for item in leases for index in decode_jobs(item)]:
+                    if not should_fail(name[0], (lease.block, job)):
+                        samples.append(DurationSample(lease.block, 1.0, 1, lease.lease_id))
+                        if not lease.is_probe:
+                            self.complete_jobs(lease.block, [job])
+                    elif not lease.is_probe:
+                        self.failure_counts[name[0], (lease.block, job)] += 1
+                        for _ in range(2):  # A worker may repeat its report.
+                            self.fail_jobs(lease.block, [job], lease.attempt, message, worker=name)
+                self.scheduler.record_samples(self.leases.workers[name], samples)
+                self.scheduler.update_leases(self.leases.workers[name], [], now)
+
+    def list_states(self):
+        return {
+            state: [(block, job) for block, jobs in blocks.items() for job in jobs]
+            for state, blocks in self.scheduler.attributor.classify_all_jobs().items()
+        }
+
+    def count_done_jobs(self):
+        return sum(len(progress.done) for progress in self.campaign.progress.values())
+
+
+def is_bad_job(_machine, job):
+    return job == BAD_JOB
+
+
+@pytest.mark.parametrize("max_attempts", [1, 5])
+@pytest.mark.parametrize("workers", [["a"], ["a1", "a2"], ["a", "b"], ["a", "b", "c"]])
+def test_a_bad_job_is_proven_by_two_extra_attempts(workers, max_attempts):
+    site = RunningSite(max_attempts=max_attempts)
+    site.run_rounds(workers, is_bad_job)
+    assert site.list_states() == {ExhaustedState.PROVEN: [BAD_JOB]}
+    assert site.failure_counts.total() == max_attempts + 2
+    assert len(site.failure_counts) == len({name[0] for name in workers})
+
+
+@pytest.mark.parametrize("workers", [["a"], ["a", "b"]])
+@pytest.mark.parametrize("outage_round_count", [1, 2, 3, 5, 8, 200])
+def test_an_outage_of_any_length_proves_nothing_and_needs_no_operator(workers, outage_round_count):
+    site = RunningSite(max_attempts=1)
+    site.run_rounds(workers, lambda *_: False, 3)
+    site.run_rounds(workers, lambda *_: True, outage_round_count)
+    assert ExhaustedState.PROVEN not in site.list_states()
+    site.run_rounds(workers, lambda *_: False, 300)
+    assert site.count_done_jobs() == IMAGE_JOB_COUNT
+
+
+def test_jobs_that_started_before_an_outage_prove_nothing_by_finishing_in_it():
+    site = RunningSite(max_attempts=1)
+    (first,) = site.poll_work("a", 20)
+    for job in decode_jobs(first):
+        site.complete_jobs(first.block, [job])
+        site.scheduler.record_samples(
+            site.leases.workers["a"], [DurationSample(first.block, 1.0, 1, first.lease_id)]
+        )
+        site.run_rounds(["a2"], lambda *_: True, 1)
+    assert max(site.failure_counts.values()) > 0
+    assert ExhaustedState.PROVEN not in site.list_states()
+
+
+@pytest.mark.parametrize(("on_exhausted", "max_attempts"), [("exclude", 1), ("exclude", 5), ("block", 2)])
+def test_a_partly_broken_machine_with_many_workers_costs_no_job(on_exhausted, max_attempts):
+    site = RunningSite(on_exhausted, max_attempts)
+    site.run_rounds(["b", "a1", "a2", "a3"], lambda machine, job: machine == "a" and job[1] % 4 == 0)
+    assert site.count_done_jobs() == IMAGE_JOB_COUNT
+    assert max(site.failure_counts.values()) == 1
+
+
+def test_attempts_on_broken_machines_are_refunded():
+    site = RunningSite("block", max_attempts=1)
+    site.run_rounds(["a", "b", "c"], lambda machine, _: machine != "a")
+    assert site.count_done_jobs() == IMAGE_JOB_COUNT
+    (refused,) = site.scheduler.list_refused_workers()
+    assert (refused.problem, refused.workers) == (
+        "its machine fails every image job: OSError: bad",
+        ("b", "c"),
+    )
+
+
+def test_a_broken_second_machine_leaves_a_bad_job_to_the_operator():
+    site = RunningSite()
+    site.run_rounds(["a", "b"], lambda machine, job: machine == "b" or job == BAD_JOB)
+    assert site.list_states() == {ExhaustedState.BROKEN_MACHINES: [BAD_JOB]}
+    (problem,) = describe_waiting_jobs(site.campaign, site.scheduler.attributor.classify_all_jobs())
+    assert problem.is_blocking and problem.cause.endswith(ExhaustedState.BROKEN_MACHINES)
+
+
+def test_a_stage_without_a_success_proves_nothing():
+    site = RunningSite()
+    site.run_rounds(["a", "b"], lambda *_: True)
+    assert list(site.list_states()) == [ExhaustedState.NO_SUCCESS]
+
+
+@pytest.mark.parametrize(
+    "message", ["OSError: [Errno 28] No space left on device", "exit\ncp: Stale file handle"]
+)
+def test_a_storage_error_proves_nothing(message):
+    site = RunningSite()
+    site.run_rounds(["a", "b"], is_bad_job, message=message)
+    assert site.list_states() == {ExhaustedState.INFRASTRUCTURE: [BAD_JOB]}
+
+
+def test_a_machine_counts_for_a_while_after_it_has_left():
+    site = RunningSite()
+    site.poll_work("b", 0)
+    site.lose_worker("b")
+    site.run_rounds(["a"], is_bad_job)
+    assert site.list_states() == {ExhaustedState.NEEDS_MACHINE: [BAD_JOB]}
+    site.run_rounds(["a"], is_bad_job, 10, interval_s=ABSENCE_TIMEOUT_S / 10)
+    assert site.list_states() == {ExhaustedState.PROVEN: [BAD_JOB]}
+
+
+@pytest.mark.parametrize("workers", [["a"], ["a", "b"]])
+def test_a_new_leader_gathers_its_own_evidence_for_the_last_job(workers):
+    site = RunningSite()
+    site.run_rounds(["a", "b"], is_bad_job)
+    site.elect_leader()
+    assert ExhaustedState.PROVEN not in site.list_states()
+    site.run_rounds(workers, is_bad_job)
+    assert (ExhaustedState.PROVEN in site.list_states()) == (len(workers) == 2)
+    site.run_rounds(workers, is_bad_job)
+    assert site.list_states() == {ExhaustedState.PROVEN: [BAD_JOB]}
+
+
+def test_a_retry_discards_the_evidence():
+    site = RunningSite(max_attempts=1)
+    site.run_rounds(["a", "b"], is_bad_job)
+    commit_action(site, RetryJobs(select_jobs(BAD_JOB[1])))
+    site.run_rounds(["a", "b"], lambda *_: True)
+    assert site.list_states() == {ExhaustedState.BROKEN_MACHINES: [BAD_JOB]}
+
+
+def test_the_loss_of_a_draining_worker_uses_no_attempt():
+    site = SiteHarness(LedgerHarness(max_attempts=1))
+    for _ in range(10):
+        site.poll_work("a", 0, site.poll_work("a", 1), is_draining=True)
+        assert site.lose_worker("a") == []
