@@ -9,6 +9,7 @@ from pyroaring import BitMap
 
 from skyledger.handoff.queue import Download
 from skyledger.handoff.scheduler import LinkScheduler
+from skyledger.net.health import SiteHealth
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.storage import Purpose
 from skyledger.store.container import count_chunks
@@ -25,10 +26,9 @@ class Reply:
     latency_s: float
 
 
-def make_scheduler(backlog_bytes: float, detour_round_trip_s: float) -> LinkScheduler:
-    scheduler = LinkScheduler("northmoor")
-    scheduler.record_round_trip(None, ROUND_TRIP_S)
-    scheduler.record_round_trip("northmoor", detour_round_trip_s)
+def make_scheduler(backlog_bytes: float) -> LinkScheduler:
+    scheduler = LinkScheduler(SiteHealth())
+    scheduler.window.record_round_trip(ROUND_TRIP_S)
     file = FileRef("dr1", 1, 1, FileKind.INPUT, bytes(32), FILE_BYTES)
     for _ in range(int(backlog_bytes // FILE_BYTES) + 1):
         chunks = BitMap(range(count_chunks(FILE_BYTES)))
@@ -45,9 +45,7 @@ def simulate_link(
     """
     random = Random(0)
     bytes_per_s = mbit_s * 1e6 / 8
-    schedulers = [
-        make_scheduler(2 * bytes_per_s * duration_s, max(2 * ROUND_TRIP_S, round_trip_s)) for _ in start_times
-    ]
+    schedulers = [make_scheduler(2 * bytes_per_s * duration_s) for _ in start_times]
     sequences = itertools.count()
     events = sorted((time, next(sequences), index, None) for index, time in enumerate(start_times))
     replies, idle_at = [], 0.0

@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from skyledger.handoff.queue import Download
 from skyledger.handoff.scheduler import LinkScheduler
+from skyledger.net.health import SiteHealth
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.storage import Purpose
 from skyledger.store.container import count_chunks
@@ -44,7 +45,7 @@ def test_overtaking_replies_do_not_hide_the_queue():
 
 @pytest.mark.parametrize(("second_priority", "expected_stores"), [(1.0, "abcd"), (0.0, "ab")])
 def test_only_equally_urgent_files_are_interleaved_across_stores(second_priority, expected_stores):
-    scheduler = LinkScheduler(None)
+    scheduler = LinkScheduler(SiteHealth())
     file = FileRef("dr1", 1, 1, FileKind.INPUT, bytes(32), FILE_BYTES)
     for stores, priority in ((["a", "b"], 1.0), (["c", "d"], second_priority)):
         chunks = BitMap(range(count_chunks(FILE_BYTES)))

@@ -51,7 +51,9 @@ async def test_relay_caps_store_tunnels_but_not_registry_tunnels(harness, peer_s
         "a-store-0", "c-store-0", "b-store-0", "b-registry-0", "c-registry-0"
     )
     relay.network.register_handler(RESERVE_LINK, LinkArbiter(harness.cluster).reserve_link)
+    harness.proxy.cut_link("a", "b")
+    await client.check_echo("b-store-0")
     started_at = get_time()
-    await client.check_echo("b-store-0", random.randbytes(400_000), via_site="c")
+    await client.check_echo("b-store-0", random.randbytes(400_000))
     assert get_time() - started_at > 0.55  # 0.4 s in each direction, less the burst.
-    await client.check_echo("b-registry-0", bytes(8_000_000), via_site="c", timeout_s=10)
+    await client.check_echo("b-registry-0", bytes(8_000_000), timeout_s=10)

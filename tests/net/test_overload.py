@@ -26,7 +26,6 @@ async def start_pair(harness, method=UPLOAD):
     worker, store = await harness.start_processes("a-worker", STORE)
     store.network.register_handler(method, store._wait_for_event)
     await worker.check_echo(STORE)
-    await asyncio.sleep(0.002)  # Later replies must have a later time on a clock of milliseconds.
     return worker, store
 
 
@@ -36,7 +35,7 @@ async def start_pair(harness, method=UPLOAD):
 async def test_abandoned_calls_are_dropped_unless_they_must_finish(harness, cause, is_cancellable):
     method = dataclasses.replace(UPLOAD, is_cancellable=is_cancellable)
     worker, store = await start_pair(harness, method)
-    calls = [worker.start_call(STORE, method, timeout_s=0.3 if cause == "timeout" else 30) for _ in range(3)]
+    calls = [worker.start_call(STORE, method, timeout_s=0.9 if cause == "timeout" else 30) for _ in range(3)]
     await worker.check_echo(STORE)
     if cause == "disconnection":
         await worker.stop()

@@ -14,7 +14,15 @@ from tests.net.harness import run_on_loop
 READER_METHODS = {
     *("campaign.status", "campaign.outline", "campaign.records", "monitor.ledger", "monitor.reports"),
     *("campaign.list", "jobs.failures"),
-    *("node.status", "describe_node", "get_formation_report", "store.read", "store.check", "link.reserve"),
+    *(
+        "node.status",
+        "describe_node",
+        "get_formation_report",
+        "store.read",
+        "store.check",
+        "store.ping",
+        "link.reserve",
+    ),
     "release.index_leaves",
 }
 MALFORMED_REQUEST = Raw(b"\xc1")

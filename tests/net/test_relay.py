@@ -12,10 +12,11 @@ NODES = ("a-store-0", "b-store-0", "c-store-1")  # c-store-0, the other relay, i
 
 
 @run_on_loop
-async def test_via_site_forces_the_relay_and_preserves_the_identity(harness):
+async def test_relay_preserves_the_identity_and_cannot_read_the_bytes(harness):
     client, server, relay = await harness.start_processes(*NODES)
+    harness.proxy.cut_link("a", "b")
     request = random.randbytes(8 << 20)
-    await client.check_echo("b-store-0", request, via_site="c")
+    await client.check_echo("b-store-0", request)
     assert harness.proxy.connections == RELAY_HOPS
     assert (server.callers, relay.callers) == ([Identity("a", Role.STORE)], [])
     assert harness.proxy.traffic.find(request[:32]) == -1
@@ -45,9 +46,9 @@ async def test_traffic_is_relayed_while_the_direct_link_is_cut(harness, short_ti
 @run_on_loop
 async def test_relay_reports_a_stopped_target_without_trying_other_relays(harness):
     client, *_ = await harness.start_processes("a-store-0", "c-store-0", "c-store-1")
-    with expect_error(ErrorCode.UNREACHABLE, "502"):
-        await client.start_call("b-store-0", via_site="c")
-    assert harness.proxy.dial_count == 2
+    harness.proxy.cut_link("a", "b")
+    with expect_error(ErrorCode.UNREACHABLE, "unreachable: relay c-store-.: [^;]*502[^;]*$"):
+        await client.start_call("b-store-0")
 
 
 @run_on_loop

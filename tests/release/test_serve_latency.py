@@ -8,10 +8,10 @@ from unittest.mock import patch
 import pytest
 
 from skyledger.config.cluster import Role
+from skyledger.net.health import SILENT_AFTER_S
 from skyledger.net.rpc import RpcError
 from skyledger.net.transport import IDLE_TIMEOUT_S
 from skyledger.protocol.store import FIRST_BULK_LANE, READ_RANGES
-from skyledger.store.health import SILENT_AFTER_S
 from skyledger.store.reader import PIPELINE_DEPTH
 from tests.store.harness import MEGABYTE, SITES, make_file, measure_duration, simulate_test, start_cluster
 

@@ -1,5 +1,5 @@
+from skyledger.net.health import MAX_BACKOFF_S
 from skyledger.release.task_queue import MAX_FAILURES, TaskQueue
-from skyledger.store.health import MAX_BACKOFF_S
 
 STORES = {"lyra": ["lyra-0", "lyra-1"], "westhaven": ["westhaven-0", "westhaven-1"]}
 

@@ -19,9 +19,7 @@ REQUEST, REPLY = DIRECTIONS = (0, 1)
 
 
 class Connection:
-    def __init__(
-        self, fabric: "SimulatedFabric", client: "SimulatedNetwork", target: str, via_site: str | None
-    ) -> None:
+    def __init__(self, fabric: "SimulatedFabric", client: "SimulatedNetwork", target: str) -> None:
         self.client = client
         self.target = target
         self.server = fabric.endpoints.get(target)
@@ -29,7 +27,6 @@ class Connection:
         self.pending_calls: dict[asyncio.Future[bytes | RpcError], None] = {}
         self.server_calls: dict[asyncio.Future, ServerCall] = {}  # By the client's future.
         self._fabric = fabric
-        self._via_site = via_site
         self._sites = (client.identity.site, fabric.cluster.nodes[target].site)
         self._streams = (Stream(), Stream())
         self._backlogs: tuple[deque[tuple[int, Callable[[], None]]], ...] = (deque(), deque())
@@ -92,7 +89,7 @@ class Connection:
         if names[0] != names[1] and not self._fabric.isolated_nodes.isdisjoint(names):
             return None
         source, target = self._sites[direction], self._sites[1 - direction]
-        return self._fabric.topology.find_route(source, target, self._via_site)
+        return self._fabric.topology.find_route(source, target, None)
 
     def _flush_backlog(self, direction: int) -> None:
         backlog = self._backlogs[direction]

@@ -10,7 +10,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from skyledger.config.cluster import ClusterConfig
+from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.codec import decode_error, encode_error
 from skyledger.net.endpoint import Endpoint
 from skyledger.net.expiry import ExpiryTracker
@@ -18,6 +18,7 @@ from skyledger.net.rpc import CONTROL_LANE, MAX_MESSAGE_BYTES, ErrorCode, Identi
 from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline
+from skyledger.system.errors import SkyledgerError
 from tests.simulation.connection import REPLY, REQUEST, Connection
 from tests.simulation.links import DETOUR_DELAY_S, Topology, schedule_callback
 from tests.simulation.loop import SimulatedProcess, get_current_process, raise_if_killed
@@ -49,7 +50,7 @@ def _encode_message(method: Method, message: object) -> bytes:
 
 class SimulatedNetwork(Endpoint):
     def __init__(self, fabric: "SimulatedFabric", name: str, identity: Identity) -> None:
-        super().__init__(name, identity, PeerValidator(identity.site, identity.role))
+        super().__init__(fabric.cluster, name, identity, PeerValidator(identity.site, identity.role))
         self.expiry_tracker = ExpiryTracker(name)
         self.process: SimulatedProcess | None = None
         self._fabric = fabric
@@ -80,10 +81,10 @@ class SimulatedNetwork(Endpoint):
         routes = (self._fabric.topology.find_route(*pair, None) for pair in (sites, sites[::-1]))
         return any(route and len(route) > 1 for route in routes)
 
-    async def _send_request(self, target, method, request, timeout_s, lane, via_site):
+    async def _send_request(self, target, method, request, timeout_s, lane):
         raise_if_killed()
         future = asyncio.get_running_loop().create_future()
-        connection = self._fabric.open_connection(self, target, lane, via_site)
+        connection = self._fabric.open_connection(self, target, lane)
         if connection.is_closed:
             await asyncio.sleep(timeout_s)
             raise RpcError(ErrorCode.UNREACHABLE, f"{target}: endpoint {self.name} is disconnected")
@@ -107,7 +108,7 @@ class SimulatedNetwork(Endpoint):
 
     def send(self, target, method, message, *, lane=CONTROL_LANE) -> None:
         raise_if_killed()
-        connection = self._fabric.open_connection(self, target, lane, None)
+        connection = self._fabric.open_connection(self, target, lane)
         if connection.queued_bytes < MAX_QUEUED_BYTES:
             self._transmit_request(connection, method, message, None)
 
@@ -183,6 +184,8 @@ class SimulatedNetwork(Endpoint):
         except RpcError as error:
             outcome, event = error, replace(event, kind="reply", error=error)
         except Exception as error:
+            if self.identity.role == Role.STORE and isinstance(error, OSError | SkyledgerError):
+                raise
             message = f"Unhandled exception in handler {event.method.name} of {self.name}"
             asyncio.get_running_loop().call_exception_handler({"message": message, "exception": error})
             raise
@@ -220,7 +223,7 @@ class SimulatedFabric:
         self.endpoints: dict[str, SimulatedNetwork] = {}
         self.isolated_nodes: set[str] = set()
         self._random = random
-        self._connections: dict[tuple[SimulatedNetwork, str, int, str | None], Connection] = {}
+        self._connections: dict[tuple[SimulatedNetwork, str, int], Connection] = {}
 
     def connect(
         self, name: str, identity: Identity, process: SimulatedProcess | None = None
@@ -286,12 +289,10 @@ class SimulatedFabric:
             if name in (None, connection.client.name, connection.target):
                 connection.close("connection reset", drop_in_flight=self._random.random() < 0.5)
 
-    def open_connection(
-        self, client: SimulatedNetwork, target: str, lane: int, via_site: str | None
-    ) -> Connection:
-        key = (client, target, lane, via_site)
+    def open_connection(self, client: SimulatedNetwork, target: str, lane: int) -> Connection:
+        key = (client, target, lane)
         if key not in self._connections or self._connections[key].is_closed:
-            self._connections[key] = Connection(self, client, target, via_site)
+            self._connections[key] = Connection(self, client, target)
         return self._connections[key]
 
     def update_connections(self) -> None:

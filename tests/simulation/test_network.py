@@ -56,7 +56,6 @@ def simulate_test(test):
 @simulate_test
 async def test_latency_and_roles_depend_on_the_site(harness):
     await harness.check_call(3, 0.15)
-    await harness.check_call(3, 0.3, via_site="c")
     harness.client = harness.fabric.connect("b-worker", Identity("b", Role.WORKER))
     await harness.check_call(3, 0.0006)
     harness.client = harness.fabric.connect("a-worker", Identity("a", Role.WORKER))
@@ -114,7 +113,6 @@ async def test_paused_target_times_out_and_handles_the_request_on_resume(harness
 async def test_isolated_target_is_silent(harness):
     harness.fabric.isolate_site("b")
     await harness.check_call(UNREACHABLE, 2)
-    await harness.check_call(UNREACHABLE, 2, via_site="c")
     harness.fabric.heal_site("b")
     harness.fabric.isolate_node(SERVER)
     await harness.check_call(UNREACHABLE, 2)

@@ -15,6 +15,7 @@ from skyledger.net.rpc import Identity, Method, Network, RpcError
 from skyledger.net.sockets import Connector
 from skyledger.net.transport import TlsNetwork
 from skyledger.net.validation import PeerValidator
+from skyledger.system.errors import SkyledgerError
 from tests.simulation.capacity import SYSTEM_CALL_S, consume_cpu_time, current_run_queue
 from tests.simulation.links import Route
 from tests.simulation.loop import SimulatedProcess, get_current_process, raise_if_killed
@@ -232,6 +233,8 @@ def _report_exceptions(event: NetworkEvent):
     except RpcError:
         raise
     except Exception as error:
+        if "-store-" in event.target and isinstance(error, OSError | SkyledgerError):
+            raise
         message = f"Unhandled exception in handler {event.method.name} of {event.target}"
         asyncio.get_running_loop().call_exception_handler({"message": message, "exception": error})
         raise

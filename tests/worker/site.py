@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from functools import cache
@@ -20,6 +20,7 @@ from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
 from skyledger.formats.manifest import read_output_locations
 from skyledger.formats.rows_header import validate_completion
 from skyledger.formats.sealing import build_manifest
+from skyledger.net.health import SiteHealth
 from skyledger.net.retries import RetryBudget
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, RpcError
 from skyledger.plan.builder import build_plan
@@ -103,6 +104,7 @@ class FakeSite:
     identity = Identity("lyra", Role.WORKER)
 
     def __init__(self, plan: Plan, pipeline_path: Path | None = None) -> None:
+        self.health = defaultdict(SiteHealth)
         self.plan = plan
         self.retry_budget = RetryBudget()
         self.pipeline = plan.pipeline  # The current version.
@@ -215,7 +217,7 @@ class FakeSite:
             for pack_index, offset, size in zip(output.pack_index, output.offset, output.size, strict=True)
         ]
 
-    async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE, via_site=None):
+    async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE):
         assert method is not REPORT_WORK or lane != CONTROL_LANE or request.row_bytes <= MAX_RELAYED_ROW_BYTES
         self.call_counts[method.name] += 1
         await asyncio.sleep(0.001)

@@ -16,19 +16,17 @@ from skyledger.net.caps import Direction, LinkBudget, create_budgets
 from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.storage import FetchOptions, LinkCounters, Purpose
-from skyledger.protocol.store import FETCH_RANGES, FIRST_BULK_LANE, FileRanges, FileState, Piece
-from skyledger.store.health import SiteHealth
-from skyledger.store.peers import StorePeers
+from skyledger.protocol.store import FIRST_BULK_LANE, PING_STORE, READ_RANGES, FileRanges, FileState, Piece
+from skyledger.store.peers import CALL_TIMEOUT_S, StorePeers
 from skyledger.store.receiver import FileReceiver
 from skyledger.system.clock import get_time, wait_for_event
 
 logger = logging.getLogger(__name__)
 
-REQUEST_TIMEOUT_S = 60.0
+SILENCE_TIMEOUT_S = 3.0  # Transfers end if calls fail, and no store of the site answers, for this long.
 TICK_INTERVAL_S = 0.25
 MAX_UNWRITTEN_BYTES = 64 << 20
 EAGER_CONNECTION_COUNT = 3  # For each other site.
-CONNECT_TIMEOUT_S = 5.0
 CONNECT_RETRY_DELAYS_S = (0.0, 0.5, 1.0, 2.0, 4.0, 8.0)
 
 
@@ -39,20 +37,21 @@ class InboundLink:
         network: Network,
         receiver: FileReceiver,
         budget: LinkBudget,
-        health: SiteHealth,
-        detour_site: str | None,
+        peers: StorePeers,
+        site: str,
     ) -> None:
         self._tasks = tasks
         self._network = network
         self._receiver = receiver
         self._budget = budget
-        self._scheduler = LinkScheduler(detour_site)
+        self._peers = peers
+        self._health = peers.health[site]
+        self._scheduler = LinkScheduler(self._health)
         self._downloads: dict[FileRef, tuple[Download, asyncio.Future[bool]]] = {}
         self._counters: Counter[str] = Counter()  # By field of `LinkCounters`.
         self.relayed_bytes = 0
         self._unwritten_bytes = 0
         self._wakeup = asyncio.Event()
-        self._health = health
 
     def get_counters(self) -> LinkCounters:
         return LinkCounters(**self._counters)
@@ -65,7 +64,7 @@ class InboundLink:
     ) -> bool:
         """Return whether this store now holds `file`. Concurrent calls share one transfer."""
         if not self._downloads:
-            self._scheduler.reset_silence()
+            self._health.failing_since = math.inf
         if file not in self._downloads:
             download = Download(file, list(stores), {options.purpose: options.priority}, missing_chunks)
             self._downloads[file] = download, asyncio.get_running_loop().create_future()
@@ -89,29 +88,19 @@ class InboundLink:
             download.unrequested_chunks.clear()
             self._downloads.pop(download.file)[1].set_result(is_held)
 
-    def open_connections(self, stores: Sequence[str]) -> None:
-        """Connect ahead of the first transfer, and measure each route's round trip before any queue forms."""
-        for store in stores:
-            self._tasks.create_task(self._open_connection(store, None))
-        if self._scheduler.detour_site:
-            self._tasks.create_task(self._open_connection(stores[0], self._scheduler.detour_site))
-
-    async def _open_connection(self, store: str, via_site: str | None) -> None:
+    async def open_connection(self, store: str) -> None:
+        """Connect ahead of the first transfer, and measure the round trip before any queue forms."""
         for delay_s in CONNECT_RETRY_DELAYS_S:
             await asyncio.sleep(delay_s)
             with suppress(RpcError):
                 for _ in range(2):  # The first call includes the handshake.
                     sent_at = get_time()
                     await self._network.call(
-                        store,
-                        FETCH_RANGES,
-                        [],
-                        timeout_s=CONNECT_TIMEOUT_S,
-                        lane=FIRST_BULK_LANE,
-                        via_site=via_site,
+                        store, PING_STORE, None, timeout_s=CALL_TIMEOUT_S, lane=FIRST_BULK_LANE
                     )
-                self._scheduler.record_round_trip(via_site, get_time() - sent_at)
-                self._scheduler.sources[store].record_reply(get_time(), via_site, FIRST_BULK_LANE)
+                is_rerouted = self._network.is_rerouted(store, FIRST_BULK_LANE)
+                self._scheduler.window.record_round_trip(get_time() - sent_at, is_rerouted=is_rerouted)
+                self._scheduler.sources[store].open_lanes.add(FIRST_BULK_LANE)
                 return
 
     async def run(self) -> None:
@@ -123,7 +112,7 @@ class InboundLink:
             now = get_time()
             if now >= next_tick_at:
                 next_tick_at = now + TICK_INTERVAL_S
-                self._check_timeouts(now)
+                self._check_sources(now)
             if self._unwritten_bytes < MAX_UNWRITTEN_BYTES:
                 await self._start_requests(now)
 
@@ -137,9 +126,11 @@ class InboundLink:
             await self._budget.wait_for_credit(required_bytes, TICK_INTERVAL_S)
             self._wakeup.set()
 
-    def _check_timeouts(self, now: float) -> None:
-        self._scheduler.hedge_requests(now)
-        if self._scheduler.is_silent(now):
+    def _check_sources(self, now: float) -> None:
+        for store in self._health.outages:
+            if store in self._scheduler.sources and not self._health.is_store_down(store):
+                self._tasks.create_task(self._peers.probe_store(store))
+        if now - self._health.failing_since >= SILENCE_TIMEOUT_S:
             self._health.is_unreachable = True
             self.cancel_downloads(lambda _: True)
 
@@ -147,36 +138,36 @@ class InboundLink:
         ranges = [
             FileRanges(extent.download.file, [extent.offset], [extent.size]) for extent in request.extents
         ]
+        timer = asyncio.get_running_loop().call_later(
+            self._scheduler.window.get_overdue_delay(), self._handle_delay, request
+        )
         try:
             reply = await self._network.call(
-                request.store,
-                FETCH_RANGES,
-                ranges,
-                timeout_s=REQUEST_TIMEOUT_S,
-                lane=request.lane,
-                via_site=request.via_site,
+                request.store, READ_RANGES, ranges, timeout_s=CALL_TIMEOUT_S, lane=request.lane
             )
         except RpcError as error:
+            timer.cancel()
             logger.debug("a read from %s failed: %s", request.store, error)
-            if error.code == ErrorCode.THROTTLED:
-                self._health.record_reply(request.store)
-                self._scheduler.record_throttling(get_time(), request)
-                self._wakeup.set()
-            else:
-                self._handle_failure(request)
+            await self._handle_error(request, error)
+            self._wakeup.set()
         else:
-            request.is_rerouted = not request.via_site and self._network.is_rerouted(
-                request.store, request.lane
-            )
-            self._scheduler.is_sender_capped |= reply.was_delayed
-            await self._handle_reply(request, reply.results)
+            timer.cancel()
+            request.is_rerouted = self._network.is_rerouted(request.store, request.lane)
+            await self._handle_reply(request, reply)
 
-    def _handle_failure(self, request: Request) -> None:
-        self._scheduler.record_failure(get_time(), request)
-        is_down = request.via_site is None and self._scheduler.sources[request.store].is_down
-        for extent in request.extents:
-            self._retry_extent(extent, request.store if is_down else None)
+    def _handle_delay(self, request: Request) -> None:
+        self._scheduler.record_delay(request, self._network.retry_budget)
         self._wakeup.set()
+
+    async def _handle_error(self, request: Request, error: RpcError) -> None:
+        if error.is_overload or error.code == ErrorCode.THROTTLED:
+            await asyncio.sleep(error.retry_after_s)  # The request keeps its part of the window meanwhile.
+            self._scheduler.record_refusal(request)
+            return
+        self._scheduler.record_failure(request)
+        is_final = error.code != ErrorCode.UNREACHABLE or self._health.has_failed(request.store)
+        for extent in request.extents:
+            self._retry_extent(extent, request.store if is_final else None)
 
     def _retry_extent(self, extent: Extent, excluded_store: str | None) -> None:
         download = extent.download
@@ -188,7 +179,6 @@ class InboundLink:
             self._finish_download(download, is_held=False)
 
     async def _handle_reply(self, request: Request, reply: list[bytes | FileState]) -> None:
-        self._health.record_reply(request.store)
         received = []
         reply_bytes = 0
         for extent, data in zip_longest(request.extents, reply[: len(request.extents)]):
@@ -198,7 +188,7 @@ class InboundLink:
             reply_bytes += extent.size
             if self._record_arrival(extent):
                 received.append((extent.download, Piece(extent.download.file, extent.offset, data)))
-        if request.via_site or request.is_rerouted:
+        if request.is_rerouted:
             self.relayed_bytes += reply_bytes
         self._scheduler.record_reply(get_time(), request, reply_bytes)
         self._wakeup.set()
@@ -251,10 +241,8 @@ def start_links(
     budgets = create_budgets(network, peers.cluster, Direction.RECEIVE)
     home, links = peers.placements[peers.site].get_home(name), {}
     for site in sites:
-        detour_site = next((other for other in sites if other != site), None)
-        link = links[site] = InboundLink(
-            tasks, network, receiver, budgets[site], peers.health[site], detour_site
-        )
+        link = links[site] = InboundLink(tasks, network, receiver, budgets[site], peers, site)
         tasks.create_task(link.run())
-        link.open_connections(peers.placements[site].rank_stores(home)[:EAGER_CONNECTION_COUNT])
+        for store in peers.placements[site].rank_stores(home)[:EAGER_CONNECTION_COUNT]:
+            tasks.create_task(link.open_connection(store))
     return links

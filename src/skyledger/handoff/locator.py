@@ -9,7 +9,7 @@ from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES, FileState
 from skyledger.store.concurrency import Batcher
-from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
+from skyledger.store.peers import StorePeers
 from skyledger.store.search import SearchResult, search_site
 from skyledger.system.concurrency import gather_results
 
@@ -51,7 +51,7 @@ class Locator:
 
     async def _check_store(self, store: str, files: list[FileRef]) -> list[bool]:
         if not self._peers.is_down(store):
-            reply = await self._peers.call_store(store, CHECK_FILES, files, timeout_s=CHECK_TIMEOUT_S)
+            reply = await self._peers.call_store(store, CHECK_FILES, files)
             if not isinstance(reply, RpcError):
                 return [state == FileState.HELD for state in reply.states]
         return [False] * len(files)

@@ -1,7 +1,6 @@
 """Makes this site hold files: the one operation behind handoffs, receipts, repair and the release check."""
 
 import asyncio
-from contextlib import suppress
 from functools import partial
 
 from cachetools import LRUCache
@@ -10,8 +9,8 @@ from skyledger.handoff.link import InboundLink
 from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileKind, FileRef
-from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, BlockFiles, FetchOptions
-from skyledger.protocol.store import FileState, ReplicaRequest
+from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, BlockFiles, FetchOptions, Purpose
+from skyledger.protocol.store import PUT_PIECES, REPAIR_PIECES, FileState, ReplicaRequest
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import SingleFlight
 from skyledger.store.inventory import Inventory
@@ -84,7 +83,7 @@ class Replicator:
             await self._client.ensure_replicas([pack for _, packs in expansions for pack in packs], options)
         )
         return {
-            block: max([availability, *map(partial(_judge_pack, block.manifest), packs, pack_results)])
+            block: max([availability, *map(partial(_classify_pack, block.manifest), packs, pack_results)])
             for block, (availability, packs) in zip(blocks, expansions, strict=True)
         }
 
@@ -107,7 +106,7 @@ class Replicator:
             try:
                 packs = await self._pack_lists.list_packs(block.manifest)
             except RpcError as error:
-                if error.code == ErrorCode.INVALID:
+                if error.code == ErrorCode.INVALID or error.is_overload:
                     raise
                 # The read may have revealed that the manifest's copies are corrupt.
                 [availability] = await self._client.ensure_replicas([block.manifest], block.options)
@@ -136,9 +135,12 @@ class Replicator:
 
     async def _reread_file(self, file: FileRef) -> None:
         """A read quarantines each corrupt copy that it meets, which the search for holders then misses."""
-        with suppress(RpcError):
+        try:
             for offset in range(0, file.size, REREAD_BYTES):
                 await self._reader.read_ranges([(file, offset, min(REREAD_BYTES, file.size - offset))])
+        except RpcError as error:
+            if error.is_overload:
+                raise
 
     def _get_copy_count(self, options: FetchOptions) -> int:
         pack_copies = self._peers.cluster.get_pack_copies(self._peers.site)
@@ -162,7 +164,7 @@ class Replicator:
             if self._inventory.retention.is_refused(file):
                 break
             if holders:
-                replicate = partial(self._replicate_file, file, holders, self._get_copy_count(options))
+                replicate = partial(self._replicate_file, file, holders, options)
                 result = await self._replications.share_call((file, bool(options.sites)), replicate)
                 if result is not None:
                     return result
@@ -201,18 +203,19 @@ class Replicator:
         return self._inventory.get_state(file) == FileState.HELD
 
     async def _replicate_file(
-        self, file: FileRef, holders: list[str], copy_count: int
+        self, file: FileRef, holders: list[str], options: FetchOptions
     ) -> Availability | None:
         """Copy `file` inside the site. Return None if no copy of it can be read."""
 
         async def read_range(offset: int, size: int) -> Buffer:
             return (await self._reader.read_ranges([(file, offset, size)], holders=holders))[0]
 
-        upload = Upload(file, read_range, list(holders))
+        upload, copy_count = Upload(file, read_range, list(holders)), self._get_copy_count(options)
+        method = REPAIR_PIECES if options.purpose == Purpose.REPAIR else PUT_PIECES
         async with self._copy_slots:
             with self._inventory.track_copies([file]):
                 try:
-                    await write_copies(self._peers, [upload], copy_count)
+                    await write_copies(self._peers, [upload], copy_count, method)
                 except RpcError:
                     return None
         if upload.is_refused:
@@ -220,7 +223,7 @@ class Replicator:
         return Availability.HELD if len(upload.holders) >= copy_count else Availability.DEGRADED
 
 
-def _judge_pack(manifest: FileRef, pack: FileRef, result: Availability) -> Availability:
+def _classify_pack(manifest: FileRef, pack: FileRef, result: Availability) -> Availability:
     """A result is reused even if its INTERMEDIATE packs are at another site or lost (R17.5)."""
     if pack.kind != FileKind.INTERMEDIATE or pack.campaign == manifest.campaign:
         return result

@@ -1,4 +1,4 @@
-"""How many bytes one store may have requested on one route."""
+"""How many bytes one store may have requested from one other site."""
 
 import math
 from collections import deque
@@ -22,7 +22,7 @@ FILTER_SAMPLE_COUNT = 4
 COLLAPSE_FACTOR = 16
 REBASE_AFTER_S = 3.0
 MAX_REBASED_LATENCY_S = 0.4  # Bounds the error if the delay is a queue after all.
-MIN_HEDGE_DELAY_S = 2.0
+MIN_OVERDUE_S = 2.0
 
 
 class WindowState(NamedTuple):
@@ -42,7 +42,7 @@ class Window:
     def __init__(self) -> None:
         self.size = float(INITIAL_WINDOW_BYTES)
         self.in_flight_bytes = 0
-        self.hedged_bytes = 0
+        self.overdue_bytes = 0
         self._delivered_bytes = 0
         self._is_rerouted = False  # Of the latest reply.
         self._base_latencies_s = {False: math.inf, True: math.inf}  # By `is_rerouted`.
@@ -60,10 +60,10 @@ class Window:
 
     def get_free_bytes(self) -> float:
         # The allowance lets other sources work while a stalled one occupies the whole window.
-        return self.size - self.in_flight_bytes + min(self.hedged_bytes, self.size / 2)
+        return self.size - self.in_flight_bytes + min(self.overdue_bytes, self.size / 2)
 
-    def get_hedge_delay(self) -> float:
-        return max(MIN_HEDGE_DELAY_S, 4 * min(self._latencies, default=0.0))
+    def get_overdue_delay(self) -> float:
+        return max(MIN_OVERDUE_S, 4 * min(self._latencies, default=0.0))
 
     def record_round_trip(self, latency_s: float, *, is_rerouted: bool = False) -> None:
         self._base_latencies_s[is_rerouted] = min(self._base_latencies_s[is_rerouted], latency_s)
@@ -89,7 +89,6 @@ class Window:
         self._update_base(now, min_latency_s)
 
     def _record_sample(self, latency_s: float, reply_bytes: int, sent_state: WindowState) -> None:
-        self.record_round_trip(latency_s, is_rerouted=self._is_rerouted)
         self._latencies.append(latency_s)
         self._delivered_bytes += reply_bytes
         self._delivery_rates.append((self._delivered_bytes - sent_state.delivered_bytes) / latency_s)

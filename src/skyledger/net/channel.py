@@ -42,18 +42,17 @@ class MessageBacklog:
 
 
 class Channel:
-    """Races a direct dial against a delayed relayed dial, unless `via_site` forces the route.
+    """Races a direct dial against a delayed relayed dial.
 
     If the relayed dial wins, the direct dial continues, and its connection replaces the relayed one.
     """
 
-    def __init__(self, dialer: Dialer, tasks: TaskSet, target: Node, via_site: str | None) -> None:
+    def __init__(self, dialer: Dialer, tasks: TaskSet, target: Node) -> None:
         self._dialer = dialer
         self._tasks = tasks
         self._target = target
-        self._via_site = via_site
-        self._fallback_site = None if via_site else dialer.find_relay_site(target)
-        self._health = dialer.get_health(target, via_site)
+        self._fallback_site = dialer.find_relay_site(target)
+        self._health = dialer.get_health(target)
         self._dials: list[asyncio.Task[None]] = []
         self._dial_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._backlog = MessageBacklog()
@@ -104,7 +103,7 @@ class Channel:
         if not self._dials and get_time() >= self._retry_at:
             self._failure_reason = "no response to connection attempts"
             self._dial_ended = asyncio.get_running_loop().create_future()
-            self._dials.append(self._tasks.start_task(self._dial_route(self._via_site, 0)))
+            self._dials.append(self._tasks.start_task(self._dial_route(None, 0)))
             if self._fallback_site is not None:
                 delay_ticks = 0 if self._health.is_suspected else RELAY_DELAY_TICKS
                 self._dials.append(self._tasks.start_task(self._dial_route(self._fallback_site, delay_ticks)))
@@ -113,7 +112,7 @@ class Channel:
     async def _wait_for_dial(self) -> None:
         """The dial outlives a caller's timeout, so even a very slow one serves a later call."""
         timeout_ticks = max(self._health.get_timeout_ticks(get_time()), self._health.min_dial_ticks)
-        if self._fallback_site or self._via_site:
+        if self._fallback_site:
             timeout_ticks += RELAY_DELAY_TICKS
         dial_ended = self._dial_ended
         for _ in range(timeout_ticks):
@@ -136,7 +135,7 @@ class Channel:
                 self._failure_reason = str(error)
                 await asyncio.sleep(liveness.TICK_S)
             else:
-                self._adopt_connection(connection, is_fallback=via_site != self._via_site)
+                self._adopt_connection(connection, is_fallback=via_site is not None)
                 return
 
     def _adopt_connection(self, connection: OutboundConnection, *, is_fallback: bool) -> None:

@@ -9,11 +9,12 @@ from typing import Any, TypeVar
 from skyledger.net.codec import decode_body
 from skyledger.net.limited_log import RateLimitedLog
 from skyledger.net.limiter import AdmissionQueue, Limiter, Permits
-from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError
+from skyledger.net.rpc import ErrorCode, Identity, Method, ReplyT, RequestT, RpcError
 from skyledger.net.tasks import TaskSet
 from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline, set_deadline
+from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
@@ -53,6 +54,8 @@ class ServerCall:
             self.send_response(await call_handler())
         except RpcError as error:
             self.send_response(error)
+        except (OSError, SkyledgerError) as error:
+            self.send_response(RpcError(ErrorCode.INTERNAL, f"{name} failed: {error}"))
         except asyncio.CancelledError:
             if self.task.cancelling():
                 raise
@@ -70,6 +73,8 @@ class Dispatcher:
         self._site = site
         self._tasks = tasks
         self._drop_log = RateLimitedLog(logger)
+        self._calls: dict[ServerCall, None] = {}
+        self._failure: str | None = None
         self.limiter = Limiter(name)
         self.handlers: dict[bytes, MethodEntry[Awaitable[Any]]] = {}  # By method name, like `receivers`.
         self.receivers: dict[bytes, MethodEntry[None]] = {}
@@ -87,16 +92,53 @@ class Dispatcher:
         respond: Responder,
     ) -> ServerCall:
         """Raise `RpcError` if the call is refused. OVERLOADED costs neither decoding nor a task."""
+        self.get_queue(entry[0], caller).admit_request(len(body))
+        request = decode_body(body, entry[0].request_type)
+        return self._queue_call(entry, caller, request, len(body), get_time() + timeout_s, respond)
+
+    async def call_locally(
+        self, caller: Identity, method: Method[RequestT, ReplyT], request: RequestT
+    ) -> ReplyT:
+        """Serve a call of this process, without encoding it. It waits for permits but is never refused."""
+        entry = self.find_entry(self.handlers, caller, self._validator.hello, method.name.encode())
+        responses: asyncio.Queue[ReplyT | RpcError] = asyncio.Queue()
+        call = self._queue_call(entry, caller, request, 0, get_deadline(), responses.put_nowait)
+        try:
+            response = await responses.get()
+        finally:
+            call.cancel()
+        if isinstance(response, RpcError):
+            raise response
+        return response
+
+    def _queue_call(
+        self,
+        entry: MethodEntry[Awaitable[Any]],
+        caller: Identity,
+        request: object,
+        size: int,
+        deadline: float,
+        respond: Responder,
+    ) -> ServerCall:
+        def end_call(_task: object) -> None:
+            del self._calls[call]
+            queue.release_permits(permits)
+
         method, handler = entry
-        queue = self.get_queue(method, caller)
-        queue.admit_request(len(body))
-        request = decode_body(body, method.request_type)
-        permits = queue.reserve_permits(len(body), len(request) if isinstance(request, list) else 1)
-        call = ServerCall(method, respond)
+        queue, call = self.get_queue(method, caller), ServerCall(method, respond)
+        permits = queue.reserve_permits(size, len(request) if isinstance(request, list) else 1)
+        self._calls[call] = None
         call.task = self._tasks.start_task(call.run(permits, partial(handler, caller, request)))
-        call.task.add_done_callback(lambda _: queue.release_permits(permits))
-        set_deadline(call.task, get_time() + timeout_s)
+        call.task.add_done_callback(end_call)
+        set_deadline(call.task, deadline)
         return call
+
+    def set_failure(self, failure: str | None) -> None:
+        self._failure = failure and f"{self._name} is out of service: {failure}"
+        for call in list(self._calls):
+            if self._failure and not call.method.is_diagnostic:
+                call.send_response(RpcError(ErrorCode.UNREACHABLE, self._failure))
+                call.cancel()
 
     def deliver_message(self, caller: Identity, hello: Hello, name: bytes, body: memoryview) -> None:
         try:
@@ -126,4 +168,6 @@ class Dispatcher:
         if mismatch := self._validator.check_request(method, caller.site, hello):
             # To its caller, a node of another cluster is a node that is down.
             raise RpcError(ErrorCode.UNREACHABLE, f"{self._name} refuses {method.name}: {mismatch}")
+        if self._failure and not method.is_diagnostic:
+            raise RpcError(ErrorCode.UNREACHABLE, self._failure)
         return entry

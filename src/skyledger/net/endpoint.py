@@ -4,9 +4,20 @@ import abc
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from skyledger.config.cluster import ClusterConfig, Node, Role
 from skyledger.net.dispatch import Dispatcher
+from skyledger.net.health import SiteHealth
 from skyledger.net.retries import RetryBudget
-from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, Method, ReplyT, RequestT, RpcError
+from skyledger.net.rpc import (
+    CONTROL_LANE,
+    FRONT_END_LANE,
+    ErrorCode,
+    Identity,
+    Method,
+    ReplyT,
+    RequestT,
+    RpcError,
+)
 from skyledger.net.tasks import TaskSet
 from skyledger.net.validation import PeerValidator
 from skyledger.system.clock import get_time
@@ -14,24 +25,22 @@ from skyledger.system.deadlines import get_deadline
 
 
 class Endpoint(abc.ABC):
-    def __init__(self, name: str, identity: Identity, validator: PeerValidator) -> None:
+    def __init__(
+        self, cluster: ClusterConfig, name: str, identity: Identity, validator: PeerValidator
+    ) -> None:
         self.name = name
         self.identity = identity
         self.validator = validator
+        self._cluster = cluster
         self._tasks = TaskSet()
         self._dispatcher = Dispatcher(name, identity.site, validator, self._tasks)
         self.limiter = self._dispatcher.limiter
         self.retry_budget = RetryBudget()
+        self.health = {site: SiteHealth() for site in cluster.sites}
 
     @abc.abstractmethod
     async def _send_request(
-        self,
-        target: str,
-        method: Method[RequestT, ReplyT],
-        request: RequestT,
-        timeout_s: float,
-        lane: int,
-        via_site: str | None,
+        self, target: str, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float, lane: int
     ) -> ReplyT:
         """Return the reply, or raise `RpcError`. On a timeout or a cancellation, tell the server."""
 
@@ -43,20 +52,40 @@ class Endpoint(abc.ABC):
         *,
         timeout_s: float,
         lane: int = CONTROL_LANE,
-        via_site: str | None = None,
     ) -> ReplyT:
-        remaining_s = get_deadline() - get_time()
+        node, sent_at = self._get_node(target), get_time()
+        remaining_s = get_deadline() - sent_at
+        is_store = node.role is Role.STORE and lane != FRONT_END_LANE
         try:
             if remaining_s <= 0:
                 raise TimeoutError
             # An inherited deadline may be too near for any reply, so its expiry says nothing about `target`.
             async with asyncio.timeout(remaining_s if remaining_s < timeout_s else None):
-                reply = await self._send_request(target, method, request, timeout_s, lane, via_site)
+                if is_store and target == self.name:
+                    reply = await self._dispatcher.call_locally(self.identity, method, request)
+                else:
+                    reply = await self._send_request(target, method, request, timeout_s, lane)
         except TimeoutError:
             message = f"the caller's deadline passed during {method.name} at {target}"
             raise RpcError(ErrorCode.EXPIRED, message) from None
+        except RpcError as error:
+            if is_store and error.code is ErrorCode.UNREACHABLE:
+                self.health[node.site].record_failure(target, sent_at, str(error))
+            elif is_store:
+                self.health[node.site].record_reply(target)
+            raise
+        if is_store:
+            self.health[node.site].record_reply(target)
         self.retry_budget.record_reply()
         return reply
+
+    def set_failure(self, failure: str | None) -> None:
+        self._dispatcher.set_failure(failure)
+
+    def _get_node(self, target: str) -> Node:
+        if (node := self._cluster.nodes.get(target)) is None:
+            raise RpcError(ErrorCode.INVALID, f"target {target!r} is not a node of the cluster")
+        return node
 
     def register_handler(
         self, method: Method[RequestT, ReplyT], handler: Callable[[Identity, RequestT], Awaitable[ReplyT]]

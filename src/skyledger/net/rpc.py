@@ -11,6 +11,7 @@ from skyledger.net.validation import PeerValidator
 from skyledger.system.errors import SkyledgerError
 
 if TYPE_CHECKING:
+    from skyledger.net.health import SiteHealth
     from skyledger.net.limiter import Limiter
     from skyledger.net.retries import RetryBudget
 
@@ -130,6 +131,9 @@ class Network(Protocol):
     @property
     def retry_budget(self) -> "RetryBudget": ...
 
+    @property
+    def health(self) -> Mapping[str, "SiteHealth"]: ...
+
     async def call(
         self,
         target: str,
@@ -138,9 +142,8 @@ class Network(Protocol):
         *,
         timeout_s: float,
         lane: int = CONTROL_LANE,
-        via_site: str | None = None,
     ) -> ReplyT:
-        """Make one attempt, or raise `RpcError`. `via_site` forces the route through that site.
+        """Make one attempt, or raise `RpcError`.
 
         The call fails with UNREACHABLE before `timeout_s` if the target stops answering keepalives.
         A handler's call also ends at that handler's deadline. After a timeout, a cancellation or a
@@ -148,12 +151,15 @@ class Network(Protocol):
         """
 
     def is_rerouted(self, target: str, lane: int) -> bool:
-        """Return whether calls without `via_site` now pass through the third site."""
+        """Return whether calls now pass through the third site."""
 
     def register_handler(
         self, method: Method[RequestT, ReplyT], handler: Callable[[Identity, RequestT], Awaitable[ReplyT]]
     ) -> None:
         """Serve `method`. Each call runs in its own task."""
+
+    def set_failure(self, failure: str | None) -> None:
+        """While `failure` is set, running and new calls end as UNREACHABLE, as if this node had stopped."""
 
     def send(
         self, target: str, method: Method[RequestT, None], message: RequestT, *, lane: int = CONTROL_LANE

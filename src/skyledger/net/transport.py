@@ -73,16 +73,15 @@ class TlsNetwork(Endpoint):
     def __init__(
         self, cluster: ClusterConfig, credentials: Credentials, validator: PeerValidator, name: str
     ) -> None:
-        super().__init__(name, credentials.identity, validator)
+        super().__init__(cluster, name, credentials.identity, validator)
         self.expiry_tracker = credentials.expiry_tracker
         self._loop = asyncio.get_running_loop()
-        self._cluster = cluster
         connector = Connector(cluster, self.identity.site, name)
         self._dialer = Dialer(cluster, credentials, validator, connector)
         self._front_end_dialer = Dialer(cluster, credentials.for_front_ends, validator, connector)
         relay = Relay(cluster, self, connector)
         self._server = ServerState(credentials, validator, self._dispatcher, relay, self._tasks)
-        self._channels: dict[tuple[str, int, str | None], Channel] = {}
+        self._channels: dict[tuple[str, int], Channel] = {}
         self._create_sender = partial(TlsNetwork, cluster, credentials, validator, name)
         self._sender_threads: dict[str, LoopThread[TlsNetwork]] = {}  # By target.
         self._keepalives: dict[str, Keepalives] = {}  # By method name.
@@ -91,17 +90,11 @@ class TlsNetwork(Endpoint):
         self._tasks.start_task(self._close_idle_connections())
 
     async def _send_request(
-        self,
-        target: str,
-        method: Method[RequestT, ReplyT],
-        request: RequestT,
-        timeout_s: float,
-        lane: int,
-        via_site: str | None,
+        self, target: str, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float, lane: int
     ) -> ReplyT:
         if self._is_closed:
             raise RpcError(ErrorCode.UNREACHABLE, f"cannot call {target}: the network is closed")
-        channel = self._use_channel(target, lane, via_site)
+        channel = self._use_channel(target, lane)
         connection = channel.connection
         if connection is None or connection.is_queue_full:
             deadline = self._loop.time() + timeout_s
@@ -113,14 +106,14 @@ class TlsNetwork(Endpoint):
         return decode_body(reply, method.reply_type)
 
     def is_rerouted(self, target: str, lane: int) -> bool:
-        channel = self._channels.get((target, lane, None))
+        channel = self._channels.get((target, lane))
         return channel is not None and channel.is_rerouted
 
     def send(
         self, target: str, method: Method[RequestT, None], message: RequestT, *, lane: int = CONTROL_LANE
     ) -> None:
         def send_message(network: TlsNetwork) -> None:
-            network._use_channel(target, lane, None).send_message(method.name.encode(), encode_body(message))
+            network._use_channel(target, lane).send_message(method.name.encode(), encode_body(message))
 
         if self._is_closed:
             return
@@ -160,10 +153,11 @@ class TlsNetwork(Endpoint):
         # The loop reports a connection a few iterations after accepting it.
         self._server.close_connections("the network is closed", inactive_since=math.inf)
 
-    def _use_channel(self, target: str, lane: int, via_site: str | None) -> Channel:
-        channel = self._channels.get((target, lane, via_site))
+    def _use_channel(self, target: str, lane: int) -> Channel:
+        channel = self._channels.get((target, lane))
         if channel is None:
-            channel = self._channels[target, lane, via_site] = self._create_channel(target, lane, via_site)
+            dialer = self._front_end_dialer if lane == FRONT_END_LANE else self._dialer
+            channel = self._channels[target, lane] = Channel(dialer, self._tasks, self._get_node(target))
         channel.used_at = self._loop.time()
         return channel
 
@@ -171,19 +165,6 @@ class TlsNetwork(Endpoint):
         if target not in self._sender_threads:
             self._sender_threads[target] = LoopThread(f"sender-{target}", self._create_sender)
         return self._sender_threads[target]
-
-    def _get_node(self, target: str) -> Node:
-        if (node := self._cluster.nodes.get(target)) is None:
-            raise RpcError(ErrorCode.INVALID, f"target {target!r} is not a node of the cluster")
-        return node
-
-    def _create_channel(self, target: str, lane: int, via_site: str | None) -> Channel:
-        node = self._get_node(target)
-        if via_site is not None and via_site not in self._cluster.sites:
-            raise RpcError(ErrorCode.INVALID, f"via_site {via_site!r} is not a site of the cluster")
-        is_endpoint = via_site in (self.identity.site, node.site)  # Every route passes through these.
-        dialer = self._front_end_dialer if lane == FRONT_END_LANE else self._dialer
-        return Channel(dialer, self._tasks, node, None if is_endpoint else via_site)
 
     async def _close_idle_connections(self) -> None:
         timeout_s = IDLE_TIMEOUT_S * (WORKER_IDLE_FACTOR if self.identity.role == Role.WORKER else 1)

@@ -35,7 +35,6 @@ from skyledger.store.documents import DocumentCache
 from skyledger.store.layout import MONITOR_PROBE_PATH
 from skyledger.store.local_inventory import LocalInventory
 from skyledger.store.locations import LocationServer
-from skyledger.store.network import StoreNetwork
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.peers import StorePeers
 from skyledger.store.receiver import FileReceiver
@@ -67,6 +66,7 @@ async def run_store(
         site_storage = await open_site_storage(name, cluster, network, disk_monitor.disk, random)
         monitors = MonitorGroup([disk_monitor, site_storage.monitor] if site_storage else [disk_monitor])
         monitors.add_listener(lambda: report_disk_failure(monitors.failure))
+        monitors.add_listener(lambda: network.set_failure(monitors.failure))
         tasks.create_task(disk_monitor.run())
         inventory = (
             site_storage.inventory if site_storage else LocalInventory(tasks, disk_monitor.disk, random)
@@ -76,7 +76,6 @@ async def run_store(
         if isinstance(inventory, LocalInventory):
             await inventory.load_index()
 
-        network = StoreNetwork(tasks, network, name, monitors)
         peers = StorePeers(network, cluster, name)
         client = StoreClient(network, cluster, peers)
         pack_lists = PackLists(tasks, client)

@@ -1,9 +1,10 @@
 """Calls that a store serves."""
 
 import enum
+from types import NoneType
 
 from skyledger.config.cluster import Role
-from skyledger.net.rpc import Method
+from skyledger.net.rpc import Method, TrafficClass
 from skyledger.protocol.files import FileKind, FileRef, Message, Seal
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, SealRequest
 
@@ -40,11 +41,6 @@ class FileRanges(Message, frozen=True):
     sizes: list[int]
 
 
-class FetchReply(Message, frozen=True):
-    results: list[bytes | FileState]
-    was_delayed: bool  # By the sender's link cap, which also applies to a detour.
-
-
 class CheckReply(Message, frozen=True):
     states: list[FileState]
     # None until the store has its first `RetentionUpdate`: it cannot tell ABSENT from REFUSED before.
@@ -76,24 +72,48 @@ class LocationsReply(Message, frozen=True):
 _ALL_ROLES = tuple(Role)
 _REMOTE_READERS = (Role.STORE, Role.REGISTRY, Role.OPERATOR)
 
-PUT_PIECES = Method("store.put", list[Piece], list[FileState], (Role.WORKER, Role.STORE, Role.OPERATOR))
+PING_STORE: Method[None, None] = Method(
+    "store.ping", NoneType, NoneType, _ALL_ROLES, _REMOTE_READERS, allows_readers=True
+)
+PUT_PIECES = Method(
+    "store.put",
+    list[Piece],
+    list[FileState],
+    (Role.WORKER, Role.STORE, Role.OPERATOR),
+    traffic_class=TrafficClass.UPLOAD,
+)
+REPAIR_PIECES = Method(
+    "store.repair", list[Piece], list[FileState], (Role.STORE,), traffic_class=TrafficClass.REPAIR
+)
 # For each `FileRanges`: its ranges concatenated, or the reason why the store cannot read them.
 READ_RANGES = Method(
-    "store.read", list[FileRanges], list[bytes | FileState], _ALL_ROLES, _REMOTE_READERS, allows_readers=True
+    "store.read",
+    list[FileRanges],
+    list[bytes | FileState],
+    _ALL_ROLES,
+    _REMOTE_READERS,
+    TrafficClass.READ,
+    allows_readers=True,
 )
-FETCH_RANGES = Method(
-    "store.fetch", list[FileRanges], FetchReply, remote_roles=(Role.STORE,)
-)  # For handoffs.
 CHECK_FILES = Method(
-    "store.check", list[FileRef], CheckReply, _ALL_ROLES, _REMOTE_READERS, allows_readers=True
+    "store.check",
+    list[FileRef],
+    CheckReply,
+    _ALL_ROLES,
+    _REMOTE_READERS,
+    TrafficClass.READ,
+    allows_readers=True,
 )
-READ_LOCATIONS = Method("store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES)
-CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES)
+READ_LOCATIONS = Method(
+    "store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES, is_cancellable=True
+)
+CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES, is_cancellable=True)
 # None: the file must be fetched, and this store's disk is full.
+# Its handler is not cancellable, because a file must stay IN_FLIGHT until its download ends.
 ENSURE_REPLICAS = Method(
     "store.ensure_replicas", ReplicaRequest, list[Availability | None], (Role.REGISTRY, Role.STORE)
 )
 ENSURE_BLOCK_REPLICAS = Method(
-    "store.ensure_block_replicas", list[BlockFiles], list[Availability], (Role.REGISTRY,)
+    "store.ensure_block_replicas", list[BlockFiles], list[Availability], (Role.REGISTRY,), is_cancellable=True
 )
-SEAL_BLOCK = Method("store.seal", SealRequest, Seal, (Role.REGISTRY,))
+SEAL_BLOCK = Method("store.seal", SealRequest, Seal, (Role.REGISTRY,), is_cancellable=True)

@@ -79,7 +79,13 @@ class RowExtraction(Message, frozen=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-QUERY_ROWS = Method("trace.query_rows", RowQuery, list[SelectedRows], _OPERATOR, (Role.REGISTRY,))
+QUERY_ROWS = Method(
+    "trace.query_rows", RowQuery, list[SelectedRows], _OPERATOR, (Role.REGISTRY,), is_cancellable=True
+)
 EXTRACT_ROWS = Method(
-    "trace.extract_rows", list[RowExtraction], list[SelectedRows], (Role.REGISTRY, Role.STORE)
+    "trace.extract_rows",
+    list[RowExtraction],
+    list[SelectedRows],
+    (Role.REGISTRY, Role.STORE),
+    is_cancellable=True,
 )

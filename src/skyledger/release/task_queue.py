@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from skyledger.store.health import create_store_timer
+from skyledger.net.health import create_store_timer
 from skyledger.system.backoff import RetryTimer
 
 MAX_FAILURES = 8  # Of one task.

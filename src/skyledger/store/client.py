@@ -26,16 +26,15 @@ from skyledger.protocol.store import (
     LocationsRequest,
     ReplicaRequest,
 )
-from skyledger.protocol.trace import RowExtraction, SelectedRows
+from skyledger.protocol.trace import EXTRACT_ROWS, QUERY_TIMEOUT_S, RowExtraction, SelectedRows
 from skyledger.protocol.work import Completion
 from skyledger.store.concurrency import split_batches
 from skyledger.store.connections import maintain_connections
 from skyledger.store.direct import DirectAccess
-from skyledger.store.extraction import request_rows
 from skyledger.store.hedging import run_hedged_read
-from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
+from skyledger.store.peers import CALL_TIMEOUT_S, CALLER_ERROR_CODES, StorePeers
 from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_key, get_file_key
-from skyledger.store.reader import READ_TIMEOUT_S, RangeReader
+from skyledger.store.reader import RangeReader
 from skyledger.store.writer import Upload, write_copies
 from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
@@ -73,7 +72,7 @@ class StoreClient:
         if storage_url and network.identity.role == Role.WORKER:
             check_client_library(storage_url)
             self._direct = DirectAccess(
-                partial(self._call_first_store, timeout_s=CHECK_TIMEOUT_S, lane=CONTROL_LANE)
+                partial(self._call_first_store, timeout_s=CALL_TIMEOUT_S, lane=CONTROL_LANE)
             )
 
     def report_down_sites(self, sites: Collection[str]) -> None:
@@ -97,7 +96,14 @@ class StoreClient:
         return await self._peers.call_store(store, method, request, timeout_s=timeout_s)
 
     async def extract_rows(self, extractions: list[RowExtraction]) -> list[SelectedRows]:
-        return await request_rows(self._peers, extractions)
+        """Make one call, to a local store with the first manifest. That store distributes the others."""
+        key = get_file_key(manifest) if (manifest := extractions[0].manifest) else b""
+        try:
+            return await self._call_first_store(key, EXTRACT_ROWS, extractions, QUERY_TIMEOUT_S, CONTROL_LANE)
+        except RpcError as error:
+            if error.code in CALLER_ERROR_CODES:
+                raise
+            return [SelectedRows("unreachable")] * len(extractions)
 
     async def run_hedged_read(
         self, read: Callable[[str], Coroutine[Any, Any, ItemT]], sites: Sequence[str]
@@ -158,13 +164,11 @@ class StoreClient:
         if self.is_large_site and self._is_worker:
             # After a failure, a search would cost a handshake with every store.
             parents = [near_store]
-            if error := await self._peers.call_store(
-                near_store, CACHE_DOCUMENT, file, timeout_s=READ_TIMEOUT_S
-            ):
+            if error := await self._peers.call_store(near_store, CACHE_DOCUMENT, file):
                 raise error
         elif file.size >= SMALL_FILE_BYTES and (rank := ranking.index(near_store)) >= self._copy_count:
             parents = [ranking[(rank - self._copy_count) // DOCUMENT_FAN_OUT]]
-            await self._peers.call_store(parents[0], CACHE_DOCUMENT, file, timeout_s=READ_TIMEOUT_S)
+            await self._peers.call_store(parents[0], CACHE_DOCUMENT, file)
         buffers = await self._reader.read_ranges([(file, 0, file.size)], holders=parents)
         return (await asyncio.to_thread(_verify_digests, [file], buffers))[0]
 
@@ -172,7 +176,7 @@ class StoreClient:
         key = get_file_key(request.manifest)
         reply_size = len(request.jobs) * len(request.names) * LOCATION_TO_JOB_SIZE_RATIO
         lane = CONTROL_LANE if self._peers.is_small_transfer(reply_size) else FIRST_BULK_LANE
-        return await self._call_first_store(key, READ_LOCATIONS, request, READ_TIMEOUT_S, lane)
+        return await self._call_first_store(key, READ_LOCATIONS, request, CALL_TIMEOUT_S, lane)
 
     async def read_ranges(
         self,

@@ -5,8 +5,8 @@ import contextlib
 
 from skyledger.net.rpc import RpcError
 from skyledger.net.transport import IDLE_TIMEOUT_S
-from skyledger.protocol.store import CHECK_FILES, FIRST_BULK_LANE
-from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
+from skyledger.protocol.store import FIRST_BULK_LANE, PING_STORE
+from skyledger.store.peers import StorePeers
 from skyledger.system.concurrency import gather_results, process_items
 
 PING_INTERVAL_S = IDLE_TIMEOUT_S / 2
@@ -17,7 +17,7 @@ MAX_CONCURRENT_PINGS = 8
 async def maintain_connections(peers: StorePeers) -> None:
     async def ping_store(store: str) -> None:
         with contextlib.suppress(RpcError):  # A read from `store` reports the same error.
-            await peers.call_store(store, CHECK_FILES, [], timeout_s=CHECK_TIMEOUT_S, lane=FIRST_BULK_LANE)
+            await peers.call_store(store, PING_STORE, None, lane=FIRST_BULK_LANE)
 
     async def ping_site(site: str) -> None:
         while True:

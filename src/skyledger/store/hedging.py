@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
-from skyledger.store.health import SILENT_AFTER_S, SiteHealth
+from skyledger.net.health import SILENT_AFTER_S, SiteHealth
 from skyledger.store.peers import StorePeers
 
 ResultT = TypeVar("ResultT")
@@ -23,13 +23,15 @@ async def run_hedged_read(
                 site = peers.rank_sites(untried_sites)[0]
                 health = peers.health[site]
                 # Stores also answer cancelled reads, so hedges at a silent site would build a backlog.
-                if not attempts or health.get_time_until_silent() > 0:
+                if not attempts or (health.get_time_until_silent() > 0 and peers.retry_budget.take_token()):
                     untried_sites.remove(site)
                     attempts[health.start_read(read(site))] = health
                     continue
             timeout_s = delay_s if delay_s > 0 else SILENT_AFTER_S
             done, _ = await asyncio.wait(attempts, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             if done:
+                if next(iter(attempts)) not in done:
+                    peers.retry_budget.return_token()
                 return done.pop().result()
     finally:
         for task, health in attempts.items():

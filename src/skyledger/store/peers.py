@@ -1,13 +1,15 @@
 """One process's view of all stores: which to use for a file, and which to avoid after a failure."""
 
+import contextlib
 from collections.abc import Collection, Iterable, Sequence
+from functools import partial
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.caps import Direction, create_budgets
+from skyledger.net.health import MIN_BACKOFF_S, SiteHealth
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.store import CHECK_FILES
-from skyledger.store.health import SiteHealth
+from skyledger.protocol.store import FIRST_BULK_LANE, PING_STORE
 from skyledger.store.placement import Placement, PlacementKey, get_file_key
 from skyledger.system.clock import get_time
 
@@ -15,7 +17,8 @@ MAX_CONTROL_LANE_BYTES = 256 << 10
 FULL_DISK_BACKOFF_S = 2.0
 LOCAL_PROBE_TIMEOUT_S = 0.25
 REMOTE_PROBE_TIMEOUT_S = 2.0
-CHECK_TIMEOUT_S = 20.0
+CALL_TIMEOUT_S = 60.0  # For one request of a transfer, so that progress renews the deadline.
+MAX_OVERLOAD_WAIT_S = 3600.0
 SPARE_CANDIDATE_COUNT = 2  # Stores after the preferred ones that take copies during failures.
 # Any other store would give the same answer.
 CALLER_ERROR_CODES = (ErrorCode.FORBIDDEN, ErrorCode.INVALID, ErrorCode.REVOKED, ErrorCode.NOT_FOUND)
@@ -30,7 +33,8 @@ class StorePeers:
         self.placements = {site: Placement(cluster, site) for site in cluster.sites}
         self.receive_budgets = create_budgets(network, cluster, Direction.RECEIVE)
         self._full_until: dict[str, float] = {}
-        self.health = {site: SiteHealth() for site in cluster.sites}
+        self.health = network.health
+        self.retry_budget = network.retry_budget
 
     def report_down_sites(self, sites: Collection[str]) -> None:
         """Use the stores of `sites` last. A file is at two sites, so reads can avoid only one."""
@@ -90,29 +94,46 @@ class StorePeers:
         method: Method[RequestT, ReplyT],
         request: RequestT,
         *,
-        timeout_s: float,
+        timeout_s: float = CALL_TIMEOUT_S,
         lane: int = CONTROL_LANE,
     ) -> ReplyT | RpcError:
-        """Return the reply, or the error if another store may succeed. Raise any other error."""
-        health = self._get_site_health(store)
+        """Return the reply, or the error if another store may succeed. Raise any other error.
+
+        An overloaded store is never replaced: the outermost caller waits for it, and a nested one raises.
+        """
+
+        def choose_delay(error: RpcError) -> float | None:
+            if get_time() - started_at > MAX_OVERLOAD_WAIT_S:
+                return None
+            if error.is_overload:
+                return error.retry_after_s or MIN_BACKOFF_S
+            return 0.0 if error.code == ErrorCode.THROTTLED else None
+
+        health, started_at = self._get_site_health(store), get_time()
+        needs_token = health.is_store_down(store) and health.has_failed(store)
+        if health.is_store_down(store):
+            may_call = not needs_token or self.retry_budget.take_token()
+        else:
+            may_call = await self.probe_store(store, lane)
+        if not may_call:
+            return RpcError(ErrorCode.UNREACHABLE, health.outages[store].reason)
+        call = partial(self._network.call, store, method, request, timeout_s=timeout_s, lane=lane)
         try:
-            if store in health.outages and not self.is_down(store):
-                await self._probe_store(store, lane)
-            reply = await self._network.call(store, method, request, timeout_s=timeout_s, lane=lane)
+            reply = await self.retry_budget.retry_call(call, choose_delay)
         except RpcError as error:
-            if error.code in CALLER_ERROR_CODES:
+            if error.code in CALLER_ERROR_CODES or error.is_overload:
                 raise
-            if error.code == ErrorCode.UNREACHABLE:
-                health.record_failure(store)
             return error
-        health.record_reply(store)
+        if needs_token:
+            self.retry_budget.return_token()
         return reply
 
-    async def _probe_store(self, store: str, lane: int) -> None:
-        """Spend one short timeout of one caller on a store that was down. The others keep avoiding it."""
-        is_local = self.cluster.nodes[store].site == self.site
-        timeout_s = LOCAL_PROBE_TIMEOUT_S if is_local else REMOTE_PROBE_TIMEOUT_S
-        health = self._get_site_health(store)
-        health.outages[store].record_failure(get_time())
-        await self._network.call(store, CHECK_FILES, [], timeout_s=timeout_s, lane=lane)
-        health.record_reply(store)
+    async def probe_store(self, store: str, lane: int = FIRST_BULK_LANE) -> bool:
+        """Return whether `store` works. After its backoff, one caller spends a short timeout on it."""
+        health, is_local = self._get_site_health(store), self.cluster.nodes[store].site == self.site
+        if store in health.outages and not health.is_store_down(store):
+            health.outages[store].timer.record_failure(get_time())
+            timeout_s = LOCAL_PROBE_TIMEOUT_S if is_local else REMOTE_PROBE_TIMEOUT_S
+            with contextlib.suppress(RpcError):
+                await self._network.call(store, PING_STORE, None, timeout_s=timeout_s, lane=lane)
+        return store not in health.outages

@@ -20,8 +20,6 @@ REQUEST_BYTES = 4 << 20
 RANGE_OVERHEAD_BYTES = 16  # Bounds the size of a request for many tiny ranges.
 PIPELINE_DEPTH = 8
 LANE_BYTES = 2 << 20  # One TCP connection carries about 2.5 MB per round trip.
-READ_TIMEOUT_S = 120.0
-MAX_THROTTLED_ATTEMPTS = 3600  # A capped store delays each attempt by a second.
 
 
 @dataclass(slots=True)
@@ -121,13 +119,8 @@ class RangeReader:
         size = sum(sum(ranges.sizes) for ranges in request)
         if (budget := self._peers.receive_budgets[site]).is_capped:
             await budget.acquire_credit(size, timeout_s=math.inf)
-        for _ in range(MAX_THROTTLED_ATTEMPTS):
-            with self._reserve_lane(store, size, 1 if site == self._peers.site else PIPELINE_DEPTH) as lane:
-                reply = await self._peers.call_store(
-                    store, READ_RANGES, request, timeout_s=READ_TIMEOUT_S, lane=lane
-                )
-            if not isinstance(reply, RpcError) or reply.code != ErrorCode.THROTTLED:
-                break
+        with self._reserve_lane(store, size, 1 if site == self._peers.site else PIPELINE_DEPTH) as lane:
+            reply = await self._peers.call_store(store, READ_RANGES, request, lane=lane)
         if isinstance(reply, RpcError):
             return False
         for read, data in zip(batch, reply, strict=True):

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES, CheckReply, FileState
-from skyledger.store.peers import CHECK_TIMEOUT_S, StorePeers
+from skyledger.store.peers import StorePeers
 from skyledger.store.placement import Placement, get_file_key
 from skyledger.system.concurrency import process_items
 
@@ -71,7 +71,7 @@ async def _ask_stores(
     peers: StorePeers, by_store: dict[str, list[FileRef]], answers: dict[FileRef, _Answers]
 ) -> None:
     async def ask_store(store: str) -> None:
-        reply = await peers.call_store(store, CHECK_FILES, by_store[store], timeout_s=CHECK_TIMEOUT_S)
+        reply = await peers.call_store(store, CHECK_FILES, by_store[store])
         if isinstance(reply, CheckReply):
             for file, state in zip(by_store[store], reply.states, strict=True):
                 answers[file][store] = _Answer(state, reply.contents_token, reply.is_site_wide)

@@ -9,14 +9,14 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.store import (
     CHECK_FILES,
     CHUNK_BYTES,
-    FETCH_RANGES,
     MAX_READ_BYTES,
     MAX_REQUEST_FILES,
     PACK_KINDS,
+    PING_STORE,
     PUT_PIECES,
     READ_RANGES,
+    REPAIR_PIECES,
     CheckReply,
-    FetchReply,
     FileRanges,
     FileState,
     Piece,
@@ -24,7 +24,6 @@ from skyledger.protocol.store import (
 from skyledger.store.inventory import Inventory
 from skyledger.store.layout import validate_file
 from skyledger.store.receiver import FileReceiver
-from skyledger.system.clock import get_time
 
 _WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
     Role.WORKER: PACK_KINDS,
@@ -43,9 +42,10 @@ class FileServer:
         self._budgets = {role: create_budgets(network, cluster, Direction.SEND) for role in Role}
 
     def register_handlers(self, network: Network) -> None:
+        network.register_handler(PING_STORE, _answer_ping)
         network.register_handler(PUT_PIECES, self._put_pieces)
+        network.register_handler(REPAIR_PIECES, self._put_pieces)
         network.register_handler(READ_RANGES, self._read_ranges)
-        network.register_handler(FETCH_RANGES, self._fetch_ranges)
         network.register_handler(CHECK_FILES, self._check_files)
 
     async def _put_pieces(self, caller: Identity, pieces: list[Piece]) -> list[FileState]:
@@ -58,11 +58,6 @@ class FileServer:
             if piece.offset == 0:
                 self._inventory.count_if_revoked(piece.file)
         return await self._receiver.write_pieces(pieces)
-
-    async def _fetch_ranges(self, caller: Identity, requests: list[FileRanges]) -> FetchReply:
-        received_at = get_time()
-        results = await self._read_ranges(caller, requests)
-        return FetchReply(results, self._budgets[caller.role][caller.site].delayed_until > received_at)
 
     async def _read_ranges(self, caller: Identity, requests: list[FileRanges]) -> list[bytes | FileState]:
         validate_files([request.file for request in requests])
@@ -83,6 +78,10 @@ class FileServer:
         states = await self._inventory.check_files(files)
         token = self._inventory.contents_token if self._inventory.retention.is_loaded else None
         return CheckReply(states, token, self._inventory.is_site_wide)
+
+
+async def _answer_ping(_caller: Identity, _request: None) -> None:
+    """Any reply shows that the store has started, and that its disk works."""
 
 
 def validate_files(files: list[FileRef]) -> None:

@@ -4,19 +4,20 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import cast
 
-from skyledger.net.rpc import CONTROL_LANE, ErrorCode, RpcError
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FIRST_BULK_LANE, PUT_PIECES, FileState, Piece
 from skyledger.store.concurrency import split_batches
-from skyledger.store.peers import StorePeers
+from skyledger.store.peers import CALL_TIMEOUT_S, StorePeers
 from skyledger.store.placement import get_file_key
+from skyledger.store.reader import REQUEST_BYTES
 from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
-REQUEST_BYTES = 4 << 20
 PIPELINE_DEPTH = 3
-PUT_TIMEOUT_S = 30.0
 MIN_COMMIT_BYTES_PER_S = 20e6  # The reply to a file's last piece waits for its digest and its fsync.
+
+_PutMethod = Method[list[Piece], list[FileState]]
 
 
 @dataclass(slots=True)
@@ -28,7 +29,9 @@ class Upload:
     is_refused: bool = False
 
 
-async def write_copies(peers: StorePeers, uploads: Sequence[Upload], copy_count: int) -> None:
+async def write_copies(
+    peers: StorePeers, uploads: Sequence[Upload], copy_count: int, method: _PutMethod = PUT_PIECES
+) -> None:
     """Return once each upload has `copy_count` holders, is refused, or has tried every store."""
     while True:
         by_store: dict[str, list[Upload]] = {}
@@ -40,10 +43,12 @@ async def write_copies(peers: StorePeers, uploads: Sequence[Upload], copy_count:
                     by_store.setdefault(store, []).append(upload)
         if not by_store:
             return
-        await gather_results(_write_to_store(peers, store, batch) for store, batch in by_store.items())
+        await gather_results(
+            _write_to_store(peers, store, batch, method) for store, batch in by_store.items()
+        )
 
 
-async def _write_to_store(peers: StorePeers, store: str, uploads: list[Upload]) -> None:
+async def _write_to_store(peers: StorePeers, store: str, uploads: list[Upload], method: _PutMethod) -> None:
     failure: RpcError | None = None
 
     async def send_pieces(batch: list[tuple[Upload, int, int]]) -> None:
@@ -55,10 +60,10 @@ async def _write_to_store(peers: StorePeers, store: str, uploads: list[Upload]) 
             Piece(upload.file, offset, cast(bytes, await upload.read_range(offset, size)))
             for upload, offset, size in batch
         ]
-        timeout_s = PUT_TIMEOUT_S + sum(piece.file.size for piece in pieces) / MIN_COMMIT_BYTES_PER_S
+        timeout_s = CALL_TIMEOUT_S + sum(piece.file.size for piece in pieces) / MIN_COMMIT_BYTES_PER_S
         is_small = peers.is_small_transfer(sum(piece.file.size for piece in pieces))
         lane = CONTROL_LANE if is_small else FIRST_BULK_LANE
-        reply = await peers.call_store(store, PUT_PIECES, pieces, timeout_s=timeout_s, lane=lane)
+        reply = await peers.call_store(store, method, pieces, timeout_s=timeout_s, lane=lane)
         if isinstance(reply, RpcError):
             failure = reply
             if reply.code == ErrorCode.UNAVAILABLE:

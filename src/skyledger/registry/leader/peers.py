@@ -68,9 +68,10 @@ class Peers:
                     self._leaders[site], method, request, timeout_s=timeout_s
                 )
             except RpcError as error:
-                if error.code not in (ErrorCode.UNREACHABLE, ErrorCode.NOT_LEADER) or not self.is_live(site):
+                codes = (ErrorCode.UNREACHABLE, ErrorCode.NOT_LEADER, ErrorCode.OVERLOADED)
+                if error.code not in codes or not self.is_live(site):
                     raise
-            await asyncio.sleep(RETRY_DELAY_S)
+                await asyncio.sleep(max(RETRY_DELAY_S, error.retry_after_s))
 
     async def _run_polls(self, site: str, node: str) -> None:
         """Polls overlap, or a report would be two round trips old when the next one arrives."""

@@ -29,11 +29,11 @@ from skyledger.system.concurrency import process_items
 CONFIRM_BATCH_BYTES = 256 << 20
 BLOCK_OVERHEAD_BYTES = 128 << 10
 CONFIRMS_PER_STORE = 2
-MAX_CONFIRMS_PER_SITE = 768  # Leaves room for other calls on the connection, which runs at most 1,024.
+MAX_CONFIRMS_PER_SITE = 768
 CONFIRM_INTERVAL_S = 0.002  # Starting hundreds at once would delay a leader's heartbeats.
 CONFIRM_TIMEOUT_S = 600.0
 
-Findings = defaultdict[FileRef, dict[str, Availability]]
+AvailabilityBySite = defaultdict[FileRef, dict[str, Availability]]
 
 
 class Publisher:
@@ -139,10 +139,10 @@ class Publisher:
     def _list_reachable_sites(self) -> list[str]:
         return [self._context.site, *self._peers.list_live_sites()]
 
-    async def _find_files(self, campaign: SiteCampaign, documents: list[FileRef]) -> Findings:
+    async def _find_files(self, campaign: SiteCampaign, documents: list[FileRef]) -> AvailabilityBySite:
         """Ask two reachable sites for each block, its holders first, and the third site where that fails."""
         sites = self._list_reachable_sites()
-        findings: Findings = defaultdict(dict)
+        availability: AvailabilityBySite = defaultdict(dict)
         candidates = {
             record.seal: sorted(sites, key=record.holders.__contains__, reverse=True)
             for record in campaign.ledger.records.values()
@@ -153,9 +153,10 @@ class Publisher:
         async def send_request(site: str, request: ConfirmRequest) -> None:
             async with start_locks[site]:
                 await asyncio.sleep(CONFIRM_INTERVAL_S)
-            results = await attempt_step(self._confirm_at_site, site, request)
+            # A task of its own waits for an overloaded store, instead of failing the whole publication.
+            results = await asyncio.create_task(attempt_step(self._confirm_at_site, site, request))
             for index, file in enumerate([*request.documents, *(seal.manifest for seal in request.seals)]):
-                findings[file][site] = results[index] if results else Availability.UNREACHABLE
+                availability[file][site] = results[index] if results else Availability.UNREACHABLE
 
         async def ask_site(site: str, documents: list[FileRef], seals: Sequence[Seal]) -> None:
             requests = [ConfirmRequest(documents, [])] if documents else []
@@ -169,13 +170,13 @@ class Publisher:
             )
 
         for choice in (slice(REQUIRED_SITES), slice(REQUIRED_SITES, None)):
-            unconfirmed = [seal for seal in candidates if not _is_confirmed(findings[seal.manifest])]
+            unconfirmed = [seal for seal in candidates if not _is_confirmed(availability[seal.manifest])]
             seals = {
                 site: [seal for seal in unconfirmed if site in candidates[seal][choice]] for site in sites
             }
             await asyncio.gather(*(ask_site(site, documents, seals[site]) for site in sites))
             documents = []
-        return findings
+        return availability
 
     async def _confirm_at_site(self, site: str, request: ConfirmRequest) -> list[Availability]:
         if site == self._context.site:
@@ -183,10 +184,10 @@ class Publisher:
         return await self._peers.call_leader(site, CONFIRM_FILES, request, timeout_s=CONFIRM_TIMEOUT_S)
 
 
-def check_replica_counts(campaign: SiteCampaign, findings: Findings) -> PublishReply:
+def check_replica_counts(campaign: SiteCampaign, availability: AvailabilityBySite) -> PublishReply:
     """R10: refuse unless this attempt found every file at two sites."""
     reasons, is_permanent = [], False
-    for file, results in findings.items():
+    for file, results in availability.items():
         if _is_confirmed(results):
             continue
         record = campaign.ledger.records.get(file.block)

@@ -1,10 +1,12 @@
-"""What one process knows about whether a site's stores answer. Reads, writes and handoffs share it."""
+"""The one table of which stores answer this process. Only the transport records failures, never overload."""
 
 import asyncio
+import math
 from collections.abc import Coroutine
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from skyledger.protocol.storage import SHARED_FILE_COPIES
+from skyledger.config.cluster import MIN_PACK_COPIES
 from skyledger.system.backoff import RetryTimer
 from skyledger.system.clock import get_time
 
@@ -20,30 +22,55 @@ def create_store_timer() -> RetryTimer:
     return RetryTimer(MIN_BACKOFF_S, MAX_BACKOFF_S)
 
 
+@dataclass(slots=True)
+class Outage:
+    """One store's failures since its last reply."""
+
+    timer: RetryTimer = field(default_factory=create_store_timer)
+    failure_count: int = 0
+    failed_at: float = -math.inf
+    reason: str = ""
+
+
 class SiteHealth:
     def __init__(self) -> None:
         self.is_reported_down = False  # By a registry, which saves a timeout on each of the site's stores.
         self.is_unreachable = False  # Transfers from it have timed out, and it has not answered since.
-        self.outages: dict[str, RetryTimer] = {}  # By store, until its next reply.
+        self.outages: dict[str, Outage] = {}  # By store.
+        self.failing_since = math.inf  # The first failure after the last reply of any store.
         self._failed_stores: set[str] = set()  # Since the last reply of any store.
         self._reads: set[asyncio.Task[Any]] = set()
         self._silent_since = 0.0
 
-    def record_failure(self, store: str) -> None:
-        self.outages.setdefault(store, create_store_timer()).restart_delay(get_time())
+    def record_failure(self, store: str, sent_at: float, reason: str) -> None:
+        """Calls that were in flight together count as one failure."""
+        outage, now = self.outages.setdefault(store, Outage()), get_time()
+        if sent_at >= outage.failed_at:
+            outage.failure_count += 1
+            outage.failed_at = now
+        outage.reason = reason
+        outage.timer.restart_delay(now)
+        self.failing_since = min(self.failing_since, now)
         self._failed_stores.add(store)
 
     def record_reply(self, store: str) -> None:
-        self.is_unreachable = False
+        self.is_unreachable, self.failing_since = False, math.inf
         self.outages.pop(store, None)
         self._failed_stores.clear()
 
+    def count_failures(self, store: str) -> int:
+        return self.outages[store].failure_count if store in self.outages else 0
+
+    def has_failed(self, store: str) -> bool:
+        """One failure may be a connection reset, which an immediate retry overcomes."""
+        return self.count_failures(store) > 1
+
     def is_store_down(self, store: str) -> bool:
-        return store in self.outages and self.outages[store].is_waiting(get_time())
+        return store in self.outages and self.outages[store].timer.is_waiting(get_time())
 
     def is_failing(self) -> bool:
         """Return whether enough stores have failed since the last reply to have every copy of a file."""
-        return self.is_unreachable or sum(map(self.is_store_down, self._failed_stores)) >= SHARED_FILE_COPIES
+        return self.is_unreachable or sum(map(self.is_store_down, self._failed_stores)) >= MIN_PACK_COPIES
 
     def get_time_until_silent(self) -> float:
         """Return the seconds until the site counts as silent. The result is negative once it does."""
