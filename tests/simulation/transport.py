@@ -197,6 +197,8 @@ class ObservedNetwork(TlsNetwork):
 
     def register_handler(self, method: Method, handler: Callable) -> None:
         async def handle_request(caller: NamedIdentity, request: object) -> object:
+            if caller is self.identity:  # A store's call to itself uses no network.
+                return await handler(caller, request)
             self._notify_observers(event := NetworkEvent("request", caller.name, self.name, method, request))
             try:
                 if refusal := self._fabric.find_refusal(event):
