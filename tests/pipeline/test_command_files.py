@@ -47,6 +47,8 @@ def build_spec(argument):
         ("{pipeline}/run.sh '{pipeline}/{band}.cfg' >{output.image}", ["run.sh", "r.cfg"]),
         ("{pipeline}/a [1].txt", ["a [1].txt"]),
         ("{pipeline}/steps/{band}.py", ["steps/r.py", "steps/lib/flat.py"]),
+        ("cat {pipeline}/config/*.cfg", CONFIG_FILES[:2]),
+        ("{pipeline}{row.path}", []),
         ("--directory={pipeline}", []),
         ("cd {pipeline}/ && true", []),
     ],

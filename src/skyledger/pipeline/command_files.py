@@ -15,7 +15,7 @@ from skyledger.system.errors import InputError
 MAX_MATCHED_FILES = 10_000
 # A path may be part of a longer argument, such as a list or a shell command. Braces enclose no delimiter.
 _DELIMITER = re.compile(r"""\{[^{}]*\}|([\s,:;|&<>()\[\]'"]|$)""")
-_WHOLE_DIRECTORY = re.compile(r"""\{pipeline\}[/.]*(?:[\s,:;|&<>()'"]|$)""")
+_WHOLE_DIRECTORY = re.compile(r"""\{pipeline\}(?:(?!/)|[/.]+(?=[\s,:;|&<>()'"]|$))""")
 _NAME, _PATH = "\0", "\1"  # Stand for a job's value. Only a row's value may contain "/".
 
 
@@ -81,6 +81,7 @@ def _match_template(template: str, parameters: Mapping[str, Any], directory: Pat
         return parameters[key] if kind == "parameters" else _PATH if kind == "row" else _NAME
 
     name = str(PurePosixPath(expand_placeholders(template, get_value).lstrip("/")))
+    name = name.replace("*", _NAME)  # A shell may expand it.
     if not name.strip(f"./{_NAME}{_PATH}"):
         raise InputError(
             f"the command's path {PIPELINE_PREFIX}{template} can name any file in {directory}; move the "
