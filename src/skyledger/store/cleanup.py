@@ -42,7 +42,7 @@ class Cleaner:
         """Refuse files at once. Deletion follows in the background, so that it never delays a heartbeat."""
         if not self._inventory.retention.apply_update(update):
             return
-        blocks = [(facts.campaign, facts.block) for facts in update.blocks]
+        blocks = [(retention.campaign, retention.block) for retention in update.blocks]
         self._superseded_campaigns.update(summary.campaign for summary in update.superseded_campaigns)
         if blocks or update.superseded_campaigns:
             self._schedule_cleanup(blocks)

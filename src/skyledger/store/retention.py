@@ -23,16 +23,16 @@ _DROPPED_KINDS = (FileKind.INPUT, FileKind.INTERMEDIATE)
 
 
 class _SupersededCampaign:
-    def __init__(self, facts: CampaignRetention) -> None:
-        self.needs_sweeps = facts.needs_sweeps
-        self.is_pruned = facts.is_pruned
-        self._name = facts.campaign
-        self._drops_intermediates = facts.drops_intermediates
-        self._blocks = {epoch: BitMap.deserialize(data) for epoch, data in facts.blocks_by_epoch.items()}
+    def __init__(self, retention: CampaignRetention) -> None:
+        self.needs_sweeps = retention.needs_sweeps
+        self.is_pruned = retention.is_pruned
+        self._name = retention.campaign
+        self._drops_intermediates = retention.drops_intermediates
+        self._blocks = {epoch: BitMap.deserialize(data) for epoch, data in retention.blocks_by_epoch.items()}
         self._block_count = sum(map(len, self._blocks.values()))
 
     def describe_block(self, block: int) -> Retention | None:
-        """Return the facts of `block` without its `retained_files`."""
+        """Return the retention of `block` without its `retained_files`."""
         if not 0 <= block < self._block_count:
             return None
         epoch = next(epoch for epoch, blocks in self._blocks.items() if block in blocks)
@@ -59,9 +59,9 @@ class RetentionTable:
         if update.superseded_campaigns:
             for block in list(self._blocks):
                 self.evict_if_superseded(block)
-        for facts in update.blocks:
-            self._blocks[facts.campaign, facts.block] = facts
-            self._requested_blocks.pop((facts.campaign, facts.block), None)
+        for retention in update.blocks:
+            self._blocks[retention.campaign, retention.block] = retention
+            self._requested_blocks.pop((retention.campaign, retention.block), None)
         return True
 
     def evict_if_superseded(self, block: BlockKey) -> None:
@@ -72,7 +72,7 @@ class RetentionTable:
     def request_if_evicted(self, block: BlockKey) -> None:
         """Make a heartbeat ask for the `retained_files` of `block`, if only a summary covers it."""
         campaign = self._superseded_campaigns.get(block[0])
-        if campaign and campaign.needs_sweeps and block not in self._blocks and self._get_facts(block):
+        if campaign and campaign.needs_sweeps and block not in self._blocks and self._get_retention(block):
             self._requested_blocks[block] = None
 
     def list_requested_blocks(self) -> tuple[BlockKey, ...]:
@@ -84,22 +84,22 @@ class RetentionTable:
             self._unnamed_packs.setdefault((pack.campaign, pack.block), set()).add(pack)
 
     def get_retained_files(self, block: BlockKey) -> list[RetainedFiles] | None:
-        facts = self._blocks.get(block)
-        return facts.retained_files if facts else None
+        retention = self._blocks.get(block)
+        return retention.retained_files if retention else None
 
     def is_pruned(self, campaign: str) -> bool:
         return campaign in self._superseded_campaigns and self._superseded_campaigns[campaign].is_pruned
 
     def is_revoked(self, file: FileRef) -> bool:
-        facts = self._get_facts((file.campaign, file.block))
-        return facts is not None and file.epoch < facts.epoch
+        retention = self._get_retention((file.campaign, file.block))
+        return retention is not None and file.epoch < retention.epoch
 
     def is_refused(self, file: FileRef) -> bool:
         block = file.campaign, file.block
-        facts = self._get_facts(block)
-        is_dropped = facts is not None and facts.drops_intermediates and file.kind in _DROPPED_KINDS
+        retention = self._get_retention(block)
+        is_dropped = retention is not None and retention.drops_intermediates and file.kind in _DROPPED_KINDS
         return is_dropped or self.is_revoked(file) or file in self._unnamed_packs.get(block, ())
 
-    def _get_facts(self, block: BlockKey) -> Retention | None:
+    def _get_retention(self, block: BlockKey) -> Retention | None:
         campaign = self._superseded_campaigns.get(block[0])
         return campaign.describe_block(block[1]) if campaign else self._blocks.get(block)

@@ -20,13 +20,15 @@ class NodeHealthMonitor:
     def __init__(self, context: LeaderContext, stores: StoreMonitor) -> None:
         self._context = context
         self._stores = stores
-        self._heard_at = dict.fromkeys(context.cluster.list_nodes(context.site, Role.REGISTRY), get_time())
+        self._last_report_times = dict.fromkeys(
+            context.cluster.list_nodes(context.site, Role.REGISTRY), get_time()
+        )
         self._network = context.network
         self._statuses: dict[str, NodeStatus] = {}  # Of the nodes that answered the last poll.
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
-        for node in self._heard_at:
+        for node in self._last_report_times:
             self._context.run_on_events(partial(self._poll_node, node))
 
     def get_follower_lags(self) -> FollowerLags:
@@ -43,13 +45,13 @@ class NodeHealthMonitor:
         )
         self._statuses.pop(node, None)
         if status:
-            self._statuses[node], self._heard_at[node] = status, get_time()
+            self._statuses[node], self._last_report_times[node] = status, get_time()
         return POLL_INTERVAL_S
 
     def _find_problems(self) -> Iterator[Problem]:
         # A node that starts on a hung disk, or is refused, cannot report the cause itself.
         oldest = get_time() - SILENCE_TIMEOUT_S
-        registries = [node for node, heard_at in self._heard_at.items() if heard_at < oldest]
+        registries = [node for node, reported_at in self._last_report_times.items() if reported_at < oldest]
         if nodes := registries + self._stores.list_silent_stores(oldest):
             yield Problem(
                 ProblemKind.SILENT_NODE,

@@ -24,7 +24,9 @@ class Peers:
         self._reports = {site: SiteReport(site) for site in context.other_sites}
         logged_s = context.machine.silent_seconds
         self._fence_timers = {site: FenceTimer(logged_s.get(site, 0)) for site in context.other_sites}
-        self._heard_at = {site: get_time() - timer.silent_s for site, timer in self._fence_timers.items()}
+        self._last_report_times = {
+            site: get_time() - timer.silent_s for site, timer in self._fence_timers.items()
+        }
         self._leaders = {site: context.cluster.list_nodes(site, Role.REGISTRY)[0] for site in self._reports}
         self._answered_at = dict.fromkeys(self._reports, float("-inf"))
         self.reports_received: EventSource[()] = EventSource()
@@ -38,7 +40,7 @@ class Peers:
 
     def is_live(self, site: str) -> bool:
         has_report = site in self._reports and self._reports[site].version != (0, 0)
-        return has_report and get_time() - self._heard_at[site] <= PEER_TIMEOUT_S
+        return has_report and get_time() - self._last_report_times[site] <= PEER_TIMEOUT_S
 
     def list_live_sites(self) -> list[str]:
         return list(filter(self.is_live, self._reports))
@@ -51,7 +53,8 @@ class Peers:
     def get_reports(self) -> dict[str, AgedReport]:
         now = get_time()
         return {
-            site: AgedReport(report, now - self._heard_at[site]) for site, report in self._reports.items()
+            site: AgedReport(report, now - self._last_report_times[site])
+            for site, report in self._reports.items()
         }
 
     def measure_silence(self) -> dict[str, float]:
@@ -84,11 +87,11 @@ class Peers:
         aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
         self._leaders[site], self._answered_at[site] = node, get_time()
         for aged in aged_reports:
-            subject, heard_at = aged.report.site, sent_at - aged.age_s
-            if subject in self._reports and self._is_newer(aged.report, heard_at):
-                self._record_report(aged.report, heard_at)
+            subject, reported_at = aged.report.site, sent_at - aged.age_s
+            if subject in self._reports and self._is_newer(aged.report, reported_at):
+                self._record_report(aged.report, reported_at)
             if subject in self._reports and subject != site:
-                self._fence_timers[subject].record_observation(get_time() - heard_at, get_time())
+                self._fence_timers[subject].record_observation(get_time() - reported_at, get_time())
         self.reports_received.emit()
 
     async def _commit_silence(self) -> None:
@@ -102,16 +105,19 @@ class Peers:
             if silent_seconds != machine.silent_seconds:
                 await self._context.commit_entry(SilenceObserved(silent_seconds))
 
-    def _is_newer(self, report: SiteReport, heard_at: float) -> bool:
+    def _is_newer(self, report: SiteReport, reported_at: float) -> bool:
         """Versions order only concurrent reports, because a site that is restored reuses its terms."""
-        version, lead_s = self._reports[report.site].version, heard_at - self._heard_at[report.site]
+        version, lead_s = (
+            self._reports[report.site].version,
+            reported_at - self._last_report_times[report.site],
+        )
         if abs(lead_s) <= PEER_TIMEOUT_S or report.version == version or (0, 0) in (report.version, version):
             return report.version > version
         return lead_s > 0
 
-    def _record_report(self, report: SiteReport, heard_at: float) -> None:
+    def _record_report(self, report: SiteReport, reported_at: float) -> None:
         site = report.site
         if self._reports[site].version != (0, 0):
-            heard_at = max(heard_at, self._heard_at[site])
-        self._fence_timers[site].record_report(get_time() - heard_at)
-        self._reports[site], self._heard_at[site] = report, heard_at
+            reported_at = max(reported_at, self._last_report_times[site])
+        self._fence_timers[site].record_report(get_time() - reported_at)
+        self._reports[site], self._last_report_times[site] = report, reported_at

@@ -40,8 +40,10 @@ def format_stores(stores: Collection[str]) -> str:
 class StoreMonitor:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
-        self._heard_at = dict.fromkeys(context.cluster.list_nodes(context.site, Role.STORE), get_time())
-        self._timeout_s = compute_heartbeat_interval(len(self._heard_at)) + MAX_HEARTBEAT_DELAY_S
+        self._last_report_times = dict.fromkeys(
+            context.cluster.list_nodes(context.site, Role.STORE), get_time()
+        )
+        self._timeout_s = compute_heartbeat_interval(len(self._last_report_times)) + MAX_HEARTBEAT_DELAY_S
         self._heartbeats: dict[str, StoreHeartbeat] = {}
         self._predecessor_tokens: dict[str, int] = {}  # Of replaced machines that were still serving.
         # Most stores ask for the same few ranges of the ledger.
@@ -51,7 +53,7 @@ class StoreMonitor:
         context.problem_sources.append(self._find_disk_problems)
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
-        if heartbeat.store not in self._heard_at:
+        if heartbeat.store not in self._last_report_times:
             raise RpcError(
                 ErrorCode.INVALID, f"{heartbeat.store} is not a store of site {self._context.site}"
             )
@@ -63,11 +65,11 @@ class StoreMonitor:
                 self.contents_changed.emit()
             raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, previous.incarnation)))
         may_create_marker = await self._binding.admit_store(heartbeat)
-        was_expired = get_time() - self._heard_at[heartbeat.store] >= REPLACE_COPIES_AFTER_S
+        was_expired = get_time() - self._last_report_times[heartbeat.store] >= REPLACE_COPIES_AFTER_S
         if was_expired or previous is heartbeat or previous.contents_token != heartbeat.contents_token:
             self.contents_changed.emit()
         if heartbeat.disk_failure is None:
-            self._heard_at[heartbeat.store] = get_time()
+            self._last_report_times[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
         update = self._get_update(heartbeat.ledger_sequence, self._context.machine.ledger.sequence)
         if may_create_marker:
@@ -90,16 +92,26 @@ class StoreMonitor:
         """Return the stores that are silent, or whose disks have failed."""
         oldest = get_time() - self._timeout_s
         failed = {store for store, heartbeat in self._heartbeats.items() if heartbeat.disk_failure}
-        return [store for store, heard_at in self._heard_at.items() if heard_at < oldest or store in failed]
+        return [
+            store
+            for store, reported_at in self._last_report_times.items()
+            if reported_at < oldest or store in failed
+        ]
 
     def list_silent_stores(self, since: float) -> list[str]:
         """Omit the stores that have reported a disk failure, which is a problem of its own."""
         failed = {store for store, heartbeat in self._heartbeats.items() if heartbeat.disk_failure}
-        return [name for name, heard_at in self._heard_at.items() if heard_at < since and name not in failed]
+        return [
+            name
+            for name, reported_at in self._last_report_times.items()
+            if reported_at < since and name not in failed
+        ]
 
     def may_lack_files(self) -> bool:
         """Return whether the stores that are down can be the only ones to serve a file."""
-        server_count = len(self._heard_at) if self._context.machine.storage.url else SHARED_FILE_COPIES
+        server_count = (
+            len(self._last_report_times) if self._context.machine.storage.url else SHARED_FILE_COPIES
+        )
         return len(self.list_down_stores()) >= server_count
 
     def count_writable_stores(self) -> int:
@@ -140,13 +152,20 @@ class StoreMonitor:
             for store, heartbeat in self._heartbeats.items()
         }
         oldest = get_time() - REPLACE_COPIES_AFTER_S
-        if self._context.machine.storage.url and max(self._heard_at.values()) > oldest:
+        if self._context.machine.storage.url and max(self._last_report_times.values()) > oldest:
             return tokens  # One store serves every file.
-        return {store: token for store, token in tokens.items() if self._heard_at.get(store, oldest) > oldest}
+        return {
+            store: token
+            for store, token in tokens.items()
+            if self._last_report_times.get(store, oldest) > oldest
+        }
 
     def compute_expiry_delay(self) -> float | None:
         """Return the time until the next store's copies stop counting, unless it sends a heartbeat."""
-        delays_s = (heard_at + REPLACE_COPIES_AFTER_S - get_time() for heard_at in self._heard_at.values())
+        delays_s = (
+            reported_at + REPLACE_COPIES_AFTER_S - get_time()
+            for reported_at in self._last_report_times.values()
+        )
         return min((delay_s for delay_s in delays_s if delay_s >= 0), default=None)
 
 

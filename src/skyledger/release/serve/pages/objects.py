@@ -72,7 +72,7 @@ def render_object(
     trace: Trace, offset: int, settings: CollectionSettings, fields: Sequence[pa.Field], row: Row
 ) -> str:
     patch, result = trace.patches[0].patch, trace.patches[0].result or {}
-    facts: dict[str, object] = {
+    definitions: dict[str, object] = {
         "Patch": patch,
         "Site": result["site"],
         "Pipeline version": result["pipeline_version"],
@@ -80,7 +80,7 @@ def render_object(
     }
     for name in settings.output_suffixes:
         label = f"Download, {result['outputs'][name]['size']:,} B"
-        facts[name] = build_link(label, settings.format_output_path(name, patch))
+        definitions[name] = build_link(label, settings.format_output_path(name, patch))
     names = list(dict.fromkeys(name for image in trace.images for name in image.exposure))
     images = [
         (
@@ -104,7 +104,7 @@ def render_object(
         f"Object {trace.object_id}",
         _list_parents(trace.campaign),
         build_table(["Column", "Value"], ((_format_label(field), row[field.name]) for field in fields)),
-        build_section("Patch job", build_definitions(facts.items())),
+        build_section("Patch job", build_definitions(definitions.items())),
         build_section(
             "Exposures",
             build_element("p.note", caption),
