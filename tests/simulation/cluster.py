@@ -46,6 +46,7 @@ from tests.simulation.settings import (
     restrict_plan,
 )
 from tests.simulation.transport import SocketFabric
+from tests.worker.inline import create_inline_call
 
 logger = logging.getLogger(__name__)
 
@@ -272,8 +273,7 @@ def run_cluster(
     replacements = settings.list_constants() | {
         "skyledger.registry.scheduling.dispatch.DispatchMachine._answer_poll": answer_poll,
         # Child processes cannot run in virtual time.
-        "skyledger.worker.leases.LOSSES_TO_ISOLATE_LEASE": float("inf"),
-        "skyledger.worker.leases.LOSSES_TO_ISOLATE_WORKER": float("inf"),
+        "skyledger.worker.processes.runner.ChildCall": create_inline_call,
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.worker.loading.PlanExpander": lambda plan: (
             build_shared_expander(cluster.plan) if cluster.has_one_plan else PlanExpander(plan)

@@ -59,9 +59,9 @@ from skyledger.registry.schemas import ProvisionalSchemas
 from skyledger.store.client import StoreClient
 from skyledger.store.locations import LocationServer
 from skyledger.system.clock import wait_for_event
-from skyledger.worker import slots
-from skyledger.worker.function_calls import BlockingCall
+from skyledger.worker.processes import runner
 from skyledger.worker.service import run_worker
+from tests.worker.inline import create_inline_call
 
 PIPELINE_MODULE = "pipeline_under_test"
 _ADDRESSES = tuple(f"127.0.0.1:{port}" for port in range(1, 6))  # Never dialled.
@@ -86,16 +86,6 @@ async def wait_until(condition: Callable[[], object], timeout_s: float = 120) ->
     async with asyncio.timeout(timeout_s):
         while not condition():
             await asyncio.sleep(0.01)
-
-
-class InlineCall(BlockingCall):
-    """Replaces `ChildCall` for functions that are not in a file, and that may run on virtual time."""
-
-    def __init__(self, group, _pool, on_results):
-        super().__init__(group, on_results)
-
-    async def run(self):
-        return super().run()
 
 
 class FakeSite:
@@ -147,7 +137,7 @@ class FakeSite:
                 run_worker("lyra-worker-0", cluster, self, Random(0), slot_count, **options)
             )
             with mock.patch.object(
-                slots, "ChildCall", slots.ChildCall if self._pipeline_path else InlineCall
+                runner, "ChildCall", runner.ChildCall if self._pipeline_path else create_inline_call
             ):
                 yield worker
             worker.cancel()

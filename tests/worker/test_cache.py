@@ -1,39 +1,49 @@
 """Large inputs are fetched once for all leases, and no job can damage them for another."""
 
+import os
 import sys
 import tempfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 import uvloop
 
+from skyledger.pipeline.columns import FileColumn
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.resources import Resources
 from skyledger.worker import cache, staging
 from tests.worker.pipelines import calibrate_image, concatenate_inputs, parametrize_forms
-from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE
 from tests.worker.test_inputs import compute_expected_inputs, join_images
 
 FUNCTIONS = """
-import os, pathlib, tempfile, time
+import os, pathlib, tempfile
 from tests.worker.pipelines import calibrate_image as image
 
 def patch(job):
     directory = pathlib.Path(tempfile.gettempdir())
     assert not os.listdir(directory)
-    time.sleep(0.05)  # Ends the call, and with it the lifetime of its files.
     (directory / "coadd").write_bytes(b"".join(item.get_path("image").read_bytes() for item in job.inputs))
     (directory / "catalog").write_text(f"ra,dec\\n{job.ra},{job.dec}\\n")
     return {name: directory / name for name in ("coadd", "catalog")}
 """
-DELETING_FUNCTIONS = """
-from tests.worker.pipelines import calibrate_image as image, concatenate_inputs
+DAMAGING_FUNCTIONS = """
+import numpy as np
+from tests.worker.pipelines import calibrate_image as image, concatenate_inputs, wrap_async, wrap_batch
+
+mappings = []
 
 def patch(job):
-    outputs = concatenate_inputs(job)
-    for item in job.inputs:
-        item.get_path("image").unlink()
+    paths = [item.get_path("image") for item in job.inputs]
+    while mappings:  # Those of the previous job.
+        mappings.pop()[:] = 0
+    outputs = concatenate_inputs(job) | {{"coadd": b"".join(path.read_bytes() for path in paths)}}
+    for path in paths:
+        {statement}
     return outputs
+
+patch_batch = wrap_async(wrap_batch(patch))
 """
 
 
@@ -80,17 +90,44 @@ def test_leases_share_a_bounded_cache(create_site, monkeypatch, temporary_direct
     assert fetch_count == 189 if max_bytes > 100 else peak_count < 60
 
 
-@pytest.mark.parametrize("statement", ['test -L "$path"', 'chmod u+w "$path"; echo damage > "$path"'])
-def test_command_gets_links_until_it_changes_an_input(install_pipeline, statement):
+@pytest.mark.parametrize(
+    "statement", ['test "$(stat -c %F%h "$path")" = "regular file1"', 'echo x > "$path"']
+)
+def test_command_gets_its_own_regular_files(install_pipeline, statement):
     script = f'printf "ra,dec\\n$0,$1\\n" > catalog; shift; cat "$@" > coadd; for path; do {statement}; done'
     command = ("sh", "-ec", script, "{ra}", "{dec}", "{inputs.image}")
     run_patches(site := install_pipeline(FUNCTIONS, patch={"function": None, "command": command}))
-    assert bool(site.cancelled_slot_seconds) == ("damage" in statement)
+    assert not site.cancelled_slot_seconds
 
 
-def test_function_that_deletes_its_inputs_gets_copies(install_pipeline):
-    run_patches(site := install_pipeline(DELETING_FUNCTIONS))
-    assert site.cancelled_slot_seconds
+@pytest.mark.parametrize(
+    ("statement", "min_cached_bytes", "keys"),
+    [
+        ("path.unlink()", 3, {}),
+        ("np.memmap(path)[:] += 1", 3, {}),
+        ("mappings.append(np.memmap(path))", 3, {}),
+        ("path.write_text('')", 1000, {"function": None, "batch_function": f"{PIPELINE_MODULE}:patch_batch"}),
+    ],
+)
+def test_function_changes_only_its_own_inputs(
+    install_pipeline, monkeypatch, statement, min_cached_bytes, keys
+):
+    monkeypatch.setattr(staging, "MIN_CACHED_VALUE_BYTES", min_cached_bytes)
+    run_patches(site := install_pipeline(DAMAGING_FUNCTIONS.format(statement=statement), patch=keys))
+    assert not site.cancelled_slot_seconds
+
+
+def test_only_an_intact_copy_is_lent_again(tmp_path):
+    column, path = FileColumn(tmp_path, np.array([6])), tmp_path / "input"
+    column.file_numbers[0] = 7
+    (tmp_path / "7").write_bytes(b"pixels")
+    column.lend_copy(0, path)
+    for contents, is_lent_again in ((b"pixels", True), (b"pixelz", False), (b"pixels!", False)):
+        path.write_bytes(contents)
+        os.utime(path, (0, 0))
+        column.reclaim_copy(0, path)
+        column.lend_copy(0, path)
+        assert (path.read_bytes(), path.stat().st_mtime == 0) == (b"pixels", is_lent_again)
 
 
 @pytest.mark.parametrize("min_cached_bytes", [3, sys.maxsize])

@@ -1,162 +1,206 @@
-"""Functions in leases whose jobs were lost with earlier workers."""
+"""R19: an attempt has its own directory and processes, unchanged code, and no storage credential."""
 
+import asyncio
 import os
+import signal
+import tempfile
+import textwrap
 from pathlib import Path
 
 import pytest
 import uvloop
 
-from skyledger.protocol.work import LOSSES_TO_ISOLATE_LEASE, LOSSES_TO_ISOLATE_WORKER
-from skyledger.worker.processes import channel, functions
-from skyledger.worker.processes.channel import encode_message
-from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
-from tests.worker.test_inputs import compute_expected_inputs, join_images
+from skyledger.protocol.resources import Resources
+from skyledger.worker.processes import runner
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, wait_until
 
-FUNCTIONS = """
-import asyncio, ctypes, os
-from tests.worker.pipelines import calibrate_image, concatenate_inputs as patch
-from tests.worker.pipelines import wrap_async, wrap_batch, wrap_generator
+SOURCE = """
+import asyncio, errno, mmap, multiprocessing, os, pathlib, socket, subprocess, sys, tempfile, time
+import skyledger
+from tests.worker.pipelines import calibrate_image as image, concatenate_inputs as patch
 
-def image(job):
-    if job.detector == 1:
-        assert os.getpid() != int(os.environ["WORKER_PID"])
-        ctypes.string_at(0)
-    return calibrate_image(job)
+DIRECTORY, run_stage = pathlib.Path(__file__).parent, {stage}
+{header}
 
-image_batch, image_generator = wrap_batch(image), wrap_generator(image)
-image_async, image_async_batch = wrap_async(image), wrap_async(image_batch)
-running_count = 0
-
-async def record_process(job):
-    global running_count
-    running_count += 1
-    with open("calls", "a") as file:
-        print(job.detector, os.getpid(), running_count, file=file)
-    await asyncio.sleep(1000 if job.detector == 50 else 0.06)
-    running_count -= 1
-    return calibrate_image(job)
-
-async def wait_for_resume(job):
-    open("started", "w").close()
-    while not os.path.exists("resume"):
-        await asyncio.sleep(0.01)
-    return patch(job)
+{definition} {stage}(job):
+{body}
+    return run_stage(job)
 """
+parametrize_definitions = pytest.mark.parametrize("definition", ["def", "async def"])
 
 
 @pytest.fixture
-def recording_site(install_pipeline, tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    return install_pipeline(FUNCTIONS, image={"function": f"{PIPELINE_MODULE}:record_process"})
+def install_function(install_pipeline, monkeypatch):
+    def install(body, definition="def", header="", stage="image", **keys):
+        body = textwrap.indent(textwrap.dedent(body), "    ")
+        source = SOURCE.format(body=body, definition=definition, header=header, stage=stage)
+        return install_pipeline(source, **{stage: keys})
+
+    monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)
+    return install
 
 
-def grant_detectors(site, detectors, loss_count):
-    return site.grant_lease(IMAGE_BLOCK, map(list_detectors(site).index, detectors), loss_count=loss_count)
+def build_command_keys(script):
+    return {"function": None, "command": ("sh", "-ec", f"{script}; touch image mask")}
 
 
-def read_calls():
-    """Return the detector, the process id and that process's number of running jobs, for each call."""
-    return [tuple(map(int, line.split())) for line in Path("calls").read_text().splitlines()]
+def run_jobs(site, job_count, block=IMAGE_BLOCK, slot_count=2, **fields):
+    async def run_lease():
+        async with site.start_worker(slot_count, resources=Resources(2, 1000)):
+            if block == PATCH_BLOCK:
+                await site.run_block(IMAGE_BLOCK)
+            site.grant_lease(block, range(job_count), **fields)
+            await site.wait_until_idle()
+
+    uvloop.run(run_lease())
+
+
+def assert_jobs_succeed(site, job_count):
+    run_jobs(site, job_count)
+    assert not site.failures, site.failures[0].message
+    assert site.list_done_jobs() == list(range(job_count))
+
+
+@parametrize_definitions
+def test_each_job_has_its_own_directory_and_parameters(install_function, definition):
+    body = f"""
+        assert not os.listdir() and os.path.samefile(".", tempfile.gettempdir())
+        assert job.parameters.pop("gain") == 2
+        pathlib.Path("image.tmp").write_text(str(job.detector))
+        {"await asyncio.sleep(0.002)" if definition != "def" else ""}
+        assert pathlib.Path("image.tmp").read_text() == str(job.detector)
+        os.chdir(DIRECTORY)"""
+    assert_jobs_succeed(install_function(body, definition), 100)
+
+
+@parametrize_definitions
+def test_job_leaves_no_process(install_function, tmp_path, definition):
+    async def run_lease():
+        async with site.start_worker(2):
+            site.grant_lease(IMAGE_BLOCK, range(4))
+            await site.wait_until_idle()
+            pids = (tmp_path / "pids").read_text().split()
+            await wait_until(lambda: not any(Path("/proc", pid).exists() for pid in pids), 10)
+
+    site = install_function('os.system(f"setsid sleep 100 & echo $! >> {DIRECTORY}/pids")', definition)
+    uvloop.run(run_lease())
+    assert site.list_done_jobs() == [0, 1, 2, 3]
+
+
+def test_multiprocessing_works_in_every_job_under_a_long_tmpdir(install_function, tmp_path, monkeypatch):
+    (directory := tmp_path / ("t" * 100)).mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(directory))
+    body = """
+        with multiprocessing.get_context("forkserver" if job.detector % 2 else "fork").Manager() as manager:
+            assert sum(manager.list([1, 2])) == 3"""
+    assert_jobs_succeed(install_function(body), 6)
+
+
+def test_job_keeps_the_files_of_its_import(install_function):
+    header = "FILE = tempfile.NamedTemporaryFile()"
+    assert_jobs_succeed(install_function("assert os.path.exists(FILE.name)", header=header), 5)
+
+
+@parametrize_definitions
+def test_job_gets_only_its_own_credentials(install_function, monkeypatch, definition):
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "site-secret")
+    monkeypatch.setenv("SKYLEDGER_JOB_AWS_PROFILE", "raw")
+    body = """
+        assert b"site-secret" not in pathlib.Path("/proc/self/environ").read_bytes()
+        assert (os.environ["AWS_PROFILE"], os.environ["AWS_SHARED_CREDENTIALS_FILE"]) == ("raw", os.devnull)
+    """
+    assert_jobs_succeed(install_function(body, definition), 1)
 
 
 @pytest.mark.parametrize(
-    ("key", "name"),
+    ("definition", "script"),
     [
-        ("function", "image"),
-        ("function", "image_async"),
-        ("batch_function", "image_batch"),
-        ("batch_function", "image_async_batch"),
-        ("batch_function", "image_generator"),
+        ("def", "mv gain .old; echo 2 > gain; mv .old gain"),
+        ("async def", "printf 2 > gain; printf 1 > gain"),
+        ("def", "touch bias"),
     ],
 )
-def test_crash_fails_only_its_own_job(install_pipeline, monkeypatch, key, name):
-    async def run_lease():
-        async with site.start_worker(8):
-            grant_detectors(site, range(40), LOSSES_TO_ISOLATE_LEASE)
-            await site.wait_until_idle()
-
-    monkeypatch.setenv("WORKER_PID", str(os.getpid()))
-    keys = {"function": None} | {key: f"{PIPELINE_MODULE}:{name}"}
-    site = install_pipeline(FUNCTIONS, image=keys)
-    uvloop.run(run_lease())
-    detectors = list_detectors(site)
-    ((failed_job, message),) = site.get_failure_messages().items()
-    assert detectors[failed_job] == 1 and "killed by signal 11" in message
-    assert sorted(detectors[job] for job in site.list_done_jobs()) == [0, *range(2, 40)]
+def test_attempt_is_discarded_if_a_declared_file_changes(install_function, tmp_path, definition, script):
+    (tmp_path / "settings").mkdir()
+    (tmp_path / "settings/gain").write_text("1")
+    body = f'os.system(f"cd {{DIRECTORY}}/settings; {script}")'
+    run_jobs(site := install_function(body, definition, files=("settings",)), 1)
+    assert site.cancelled_slot_seconds and not site.completions and not site.failures
 
 
-def test_slots_share_one_process_that_streams_results_and_exits_when_idle(recording_site, monkeypatch):
-    async def run_lease():
-        async with recording_site.start_worker(40):
-            lease_id = grant_detectors(recording_site, range(100), LOSSES_TO_ISOLATE_LEASE)
-            await wait_until(lambda: len(recording_site.list_done_jobs()) == 99)  # Detector 50 hangs.
-            recording_site.cancel_lease(lease_id)
-            await recording_site.wait_until_idle()
-            await wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for _, pid, _ in read_calls()), 20)
-
-    monkeypatch.setattr("skyledger.worker.processes.pool.IDLE_TIMEOUT_S", 0.5)
-    uvloop.run(run_lease())
-    _, pids, running_counts = zip(*read_calls(), strict=True)
-    assert (len(recording_site.list_done_jobs()), len(set(pids)), max(running_counts)) == (99, 1, 40)
+@pytest.mark.parametrize(
+    ("body", "keys"),
+    [
+        ("pathlib.Path('/dev/full').write_text('x')", {}),
+        ("raise skyledger.ExcludeJob(os.strerror(errno.EDQUOT))", {}),
+        ("pass", build_command_keys("head -c 1 /dev/zero > /dev/full")),
+    ],
+)
+def test_full_disk_uses_no_attempt(install_function, caplog, body, keys):
+    run_jobs(site := install_function(body, **keys), 1)
+    assert "TMPDIR" in caplog.text and not site.completions and not site.failures
 
 
-def test_other_leases_are_isolated_only_beside_one_that_was_lost_in_isolation(recording_site):
-    async def run_leases():
-        async with recording_site.start_worker(1):
-            grant_detectors(recording_site, [0], 0)
-            grant_detectors(recording_site, [1], LOSSES_TO_ISOLATE_WORKER)
-            await recording_site.wait_until_idle()
-            grant_detectors(recording_site, [2], LOSSES_TO_ISOLATE_LEASE - 1)
-            await recording_site.wait_until_idle()
-
-    uvloop.run(run_leases())
-    assert {detector: pid == os.getpid() for detector, pid, _ in read_calls()} == {
-        0: False,
-        1: False,
-        2: True,
-    }
-
-
-def test_inputs_fetched_before_isolation_are_not_copied_into_calls(install_pipeline, tmp_path, monkeypatch):
-    async def run_leases():
-        async with site.start_worker(1):
-            await site.run_block(IMAGE_BLOCK)
-            site.grant_lease(PATCH_BLOCK, range(1, site.plan.graph.patch_job_count))
-            await wait_until(Path("started").exists)
-            read_count = len(site.reads)
-            site.grant_lease(PATCH_BLOCK, [0], loss_count=LOSSES_TO_ISOLATE_WORKER)
-            await wait_until(lambda: len(site.reads) > read_count)
-            Path("resume").touch()
-            await site.wait_until_idle()
-
-    def record_message(value):
-        messages.append(b"".join(message := encode_message(value)))
-        return message
-
-    messages = []
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(channel, "encode_message", record_message)
-    site = install_pipeline(
-        FUNCTIONS,
-        image={"function": f"{PIPELINE_MODULE}:calibrate_image"},
-        patch={"function": f"{PIPELINE_MODULE}:wait_for_resume"},
+def test_job_that_ignores_a_failed_copy_does_not_count(install_function, caplog):
+    body = """
+        skyledger.pipeline.inputs.InputCopies.directory = "absent"
+        try: job.inputs[0].get_path("image")
+        except OSError: pass"""
+    run_jobs(site := install_function(body, stage="patch"), 1, PATCH_BLOCK)
+    assert (
+        "cannot copy an input" in caplog.text and not site.list_done_jobs(PATCH_BLOCK) and not site.failures
     )
-    uvloop.run(run_leases())
-    site.seal_block(PATCH_BLOCK)
-    expected = compute_expected_inputs(site)
-    assert site.read_outputs(PATCH_BLOCK, "coadd") == join_images(expected)
-    assert len(messages) > 2  # The stage, job 0, and the rest of the first lease.
-    assert not any(expected[1][0]["image"] in message for message in messages)
 
 
-def test_import_that_hangs_in_the_child_fails_the_attempt(install_pipeline, monkeypatch):
-    async def run_lease():
-        async with site.start_worker(1):
-            grant_detectors(site, [0], LOSSES_TO_ISOLATE_LEASE)
-            await site.wait_until_idle()
+@pytest.mark.parametrize("is_drained", [True, False])
+def test_sigterm_uses_an_attempt_unless_the_worker_gets_one_too(install_function, tmp_path, is_drained):
+    async def signal_job():
+        async with site.start_worker(1, drain := asyncio.Event()) as worker:
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await wait_until(lambda: path.exists() and path.read_text())
+            os.kill(int(path.read_text()), signal.SIGTERM)
+            await asyncio.sleep(0.05)
+            if is_drained:
+                drain.set()
+            await (worker if is_drained else site.wait_until_idle())
 
-    monkeypatch.setattr(functions, "IMPORT_TIMEOUT_S", 0.05)
-    site = install_pipeline(f"import os, time\ntime.sleep(1000 * (os.getpid() != {os.getpid()})){FUNCTIONS}")
-    uvloop.run(run_lease())
-    (message,) = site.get_failure_messages().values()
-    assert "exceeded IMPORT_TIMEOUT_S = 0.05" in message
+    path = tmp_path / "pid"
+    site = install_function("pass", **build_command_keys(f"echo $$ > {path}; sleep 100"))
+    uvloop.run(signal_job())
+    assert not site.completions and bool(site.failures) != is_drained
+
+
+@pytest.mark.parametrize(
+    ("body", "keys"),
+    [
+        ("pass", build_command_keys("sh -c 'kill -KILL $$'")),
+        ("subprocess.run('kill -KILL $$', shell=True, check=True)", {}),
+        ("memory = mmap.mmap(-1, 128 << 20); memory[::4096] = bytes(32768); time.sleep(60)", {}),
+    ],
+)
+def test_wrapped_kill_and_shared_pages_get_more_memory(install_function, body, keys):
+    site = install_function(body, max_memory_gb=1, **keys)
+    run_jobs(site, 1, resources=Resources(0, 100))
+    assert [item.memory_mib for poll in site.polls for item in poll.memory_requests] == [200]
+    assert not site.failures
+
+
+@pytest.mark.parametrize(
+    ("state", "is_shared"),
+    [
+        ("1", True),
+        ("random.Random()", False),
+        ("numpy.random.default_rng()", False),
+        ("open(__file__)", False),
+        ("os.environ.get('TMPDIR')", False),
+    ],
+)
+def test_children_share_a_library_unless_it_has_state(
+    install_function, tmp_path, monkeypatch, state, is_shared
+):
+    (library_directory := tmp_path / "site-packages").mkdir()
+    source = f"import os, random, numpy.random\nIMPORTER_PID, STATE = os.getpid(), {state}"
+    (library_directory / "optics.py").write_text(source)
+    monkeypatch.syspath_prepend(library_directory)
+    body = f"assert (optics.IMPORTER_PID != os.getpid()) == {is_shared}"
+    assert_jobs_succeed(install_function(body, header="import optics"), 2)

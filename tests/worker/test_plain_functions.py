@@ -15,14 +15,15 @@ SOURCE = """
 import ctypes, os, random, sys, time
 import numpy as np
 
+RECORDS_PATH = os.path.dirname(__file__) + "/records"
 generator, leaked = np.random.default_rng(), []
 
 def record(*values):
-    with open("records", "a") as file:
+    with open(RECORDS_PATH, "a") as file:
         print(os.getpid(), *values, file=file)
 
 def wait_for_records(count):
-    while len(open("records").readlines()) < count:
+    while len(open(RECORDS_PATH).readlines()) < count:
         time.sleep(0.01)
 
 def image(job):

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Annotated, Any
 
 import typer
+from msgspec.structs import replace
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
@@ -33,17 +34,14 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.pipeline import ImageBatch, PatchBatch
-from skyledger.pipeline.loader import Stage, check_permission, load_stage
+from skyledger.pipeline.loader import Pipeline, check_permission, load_stage
+from skyledger.pipeline.versions import InstalledCode
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError, SkyledgerError
-from skyledger.worker.local_preparation import prepare_job
-from skyledger.worker.local_run import run_job
+from skyledger.worker.local_run import ClusterInputs, configure_stage, run_job
 from skyledger.worker.results import Results
-
-PreparedJob = tuple[Stage, ImageBatch | PatchBatch]
 
 
 def run_local_job(
@@ -73,10 +71,10 @@ def run_local_job(
     try:
         with _redirect_stdout() if as_json else contextlib.nullcontext():
             if campaign_path and patch is None:
-                stage, batch = _prepare_from_file(campaign_path, key, site)
+                results = _run_from_file(campaign_path, key, site, uses_debugger)
             elif cluster_path.exists():
-                prepare = partial(_prepare_from_cluster, cluster_path, campaign_path, campaign, key)
-                stage, batch = run_as_operator(cluster_path, site, prepare)
+                run = partial(_run_from_cluster, cluster_path, campaign_path, campaign, key, uses_debugger)
+                results = run_as_operator(cluster_path, site, run)
             else:
                 remedy = (
                     "pass CAMPAIGN.toml to run without one"
@@ -84,7 +82,6 @@ def run_local_job(
                     else "a patch job's inputs are there"
                 )
                 raise InputError(f"the cluster file {cluster_path} does not exist; {remedy}")
-            results = run_job(stage, batch, uses_debugger=uses_debugger)
         answer = _describe_results(results)
         for name, output in answer["outputs"].items():
             if output_directory:
@@ -97,18 +94,23 @@ def run_local_job(
         raise typer.Exit(1)
 
 
-def _prepare_from_file(campaign_path: Path, key: JobKey, site: str | None) -> PreparedJob:
+def _run_from_file(campaign_path: Path, key: JobKey, site: str | None, uses_debugger: bool) -> Results:
     config = load_campaign(campaign_path)
     expander = PlanExpander(plan := build_plan(config))
     job = find_job(expander, key)
     site = site or next(name for name in config.shares if plan.graph.can_run(job.block, name))
-    batch = run_coroutine(prepare_job(expander, plan.pipeline, job, site))
-    return _import_stage(plan.pipeline, batch.stage_name, campaign_path.parent), batch
+    pipeline = _import_stage(plan.pipeline, "image", campaign_path.parent, uses_debugger)
+    return run_coroutine(run_job(expander, pipeline, job, site))
 
 
-async def _prepare_from_cluster(
-    cluster_path: Path, campaign_path: Path | None, campaign: str | None, key: JobKey, client: OperatorClient
-) -> PreparedJob:
+async def _run_from_cluster(
+    cluster_path: Path,
+    campaign_path: Path | None,
+    campaign: str | None,
+    key: JobKey,
+    uses_debugger: bool,
+    client: OperatorClient,
+) -> Results:
     config = load_campaign(campaign_path) if campaign_path else None
     await client.avoid_stale_peers()
     outline = await client.get_outline(campaign or (config.name if config else None))
@@ -123,17 +125,19 @@ async def _prepare_from_cluster(
         pipeline, site = outline.pipeline, client.cluster.sites[client.site]
         check_permission(stage_name, pipeline.stages[stage_name], site.allowed_pipelines)
         directory = None if site.pipeline_path is None else cluster_path.parent / site.pipeline_path
-    stage = _import_stage(pipeline, stage_name, directory)
-    return stage, await prepare_job(expander, pipeline, job, client.site, (client, outline.name))
+    loaded = _import_stage(pipeline, stage_name, directory, uses_debugger)
+    return await run_job(expander, loaded, job, client.site, ClusterInputs(client, outline.name))
 
 
-def _import_stage(pipeline: PipelineSpec, name: str, directory: Path | None) -> Stage:
+def _import_stage(spec: PipelineSpec, name: str, directory: Path | None, uses_debugger: bool) -> Pipeline:
     """Unlike a worker, ignore the code digest, so that edited code can be tried."""
     if directory:
         directory = directory.resolve()
         sys.path.append(str(directory))
     sys.dont_write_bytecode = True  # Python would reuse it after an edit of equal size in the same second.
-    return load_stage(name, pipeline.stages[name], directory)
+    stage = configure_stage(load_stage(name, spec.stages[name], directory), uses_debugger=uses_debugger)
+    code = InstalledCode(replace(spec, code_digest=""), directory)
+    return Pipeline(spec, code, {name: stage}, uses_debugger=uses_debugger)
 
 
 @contextlib.contextmanager

@@ -233,6 +233,7 @@ def serve_worker(
             loader=loader,
             pipeline_path=pipeline_path,
             home_store=home_store,
+            is_load_test=worker_count is not None,
         )
         await follow_running_cluster(cluster, network, work)
 

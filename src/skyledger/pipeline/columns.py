@@ -1,8 +1,12 @@
 """Where a patch job's inputs are: small ones packed in one buffer, and large ones in a file each."""
 
+import contextlib
+import fcntl
 import mmap
 import os
 import shutil
+import signal
+import stat
 import weakref
 from abc import ABC, abstractmethod
 from pathlib import Path
@@ -15,6 +19,8 @@ from skyledger.formats.columns import build_binary_array, convert_to_arrow
 from skyledger.plan.arrays import IntArray
 
 MAX_WRITE_BYTES = 16 << 20
+COMPARISON_BYTES = 256 << 10
+SPARE_SUFFIX = ".spare"
 
 
 class Spool:
@@ -54,9 +60,13 @@ class InputColumn(ABC):
     @abstractmethod
     def copy_value(self, image: int, path: str | Path) -> None: ...
 
-    def find_shared_file(self, image: int) -> Path | None:
-        """Return a file with the value, if there is one that a job may be given."""
-        return None
+    def lend_copy(self, image: int, path: Path) -> None:
+        """Make `path` a regular file with the value, for one job alone."""
+        self.copy_value(image, path)
+
+    def reclaim_copy(self, image: int, path: Path) -> None:
+        """Remove the file of `lend_copy`, which the job may have changed."""
+        path.unlink()
 
 
 class PackedColumn(InputColumn):
@@ -100,13 +110,15 @@ class PackedColumn(InputColumn):
 
 
 class FileColumn(InputColumn):
-    """Each value is a file of the worker's cache."""
+    """Each value is a file of the worker's cache, whose path no job gets.
+
+    A finished job's copy becomes the file's *spare*. The next job gets it if intact, which saves a write.
+    """
 
     def __init__(self, directory: Path, sizes: IntArray) -> None:
         self._directory = directory
         self.sizes = sizes
         self.file_numbers = np.full(len(sizes), -1)
-        self.is_shared = True
 
     def read_value(self, image: int) -> bytes:
         return self._get_path(image).read_bytes()
@@ -124,8 +136,33 @@ class FileColumn(InputColumn):
     def copy_value(self, image: int, path: str | Path) -> None:
         shutil.copyfile(self._get_path(image), path)
 
-    def find_shared_file(self, image: int) -> Path | None:
-        return self._get_path(image) if self.is_shared else None
+    def lend_copy(self, image: int, path: Path) -> None:
+        original = self._get_path(image)
+        with contextlib.suppress(OSError):
+            original.with_suffix(SPARE_SUFFIX).rename(path)  # Only one of several jobs succeeds.
+            if _is_private_copy(path, original):
+                return
+        path.unlink(missing_ok=True)
+        self.copy_value(image, path)
+
+    def reclaim_copy(self, image: int, path: Path) -> None:
+        if stat.S_ISREG(path.lstat().st_mode):
+            path.rename(self._get_path(image).with_suffix(SPARE_SUFFIX))
 
     def _get_path(self, image: int) -> Path:
         return self._directory / str(self.file_numbers[image])
+
+
+def _is_private_copy(path: Path, original: Path) -> bool:
+    """Raises `OSError` if a process still has `path` open or mapped, or if the filesystem cannot tell.
+
+    Only the contents prove that a file is unchanged: on tmpfs, a write through `mmap` changes no timestamp.
+    """
+    with path.open("r+b", buffering=0) as copy, original.open("rb", buffering=0) as source:
+        fcntl.fcntl(copy, fcntl.F_SETSIG, signal.SIGURG)  # A broken lease's default signal would be fatal.
+        fcntl.fcntl(copy, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        fcntl.fcntl(copy, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        while (data := source.read(COMPARISON_BYTES)) == copy.read(COMPARISON_BYTES):
+            if not data:
+                return path.stat().st_nlink == 1
+    return False

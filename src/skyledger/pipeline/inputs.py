@@ -5,11 +5,13 @@ network and cannot fail, in a child process or on the event loop. Inputs are fre
 """
 
 import contextlib
+import os
 import tempfile
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO, Any, overload
+from typing import Any, ClassVar, overload
 
 import numpy as np
 import pyarrow as pa
@@ -24,26 +26,41 @@ MAX_BATCH_BYTES = 16 << 20
 COPY_PREFIX = "skyledger-input-"
 
 
-class _InputCopies:
-    """Temporary files, which are deleted with this object at the latest."""
+class InputCopies:
+    """The input files of one job. No other job has them, so it may change them."""
+
+    directory: ClassVar[str | None] = None  # None means TMPDIR.
 
     def __init__(self) -> None:
-        self._files: dict[tuple[InputColumn, int], IO[bytes]] = {}
+        self.error: OSError | None = None  # The reason why a file could not be created.
+        self._paths: dict[tuple[InputColumn, int], Path] = {}
+        self._lock = threading.Lock()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _InputCopies, ()
+        return InputCopies, ()
 
-    def remove_files(self) -> None:
-        while self._files:
-            with contextlib.suppress(FileNotFoundError):
-                self._files.popitem()[1].close()
+    def create_file(self, column: InputColumn, image: int, path: Path) -> None:
+        column.lend_copy(image, path)
+        path.chmod(0o644)
+        self._paths[column, image] = path
 
     def get_path(self, column: InputColumn, image: int) -> Path:
-        if (column, image) not in self._files:
-            file = tempfile.NamedTemporaryFile(prefix=COPY_PREFIX)  # noqa: SIM115
-            column.copy_value(image, file.name)
-            self._files.setdefault((column, image), file)
-        return Path(self._files[column, image].name)
+        try:
+            with self._lock:
+                if (column, image) not in self._paths:
+                    descriptor, path = tempfile.mkstemp(prefix=COPY_PREFIX, dir=self.directory)
+                    os.close(descriptor)
+                    self.create_file(column, image, Path(path))
+        except OSError as error:
+            self.error = error
+            raise
+        return self._paths[column, image]
+
+    def remove_files(self) -> None:
+        while self._paths:
+            (column, image), path = self._paths.popitem()
+            with contextlib.suppress(OSError):  # The job may have removed it.
+                column.reclaim_copy(image, path)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -55,7 +72,6 @@ class InputTable:
     band: NDArray[np.str_]
     columns: Mapping[str, InputColumn]
     detector_names: Mapping[int, str] = field(default_factory=dict)  # By `detector`.
-    copies: _InputCopies = field(default_factory=_InputCopies)
 
     def get_column(self, name: str) -> InputColumn:
         if name not in self.columns:
@@ -72,6 +88,7 @@ class PatchInput:
     band: str
     _table: InputTable = field(repr=False)
     _image: int = field(repr=False)
+    _copies: InputCopies = field(repr=False)
 
     @property
     def detector_name(self) -> str:
@@ -85,17 +102,15 @@ class PatchInput:
         """Write the image job's output `name` to `path`, without holding all of it in memory."""
         self._table.get_column(name).copy_value(self._image, path)
 
-    def get_path(self, name: str) -> Path:
-        """Return a file with the image job's output `name`. It is read-only and valid until the call ends."""
-        column = self._table.get_column(name)
-        return column.find_shared_file(self._image) or self._table.copies.get_path(column, self._image)
+    link_to_file = copy_to_file
 
-    def link_to_file(self, name: str, path: str | Path) -> None:
-        """Like `copy_to_file`, but a large input becomes a symbolic link to a read-only file."""
-        if target := self._table.get_column(name).find_shared_file(self._image):
-            Path(path).symlink_to(target)
-        else:
-            self.copy_to_file(name, path)
+    def get_path(self, name: str) -> Path:
+        """Return this job's own file with the image job's output `name`. It is valid until the job ends."""
+        return self._copies.get_path(self._table.get_column(name), self._image)
+
+    def stage_file(self, name: str, path: Path) -> None:
+        """Create the file of `get_path` at `path`, which is in the job's directory."""
+        self._copies.create_file(self._table.get_column(name), self._image, path)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -118,7 +133,8 @@ class InputBatch:
 class PatchInputs(Sequence[PatchInput]):
     """The rows `images` of `table`. Items are created on access."""
 
-    def __init__(self, table: InputTable, images: IntArray) -> None:
+    def __init__(self, table: InputTable, images: IntArray, copies: InputCopies | None = None) -> None:
+        self.copies = copies or InputCopies()
         self._table = table
         self._images = images
 
@@ -134,15 +150,10 @@ class PatchInputs(Sequence[PatchInput]):
     def __getitem__(self, index: int | slice) -> "PatchInput | PatchInputs":
         table = self._table
         if isinstance(index, slice):
-            return PatchInputs(table, self._images[index])
+            return PatchInputs(table, self._images[index], self.copies)
         image = self._images.item(index)
-        return PatchInput(
-            table.exposure_id.item(image), table.detector.item(image), table.band.item(image), table, image
-        )
-
-    def remove_copies(self) -> None:
-        """Delete the files that `get_path` created, for every job of the batch."""
-        self._table.copies.remove_files()
+        key = table.exposure_id.item(image), table.detector.item(image), table.band.item(image)
+        return PatchInput(*key, table, image, self.copies)
 
     def read_batches(self, name: str) -> Iterator[InputBatch]:
         table, remaining = self._table, self._images

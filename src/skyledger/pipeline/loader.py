@@ -9,14 +9,15 @@ import json
 import shutil
 import sys
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
-from skyledger.pipeline.versions import InstalledCode
+from skyledger.pipeline.versions import CodeMismatchError, InstalledCode
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, AllowedPipeline, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
+from skyledger.system.file_versions import FileVersion, read_file_version
 
 
 class CallStyle(enum.Enum):
@@ -48,11 +49,20 @@ class CommandStage:
 Stage = FunctionStage | CommandStage
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, eq=False)
 class Pipeline:
     spec: PipelineSpec
     code: InstalledCode
     stages: dict[str, Stage]
+    file_versions: dict[Path, FileVersion | None] = field(default_factory=dict)  # From before the import.
+    uses_debugger: bool = False
+
+    def verify_files(self) -> None:
+        """Blocks. Raise `CodeMismatchError` if a file has changed, even if it has since been restored."""
+        self.code.verify_digest()
+        for path, version in self.file_versions.items():
+            if read_file_version(path) != version:
+                raise CodeMismatchError(f"the pipeline's file {path} was changed, linked or replaced")
 
 
 def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None) -> Pipeline:
@@ -61,11 +71,12 @@ def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], direct
         check_permission(name, config, allowed)
     code = InstalledCode(spec, directory)
     code.verify_digest()
+    file_versions = {path: read_file_version(path) for path in code.files.values()}
     if sources := {str(path) for path in code.files.values() if path.suffix == ".py"}:
         _unload_modules(sources)
     stages = {name: load_stage(name, config, directory) for name, config in spec.stages.items()}
     code.verify_digest()  # An installation may have been in progress.
-    return Pipeline(spec, code, stages)
+    return Pipeline(spec, code, stages, file_versions)
 
 
 def load_stage(name: str, config: StageSpec, directory: Path | None) -> Stage:

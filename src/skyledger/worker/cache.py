@@ -1,13 +1,12 @@
 """Keeps large inputs as files, which a worker fetches and verifies once for all its leases.
 
-Jobs get these files themselves. They are read-only, but their owner or root could still write to them. A job
-therefore counts only if its inputs are unchanged when it ends, and after a change all jobs get copies.
+Jobs get copies of these files. A job still counts only if the files are unchanged when it ends, because
+a cleaner of TMPDIR may have removed one.
 """
 
 import asyncio
 import contextlib
 import itertools
-import logging
 import os
 import shutil
 from collections.abc import Awaitable, Callable
@@ -17,22 +16,19 @@ from typing import BinaryIO
 
 import numpy as np
 
-from skyledger.pipeline.columns import FileColumn
+from skyledger.pipeline.columns import SPARE_SUFFIX, FileColumn
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.protocol.resources import NO_RESOURCES
 from skyledger.system.concurrency import process_items
+from skyledger.system.file_versions import FileVersion, read_file_version
 from skyledger.worker.fetching import ColumnFetcher
 from skyledger.worker.processes.child import ForkServer
-
-logger = logging.getLogger(__name__)
 
 # Files that no staged job reads are evicted while the cache exceeds any of these.
 MAX_BYTES_PER_SLOT = 1 << 30
 MAX_MEMORY_SHARE = 0.25  # Of the worker's, so that the files stay in the page cache. TMPDIR may be memory.
 MAX_DISK_SHARE = 0.25  # Of the space that was free under TMPDIR.
 MAX_CONCURRENT_DOWNLOADS = 4  # For one lease.
-
-_FileVersion = tuple[int, int, int]
 
 
 @dataclass(slots=True, eq=False)
@@ -41,13 +37,16 @@ class _Entry:
     size: int
     path: Path
     user_count: int = 0
-    version: _FileVersion | None = None  # Set once the file is complete and verified.
+    spare_bytes: int = 0  # The size of its spare copy, when a job last released it.
+    version: FileVersion | None = None  # Set once the file is complete and verified.
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    def is_unchanged(self) -> bool:
+        return read_file_version(self.path) == self.version
 
 
 class InputCache:
     def __init__(self, slot_count: int, memory_mib: int) -> None:
-        self.is_shared = True  # No job has changed a file.
         self._max_bytes = min(MAX_BYTES_PER_SLOT * slot_count, MAX_MEMORY_SHARE * (memory_mib << 20))
         self._byte_count = 0
         self._entries: dict[bytes, _Entry] = {}
@@ -74,7 +73,7 @@ class InputCache:
 
     def acquire_entry(self, directory: Path, digest: bytes, size: int) -> _Entry:
         entry = self._entries.get(digest)
-        if entry is None or entry.path.parent != directory or (entry.version and not self.check_entry(entry)):
+        if entry is None or entry.path.parent != directory or (entry.version and not entry.is_unchanged()):
             entry = self._entries[digest] = _Entry(digest, size, directory / str(next(self._file_numbers)))
             self._byte_count += size
         entry.user_count += 1
@@ -85,15 +84,9 @@ class InputCache:
         entry.user_count -= 1
         if not entry.user_count:
             self._unused_entries[entry] = None
-
-    def check_entry(self, entry: _Entry) -> bool:
-        """Return whether its file is as it was verified."""
-        if _read_version(entry.path) == entry.version:
-            return True
-        if self.is_shared:
-            logger.warning("a cached input file was changed or deleted, so later jobs get copies")
-            self.is_shared = False
-        return False
+            spare_bytes = entry.size * os.path.exists(entry.path.with_suffix(SPARE_SUFFIX))
+            self._byte_count += spare_bytes - entry.spare_bytes
+            entry.spare_bytes = spare_bytes
 
     async def evict_entries(self) -> None:
         """Call this after acquiring the next job's entries, which may have just been released."""
@@ -102,8 +95,8 @@ class InputCache:
             del self._unused_entries[entry := next(iter(self._unused_entries))]
             if self._entries.get(entry.digest) is entry:
                 del self._entries[entry.digest]
-            self._byte_count -= entry.size
-            paths.append(entry.path)
+            self._byte_count -= entry.size + entry.spare_bytes
+            paths += [entry.path, entry.path.with_suffix(SPARE_SUFFIX)]
         if paths:
             await asyncio.shield(asyncio.to_thread(_remove_files, paths))
 
@@ -125,7 +118,6 @@ class CacheWriter:
             digest, size = locations.sha256[image].tobytes(), locations.size.item(image)
             entry = self._entries[image] = self._cache.acquire_entry(self._directory, digest, size)
             self.column.file_numbers[image] = int(entry.path.name)
-        self.column.is_shared = self._cache.is_shared
         await self._cache.evict_entries()
         try:
             await process_items(self._fetch_image, images, MAX_CONCURRENT_DOWNLOADS)
@@ -140,7 +132,7 @@ class CacheWriter:
             self._cache.release_entry(self._entries.pop(image))
 
     def check_images(self, images: IntArray) -> bool:
-        return all(self._cache.check_entry(self._entries[image]) for image in images.tolist())
+        return all(self._entries[image].is_unchanged() for image in images.tolist())
 
     async def _fetch_image(self, image: int) -> None:
         entry = self._entries[image]
@@ -149,7 +141,7 @@ class CacheWriter:
                 await _create_file(
                     entry.path, lambda file: self._fetcher.copy_value(image, lambda _, data: file.write(data))
                 )
-                entry.version = _get_version(entry.path.stat())
+                entry.version = read_file_version(entry.path)
 
 
 async def _create_file(path: Path, write: Callable[[BinaryIO], Awaitable[None]]) -> None:
@@ -157,8 +149,6 @@ async def _create_file(path: Path, write: Callable[[BinaryIO], Awaitable[None]])
         with open(path, "xb") as file:
             await write(file)
         path.chmod(0o400)
-        modified_at = path.stat().st_mtime - 1  # A write within the clock's resolution changes it too.
-        os.utime(path, (modified_at, modified_at))
     except BaseException:
         _remove_files([path])
         raise
@@ -168,13 +158,3 @@ def _remove_files(paths: list[Path]) -> None:
     for path in paths:
         with contextlib.suppress(OSError):
             path.unlink()
-
-
-def _read_version(path: Path) -> _FileVersion | None:
-    with contextlib.suppress(OSError):
-        return _get_version(path.stat())
-    return None
-
-
-def _get_version(status: os.stat_result) -> _FileVersion:
-    return status.st_size, status.st_mtime_ns, status.st_ctime_ns

@@ -11,7 +11,6 @@ from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, Pipeline, Stage
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import convert_to_mib
-from skyledger.worker.failures import OutOfMemoryError
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.results import ResultConverter, Results
 
@@ -45,11 +44,9 @@ class JobGroup(StageJobs):
     pipeline: Pipeline
     initial_job_count: int  # Of the group that was first queued.
 
-    def can_retry_with_more_memory(self, error: Exception) -> bool:
-        max_memory_mib = convert_to_mib(self.stage.config.max_memory_gb)
-        return (
-            isinstance(error, OutOfMemoryError) and 0 < self.lease.grant.resources.memory_mib < max_memory_mib
-        )
+    @property
+    def can_get_more_memory(self) -> bool:
+        return 0 < self.lease.grant.resources.memory_mib < convert_to_mib(self.stage.config.max_memory_gb)
 
     def select_jobs(self, indexes: IntArray) -> "JobGroup":
         return JobGroup(self.stage, self.batch, indexes, self.lease, self.pipeline, self.initial_job_count)

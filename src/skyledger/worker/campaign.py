@@ -65,7 +65,9 @@ class CampaignRunner:
         self._memory_requests: list[MemoryRequest] = []
         self._preparer = LeasePreparer(plan, expander, context.site, partial(locate_outputs, context.stores))
         self._meter = FetchMeter()
-        self._stager = InputStager(context, self._meter)
+        self._stager = InputStager(
+            context.stores.read_ranges, context.slot_count, context.resources, self._meter
+        )
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, name, self._table, self._meter)
         self._slots = SlotPool(context, self._outbox, self)
@@ -82,6 +84,7 @@ class CampaignRunner:
 
     def start_drain(self) -> None:
         self._is_draining = True
+        self._slots.runner.start_drain()
         self._return_unstarted_jobs()
 
     def build_poll(self, request: PollRequest) -> PollRequest:
@@ -224,8 +227,6 @@ class CampaignRunner:
 
         try:
             batch, inputs = await self._preparer.prepare_batch(lease)
-            if batch.external_input_specs:  # `CheckedCall` replaces the item of each job that runs.
-                lease.provenance["external_inputs"] = np.full(len(batch), {}, object)
             if lease.grant.exclusion_reason is not None:
                 self._exclude_jobs(lease, batch, lease.grant.exclusion_reason)
             elif inputs is None:

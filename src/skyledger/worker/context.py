@@ -33,6 +33,7 @@ class WorkerContext:
     retry_budget: RetryBudget
     faults: LocalFaults
     loader: CampaignLoader
+    is_load_test: bool  # Async functions then run in the worker's process, without isolation.
 
     def count_concurrent_jobs(self, job: Resources) -> int:
         return count_concurrent_jobs(self.slot_count, self.resources, job)

@@ -17,7 +17,6 @@ from skyledger.formats.manifest import OutputColumns
 from skyledger.net.rpc import RpcError
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
-from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import gather_results
 from skyledger.system.disk import Buffer
 from skyledger.worker.metering import FetchMeter
@@ -28,6 +27,7 @@ RETRY_DELAYS_S = (0.2, 0.8)
 
 _ResultT = TypeVar("_ResultT")
 _Range = tuple[FileRef, int, int]
+RangeReader = Callable[[list[_Range]], Awaitable[list[Buffer]]]
 # Takes images, a number of bytes that were already written, and the next bytes of their concatenated values.
 _Writer = Callable[[IntArray, int, memoryview], None]
 
@@ -61,7 +61,7 @@ class _Chunk:
 class ColumnFetcher:
     """Reads one output of a lease's images. After an `UnreadableInputError`, what it wrote is invalid."""
 
-    stores: StoreClient
+    read_ranges: RangeReader
     meter: FetchMeter
     packs: Sequence[FileRef]
     locations: OutputColumns
@@ -107,7 +107,7 @@ class ColumnFetcher:
             raise self._build_mismatch_error(image)
 
     async def _read_ranges(self, block: int, ranges: list[_Range]) -> list[Buffer]:
-        buffers = await retry_read(block, partial(self.stores.read_ranges, ranges))
+        buffers = await retry_read(block, partial(self.read_ranges, ranges))
         self.meter.read_bytes += sum(size for _, _, size in ranges)
         return buffers
 

@@ -1,9 +1,10 @@
 """Calls a stage's function in this process, in each of its five forms."""
 
 import asyncio
+import pickle
 import time
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import aclosing
 from dataclasses import replace
 from itertools import chain, repeat
@@ -16,7 +17,7 @@ from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
 from skyledger.pipeline.loader import FunctionStage
 from skyledger.plan.arrays import IntArray
 from skyledger.worker.calls import Call, ResultsCallback, SlotCall, StageJobs
-from skyledger.worker.failures import OutputError
+from skyledger.worker.failures import InfrastructureError, OutputError
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.results import Results, parse_batch_result
 
@@ -27,14 +28,36 @@ _MUTABLE_BUFFERS = (bytearray, memoryview, pa.Buffer)
 
 
 class _FunctionCall(Call):
-    def __init__(self, group: StageJobs, on_results: ResultsCallback) -> None:
+    def __init__(
+        self, group: StageJobs, on_results: ResultsCallback, end_job: Callable[[], bool] = lambda: True
+    ) -> None:
+        """`end_job` cleans up after each job of a `function`, and returns whether the next one may start."""
         super().__init__(group, on_results)
         assert isinstance(group.stage, FunctionStage)
         self._stage = group.stage
-        self.output_paths: list[Path] = []  # Those that the function returned.
+        self._end_job = end_job
+        self._parameters = pickle.dumps(group.batch.parameters)
+
+    def _call_job(self, index: int) -> Any:
+        job = self.group.batch[index]
+        job.parameters = pickle.loads(self._parameters)  # An earlier job may have changed its copy.
+        return self._stage.function(job)
 
     def _call_batch(self) -> Any:
         return self._stage.function(self.group.batch.select_jobs(self.group.indexes))
+
+    def _remove_copies(self, indexes: Iterable[int]) -> None:
+        if isinstance(batch := self.group.batch, PatchBatch):
+            for index in indexes:
+                batch.inputs[index].copies.remove_files()
+
+    def _emit_results(self, rows: IntArray | slice, results: Results) -> None:
+        """A job that could not get an input does not count, even if it caught the error."""
+        if isinstance(batch := self.group.batch, PatchBatch):
+            for index in results.indexes.tolist():
+                if error := batch.inputs[index].copies.error:
+                    raise InfrastructureError(f"cannot copy an input under TMPDIR: {error.strerror}")
+        super()._emit_results(rows, results)
 
     def _convert_jobs(self, returned: list[Any]) -> Results:
         return self._converter.convert_job_results(self.group.indexes[: len(returned)], returned)
@@ -56,7 +79,6 @@ class _FunctionCall(Call):
 
     def _copy_value(self, name: str, value: Any) -> Any:
         if isinstance(value, Path):
-            self.output_paths.append(value)
             return read_output_file(self._stage.config, self.group.batch.stage_name, name, value)
         return bytes(value) if type(value) in _MUTABLE_BUFFERS else value
 
@@ -84,25 +106,29 @@ class BlockingCall(_FunctionCall):
         try:
             is_batch = self._stage.config.is_batch
             self._emit_prefix(self._convert_batch(self._call_batch()) if is_batch else self._call_jobs())
+        except InfrastructureError:
+            raise
         except BaseException as error:
             traceback.print_exc()
             return self._isolate_error(error)
+        finally:
+            self._remove_copies(self.group.indexes)
         return self.list_pending_jobs()
 
     def _call_jobs(self) -> Results:
-        function, batch = self._stage.function, self.group.batch
         deadline = time.monotonic() + TIME_SLICE_S
         returned = []
         for index in self.group.indexes.tolist():
             try:
-                returned.append(self._copy_outputs(function(batch[index])))
+                returned.append(self._copy_outputs(self._call_job(index)))
             except ExcludeJob as exclusion:
                 returned.append(exclusion)
             except BaseException as error:
                 traceback.print_exc()
                 returned.append(error)
                 break  # The call's log then ends with this job's.
-            if time.monotonic() >= deadline:
+            self._remove_copies([index])
+            if not self._end_job() or time.monotonic() >= deadline:
                 break
         return self._convert_jobs(returned)
 
@@ -121,23 +147,25 @@ class AsyncCall(_FunctionCall, SlotCall):
         except BaseException as error:
             _reraise_interruption(error)
             return self._isolate_error(error)
+        finally:
+            self._remove_copies(self.group.indexes)
         return self.list_pending_jobs()
 
     async def _await_jobs(self) -> Results:
-        function, batch = self._stage.function, self.group.batch
         loop = asyncio.get_running_loop()
         deadline = loop.time() + TIME_SLICE_S
         returned = []
         for index in self.group.indexes.tolist():
             try:
-                outputs = await function(batch[index])
+                outputs = await self._call_job(index)
                 if isinstance(outputs, Mapping) and any(isinstance(item, Path) for item in outputs.values()):
                     outputs = await asyncio.to_thread(self._copy_outputs, outputs)
                 returned.append(self._copy_outputs(outputs))
             except BaseException as error:
                 _reraise_interruption(error)
                 returned.append(error)
-            if loop.time() >= deadline:
+            self._remove_copies([index])
+            if not self._end_job() or loop.time() >= deadline:
                 break
         return await self._run_conversion(self._convert_jobs, returned)
 
@@ -162,7 +190,7 @@ class AsyncCall(_FunctionCall, SlotCall):
 
 def _reraise_interruption(error: BaseException) -> None:
     """Let the worker's own cancellation through. Anything else, even `SystemExit`, only fails the job."""
-    if isinstance(error, KeyboardInterrupt | GeneratorExit):
+    if isinstance(error, KeyboardInterrupt | GeneratorExit | InfrastructureError):
         raise error
     task = asyncio.current_task()
     if isinstance(error, asyncio.CancelledError) and task is not None and task.cancelling():

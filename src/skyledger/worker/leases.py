@@ -15,8 +15,6 @@ from skyledger.plan.arrays import IntArray
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.work import (
-    LOSSES_TO_ISOLATE_LEASE,
-    LOSSES_TO_ISOLATE_WORKER,
     DurationSample,
     HeldLease,
     Lease,
@@ -54,7 +52,6 @@ class LeaseState:
         self.unfinished_count = len(self.jobs)
         self.unreported_count = 0
         self.is_cancelled = False
-        self.is_isolated = grant.loss_count >= LOSSES_TO_ISOLATE_LEASE  # Async functions run in children too.
         self.ready_count = 0  # The jobs from this index on wait for their inputs.
         # The indexes of each running generator, which can still read the inputs of the jobs that it yielded.
         self.open_batches: dict[object, IntArray] = {}
@@ -106,7 +103,6 @@ class LeaseTable:
     def __init__(self) -> None:
         self.leases: dict[int, LeaseState] = {}
         self._unfinished_counts: Counter[int] = Counter()
-        self._isolating_leases: list[LeaseState] = []  # While one is unfinished, every lease is isolated.
 
     def has_unfinished_jobs(self, block: int) -> bool:
         return block in self._unfinished_counts
@@ -122,7 +118,6 @@ class LeaseTable:
     def add_lease(self, grant: Lease, pipeline: PipelineSpec, now: float) -> LeaseState:
         lease = self.leases[grant.lease_id] = LeaseState(grant, pipeline, now)
         self._unfinished_counts[grant.block] += lease.unfinished_count
-        self._update_isolation(lease)
         return lease
 
     def finish_jobs(self, lease: LeaseState, indexes: IntArray) -> None:
@@ -148,16 +143,6 @@ class LeaseTable:
         lease.job_states[lease.job_states == _JobState.UNFINISHED.value] = _JobState.RELEASED.value
         self._subtract_unfinished(lease, lease.unfinished_count)
         self._remove_if_empty(lease)
-
-    def _update_isolation(self, new_lease: LeaseState) -> None:
-        self._isolating_leases = [
-            lease
-            for lease in (*self._isolating_leases, new_lease)
-            if lease.unfinished_count and lease.grant.loss_count >= LOSSES_TO_ISOLATE_WORKER
-        ]
-        if self._isolating_leases:
-            for lease in self.leases.values():
-                lease.is_isolated = True
 
     def _subtract_unfinished(self, lease: LeaseState, job_count: int) -> None:
         lease.unfinished_count -= job_count

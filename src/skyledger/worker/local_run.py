@@ -1,109 +1,132 @@
-"""Runs one job in this process, with a worker's preparation and checks. It reports and stores nothing."""
+"""Runs one job with a worker's preparation, staging, child process and checks. It records nothing."""
 
 import asyncio
 import contextlib
 import dataclasses
-import pdb
-import subprocess
 import sys
-import tempfile
-import traceback
-from collections.abc import AsyncIterator, Iterator
-from pathlib import Path
-from typing import Any
+from collections.abc import AsyncIterator
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
-from skyledger.pipeline.loader import CallStyle, CommandStage, FunctionStage, Stage
+from skyledger.client.lookup import JobRef
+from skyledger.client.operator import OperatorClient
+from skyledger.client.outputs import read_job_records
+from skyledger.formats.digests import DIGEST_DTYPE
+from skyledger.formats.manifest import OutputColumns, OutputLocations
+from skyledger.pipeline.loader import FunctionStage, Pipeline, Stage
+from skyledger.plan.arrays import IntArray
+from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.resources import Resources, convert_to_mib
-from skyledger.system.errors import InputError
-from skyledger.worker.calls import StageJobs
-from skyledger.worker.external_inputs import FileHasher
-from skyledger.worker.failures import ProcessError
-from skyledger.worker.function_calls import AsyncCall, BlockingCall
-from skyledger.worker.processes.arguments import ArgumentBuilder
-from skyledger.worker.processes.child import ForkServer
-from skyledger.worker.processes.commands import read_results, run_program
-from skyledger.worker.results import ResultConverter, Results
+from skyledger.protocol.work import Lease
+from skyledger.system.concurrency import open_background_tasks
+from skyledger.system.errors import InputError, SkyledgerError, unwrap_exception_groups
+from skyledger.worker.calls import JobGroup
+from skyledger.worker.fetching import UnreadableInputError
+from skyledger.worker.leases import LeaseState, encode_jobs
+from skyledger.worker.metering import FetchMeter
+from skyledger.worker.preparation import LeasePreparer
+from skyledger.worker.processes.runner import AttemptRunner
+from skyledger.worker.results import Results
+from skyledger.worker.staging import InputStager, LeaseInputs
 
 
-def run_job(stage: Stage, batch: ImageBatch | PatchBatch, *, uses_debugger: bool = False) -> Results:
-    """`batch` has one job. A command's log is in the results even if it succeeds."""
-    try:
-        if isinstance(files := FileHasher().hash_job_files(batch, 0), ProcessError):
-            raise files
-        if isinstance(stage, FunctionStage):
-            return _call_function(_add_debugger(stage) if uses_debugger else stage, batch)
-        return _debug_script(stage, batch) if uses_debugger else asyncio.run(_run_command(stage, batch))
-    except (ProcessError, ExcludeJob) as error:
-        return ResultConverter(batch, stage.config).convert_job_results(np.arange(1), [error])
+class ClusterInputs(NamedTuple):
+    """An operator's access to a patch job's inputs, which may be at any site and unaccepted."""
+
+    client: OperatorClient
+    campaign: str
 
 
-def _call_function(stage: FunctionStage, batch: ImageBatch | PatchBatch) -> Results:
-    emitted: list[Results] = []
-    jobs = StageJobs(stage, batch, np.arange(1))
-    if stage.style is CallStyle.SYNC:
-        BlockingCall(jobs, emitted.append).run()
-    else:
-        asyncio.run(AsyncCall(jobs, emitted.append).run())
-    return emitted[0]
-
-
-async def _run_command(stage: CommandStage, batch: ImageBatch | PatchBatch) -> Results:
-    config = stage.config
-    resources = Resources(config.cores or 0, convert_to_mib(config.max_memory_gb or config.memory_gb))
-    with contextlib.closing(ForkServer()) as fork_server:
-        async with fork_server.open_child(Path(stage.program).name, resources) as child:
-            log, _, _ = await run_program(stage, batch, child)
-            results = read_results(config, batch, child.scratch_directory, log)
-    results.log = log
-    return results
-
-
-def _debug_script(stage: CommandStage, batch: ImageBatch | PatchBatch) -> Results:
-    """A supervised child has no terminal, so this one runs without a timeout or limits."""
+def configure_stage(stage: Stage, *, uses_debugger: bool) -> Stage:
+    """Remove the timeout if the job may stop at a breakpoint, and put a Python script under `pdb`."""
+    config = replace(stage.config, timeout_s=None)
+    if isinstance(stage, FunctionStage):
+        return dataclasses.replace(stage, config=config)
+    if not uses_debugger:
+        return stage
     if stage.program != sys.executable:
         raise InputError(
             f"--pdb needs a function, or a command that starts with {{python}}; got {stage.program}"
         )
-    with tempfile.TemporaryDirectory() as directory:
-        scratch_directory = Path(directory, "scratch")
-        scratch_directory.mkdir()
-        program, *arguments = ArgumentBuilder(stage, batch[0], scratch_directory).build_arguments()
-        subprocess.run(
-            [program, "-m", "pdb", "-c", "continue", *arguments], cwd=scratch_directory, check=False
-        )
-        return read_results(stage.config, batch, scratch_directory, "")
+    arguments = ["-m", "pdb", "-c", "continue", *stage.arguments]
+    return dataclasses.replace(stage, config=config, arguments=arguments)
 
 
-@contextlib.contextmanager
-def _debug_exception() -> Iterator[None]:
-    try:
+async def run_job(
+    expander: PlanExpander, pipeline: Pipeline, job: JobRef, site: str, source: ClusterInputs | None = None
+) -> Results:
+    """`pipeline` has only the job's stage. A patch job needs `source`."""
+    (stage,) = pipeline.stages.values()
+    config = stage.config
+    resources = Resources(config.cores or 0, convert_to_mib(config.max_memory_gb or config.memory_gb))
+    grant = Lease(
+        lease_id=0,
+        block=job.block,
+        epoch=1,
+        jobs=encode_jobs(np.array([job.job])),
+        attempt=1,
+        inputs=[],
+        is_urgent=False,
+        resources=resources,
+    )
+    lease = LeaseState(grant, pipeline.spec, 0.0)
+    preparer = LeasePreparer(expander.plan, expander, site, partial(_locate_inputs, source))
+    batch, inputs = await preparer.prepare_batch(lease)
+    results: list[Results] = []
+    with unwrap_exception_groups():
+        async with contextlib.AsyncExitStack() as stack:
+            if inputs and source:
+                await stack.enter_async_context(_stage_inputs(source.client, lease, inputs))
+            async with asyncio.TaskGroup() as tasks:
+                is_interactive = pipeline.uses_debugger or isinstance(stage, FunctionStage)
+                runner = AttemptRunner(
+                    tasks, contextlib.nullcontext, 1, is_interactive=is_interactive, keeps_logs=True
+                )
+                stack.callback(runner.close)
+                group = JobGroup(stage, batch, np.arange(1), lease, pipeline, 1)
+                await runner.create_call(group, results.append).run()
+                runner.start_drain()
+    return results[0]
+
+
+async def _locate_inputs(
+    source: ClusterInputs | None, lease: LeaseState, blocks: IntArray, jobs: IntArray
+) -> OutputLocations:
+    assert source is not None
+    records = await read_job_records(*source, list(map(JobRef, blocks.tolist(), jobs.tolist())))
+    pack_indexes: dict[FileRef, int] = {}
+    outputs = {}
+    for name in lease.pipeline.patch.inputs:
+        positions, digests = np.zeros((3, len(records)), np.int64), [bytes(32)] * len(records)
+        for row, record in enumerate(records):
+            if output := record.outputs.get(name):
+                pack_index = pack_indexes.setdefault(output.pack, len(pack_indexes)) if output.pack else 0
+                positions[:, row], digests[row] = (pack_index, output.offset, output.size), output.sha256
+        sha256 = np.frombuffer(b"".join(digests), DIGEST_DTYPE)
+        outputs[name] = OutputColumns(positions[0], positions[1], positions[2], sha256)
+    return OutputLocations(list(pack_indexes), np.array([not record.outputs for record in records]), outputs)
+
+
+@contextlib.asynccontextmanager
+async def _stage_inputs(
+    client: OperatorClient, lease: LeaseState, inputs: LeaseInputs
+) -> AsyncIterator[None]:
+    def announce_job(ready_count: int) -> None:
+        if len(lease.take_waiting_jobs(ready_count)) and not is_ready.done():
+            is_ready.set_result(None)
+
+    is_ready = asyncio.Future[None]()
+    read_ranges = partial(client.stores.read_ranges, sites=list(client.cluster.sites))
+    stager = InputStager(read_ranges, 1, lease.grant.resources, FetchMeter())
+    async with contextlib.aclosing(stager), open_background_tasks() as start_task:
+        start_task(stager.stage_lease(lease, inputs, announce_job, is_ready.set_exception))
+        try:
+            await is_ready
+        except UnreadableInputError as error:
+            hint = "an input outlasts its readers only if policy.keep_intermediates is true"
+            raise SkyledgerError(f"{error}; {hint}") from error
         yield
-    except Exception as error:
-        traceback.print_exc()
-        pdb.post_mortem(error.__traceback__)
-        raise
-
-
-def _add_debugger(stage: FunctionStage) -> FunctionStage:
-    def call_function(job: object) -> Any:
-        with _debug_exception():
-            return stage.function(job)
-
-    async def await_function(job: object) -> Any:
-        with _debug_exception():
-            return await stage.function(job)
-
-    async def iterate_generator(batch: object) -> AsyncIterator[Any]:
-        with _debug_exception():
-            async for result in stage.function(batch):
-                yield result
-
-    wrappers = {
-        CallStyle.SYNC: call_function,
-        CallStyle.ASYNC: await_function,
-        CallStyle.ASYNC_GENERATOR: iterate_generator,
-    }
-    return dataclasses.replace(stage, function=wrappers[stage.style])

@@ -45,6 +45,12 @@ class LeasePreparer:
 
     async def prepare_batch(self, lease: LeaseState) -> tuple[ImageBatch | PatchBatch, LeaseInputs | None]:
         """Return all jobs of `lease`, and set its `provenance`. Raises `UnreadableInputError`."""
+        batch, inputs = await self._describe_jobs(lease)
+        if batch.external_input_specs:  # `CheckedCall` replaces the item of each job that runs.
+            lease.provenance["external_inputs"] = np.full(len(batch), {}, object)
+        return batch, inputs
+
+    async def _describe_jobs(self, lease: LeaseState) -> tuple[ImageBatch | PatchBatch, LeaseInputs | None]:
         if not self._plan.graph.is_patch_block(lease.grant.block):
             async with self._image_lock:
                 return await asyncio.to_thread(self._describe_images, lease), None

@@ -54,6 +54,7 @@ async def run_worker(
     resources: Resources = NO_RESOURCES,
     machine: str | None = None,
     started_at: float | None = None,
+    is_load_test: bool = False,
 ) -> None:
     """Run jobs until cancelled. Once `drain` is set, give back queued jobs, report running ones, and return.
 
@@ -84,6 +85,7 @@ async def run_worker(
         retry_budget=network.retry_budget,
         faults=faults,
         loader=loader or CampaignLoader(),
+        is_load_test=is_load_test,
     )
     with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:

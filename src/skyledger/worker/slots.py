@@ -1,6 +1,7 @@
 """Starts queued jobs as slots become free."""
 
 import asyncio
+import logging
 import math
 from collections import deque
 from contextlib import closing
@@ -13,20 +14,17 @@ from skyledger.pipeline.loader import Pipeline
 from skyledger.pipeline.versions import CodeMismatchError
 from skyledger.protocol.resources import NO_RESOURCES, WorkerCapacity
 from skyledger.system.clock import get_time
-from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
+from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
-from skyledger.worker.external_inputs import CheckedCall, FileHasher
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError
 from skyledger.worker.faults import describe_temporary_directory
-from skyledger.worker.function_calls import TIME_SLICE_S, AsyncCall
+from skyledger.worker.function_calls import TIME_SLICE_S
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.outbox import Outbox
-from skyledger.worker.processes.calls import ChildCall
-from skyledger.worker.processes.child import ForkServer
-from skyledger.worker.processes.commands import CommandCall
-from skyledger.worker.processes.functions import ProcessContext
-from skyledger.worker.processes.pool import FunctionPool
+from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.results import Results
+
+logger = logging.getLogger(__name__)
 
 MIN_CALL_S = 0.001  # The resolution of the event loop's clock.
 MAX_CALL_JOBS = 4096
@@ -73,9 +71,9 @@ class SlotPool:
         self._outbox = outbox
         self._listener = listener
         self._tasks = asyncio.TaskGroup()
-        self._fork_server = ForkServer()
-        self._hasher = FileHasher()
-        self._functions = FunctionPool(ProcessContext(self._fork_server, outbox, self._tasks))
+        self.runner = AttemptRunner(
+            self._tasks, outbox.reserve_capacity, context.slot_count, is_load_test=context.is_load_test
+        )
         self._urgent_queue: deque[JobGroup] = deque()
         self._normal_queue: deque[JobGroup] = deque()
         self._calls: dict[_Allocation, asyncio.Task[None]] = {}
@@ -113,7 +111,7 @@ class SlotPool:
                 task.cancel()
 
     async def run(self) -> None:
-        with closing(self._fork_server):
+        with closing(self.runner):
             async with self._tasks:
                 while True:
                     await self._has_changed.wait()
@@ -177,21 +175,9 @@ class SlotPool:
         # Unlike `finally`, a callback also runs if the task is cancelled before its first step.
         task.add_done_callback(partial(self._end_call, allocation))
 
-    def _create_call(self, allocation: _Allocation) -> SlotCall:
-        group, on_results = allocation.group, partial(self._accept_results, allocation)
-        if group.stage.config.external_inputs:
-            return CheckedCall(group, self._hasher, partial(self._create_stage_call, group), on_results)
-        return self._create_stage_call(group, on_results)
-
-    def _create_stage_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
-        if group.is_cooperative and not group.lease.is_isolated:
-            return AsyncCall(group, on_results)
-        if group.stage.config.command:
-            return CommandCall(group, self._fork_server, self._outbox, on_results)
-        return ChildCall(group, self._functions, on_results)
-
     async def _run_call(self, allocation: _Allocation) -> None:
-        call, group = self._create_call(allocation), allocation.group
+        group = allocation.group
+        call = self.runner.create_call(group, partial(self._accept_results, allocation))
         return_jobs = self._listener.return_jobs
         try:
             for indexes in reversed(await call.run()):
@@ -200,7 +186,8 @@ class SlotPool:
             return
         except OutOfMemoryError:
             return_jobs = self._listener.request_memory
-        except CodeMismatchError:
+        except CodeMismatchError as error:
+            logger.warning("discarding an attempt: %s", error)
             self._listener.reject_pipeline(group.pipeline)
         except InfrastructureError as error:
             self._context.faults.suspend_worker(str(error))

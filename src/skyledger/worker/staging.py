@@ -10,6 +10,7 @@ import bisect
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -17,9 +18,9 @@ import numpy as np
 from skyledger.formats.manifest import OutputLocations
 from skyledger.pipeline.columns import InputColumn
 from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.protocol.resources import Resources, count_concurrent_jobs
 from skyledger.worker.cache import CacheWriter, InputCache
-from skyledger.worker.context import WorkerContext
-from skyledger.worker.fetching import ColumnFetcher, UnreadableInputError
+from skyledger.worker.fetching import ColumnFetcher, RangeReader, UnreadableInputError
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.metering import FetchMeter
 from skyledger.worker.spooling import SpoolWriter
@@ -70,10 +71,13 @@ class _Staging:
 
 
 class InputStager:
-    def __init__(self, context: WorkerContext, meter: FetchMeter) -> None:
-        self._context = context
+    def __init__(
+        self, read_ranges: RangeReader, slot_count: int, resources: Resources, meter: FetchMeter
+    ) -> None:
+        self._read_ranges = read_ranges
+        self._count_concurrent_jobs = partial(count_concurrent_jobs, slot_count, resources)
         self._meter = meter
-        self._cache = InputCache(context.slot_count, context.resources.memory_mib)
+        self._cache = InputCache(slot_count, resources.memory_mib)
         self._memory_bytes = 0
         self._stagings: list[_Staging] = []  # Of the leases that are staged in steps, by priority.
         self._fetch_limit = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
@@ -120,7 +124,7 @@ class InputStager:
         try:
             for name, output in outputs.items():
                 fetcher = ColumnFetcher(
-                    self._context.stores, self._meter, inputs.locations.packs, output, inputs.blocks
+                    self._read_ranges, self._meter, inputs.locations.packs, output, inputs.blocks
                 )
                 writer: SpoolWriter | CacheWriter
                 if name in spooled:
@@ -152,7 +156,7 @@ class InputStager:
         lease = staging.lease
         job_bytes = (staging.image_bytes[images].sum() for images in staging.inputs.job_images)
         offsets = np.append(0, np.cumsum(await asyncio.to_thread(list, job_bytes)))
-        slot_count = self._context.count_concurrent_jobs(lease.grant.resources)
+        slot_count = self._count_concurrent_jobs(lease.grant.resources)
         job_limit = slot_count + math.ceil(PREFETCH_SLOT_SHARE * slot_count)
         job_limit += prefetch_bytes // max(1, int(np.diff(offsets).max()))
         bisect.insort(self._stagings, staging, key=lambda item: not item.lease.grant.is_urgent)

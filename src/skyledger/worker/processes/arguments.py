@@ -9,6 +9,7 @@ import msgspec
 
 from skyledger.config.command import expand_placeholders, list_placeholders
 from skyledger.pipeline import ImageJob, PatchJob
+from skyledger.pipeline.command_files import find_uncovered_placeholder
 from skyledger.pipeline.external import MissingValueError, get_job_value
 from skyledger.pipeline.loader import CommandStage
 from skyledger.worker.failures import ProcessError
@@ -36,6 +37,11 @@ class ArgumentBuilder:
 
     def _expand_argument(self, template: str) -> str:
         values = {name: self._get_value(name) for name in list_placeholders(template)}
+        if uncovered := find_uncovered_placeholder(template, values):
+            raise ProcessError(
+                f"{{{uncovered}}} = {values[uncovered]!r} makes {template} name a file "
+                "that code_digest does not cover"
+            )
         argument = expand_placeholders(template, values.get)
         # With each text value masked, a prefix can only come from the template or from a negative number.
         masked = expand_placeholders(
@@ -93,7 +99,7 @@ class ArgumentBuilder:
         for index, image in enumerate(self._job.inputs):
             for name in config.inputs:
                 paths[name].append(f"{directory}/{index:06d}-{config.get_file_name(name)}")
-                image.link_to_file(name, paths[name][-1])
+                image.stage_file(name, Path(paths[name][-1]))
         return paths
 
     def _write_file(self, name: str, contents: bytes) -> Path:

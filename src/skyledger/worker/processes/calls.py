@@ -1,40 +1,37 @@
 """A slot's call of a function in a child process."""
 
-import asyncio
+import time
 
 import numpy as np
 
 from skyledger.plan.arrays import IntArray
-from skyledger.protocol.resources import Resources
 from skyledger.system.concurrency import gather_results
-from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
+from skyledger.worker.calls import JobGroup, ResultsCallback
 from skyledger.worker.failures import ProcessError
-from skyledger.worker.processes.functions import FunctionProcess, ProcessKey
+from skyledger.worker.processes.checks import IsolatedCall, WorkerMonitor
+from skyledger.worker.processes.function_server import Reply
+from skyledger.worker.processes.functions import FunctionProcess
 from skyledger.worker.processes.pool import FunctionPool
+from skyledger.worker.processes.workspace import SharedWorkspaceError
 from skyledger.worker.results import Results
 
 
-class ChildCall(SlotCall):
-    """Has a process to itself, unless its function could run on the worker's event loop.
-
-    A worker may have thousands of such calls, so they share a process until it crashes.
-    """
-
-    group: JobGroup
-
-    def __init__(self, group: JobGroup, pool: FunctionPool, on_results: ResultsCallback) -> None:
-        super().__init__(group, on_results)
+class ChildCall(IsolatedCall):
+    def __init__(
+        self, group: JobGroup, monitor: WorkerMonitor, pool: FunctionPool, on_results: ResultsCallback
+    ) -> None:
+        super().__init__(group, monitor, on_results)
         self._pool = pool
-        resources = group.lease.grant.resources
-        if group.is_cooperative:  # One job's memory limit does not apply to a shared process.
-            resources = Resources(resources.cores)
-        self._key = ProcessKey(group.pipeline, group.batch.stage_name, resources)
 
     async def run(self) -> list[IntArray]:
-        if self.group.stage.config.timeout_s:
-            await asyncio.to_thread(self._key.pipeline.code.verify_digest)
-        get_process = self._pool.get_shared_process if self.group.is_cooperative else self._pool.take_process
-        return await self._run_rows(np.arange(len(self.group.indexes)), get_process(self._key))
+        await self._check_start()
+        return await self._run_rows(np.arange(len(self.group.indexes)), self._pool.get_process(self.group))
+
+    async def _check_reply(self, reply: Reply) -> None:
+        if reply.error:
+            raise reply.error
+        errors = reply.results.failures | reply.results.exclusions if reply.results else {}
+        await self._check_end(reply.finished_at, "\n".join(dict.fromkeys(errors.values())))
 
     async def _run_rows(self, rows: IntArray, process: FunctionProcess) -> list[IntArray]:
         def emit_results(results: Results) -> None:
@@ -43,7 +40,12 @@ class ChildCall(SlotCall):
 
         indexes = self.group.indexes[rows]
         try:
-            unfinished = await process.run_call(self.group.batch.select_jobs(indexes), emit_results)
+            batch = self.group.batch.select_jobs(indexes)
+            unfinished = await process.run_call(batch, self._check_reply, emit_results)
+        except SharedWorkspaceError:
+            self._pool.stop_sharing(process.key)
+            pending = indexes[self._is_pending[rows]]
+            return [pending] if len(pending) else []
         except ProcessError as error:
             return await self._isolate_crash(rows[self._is_pending[rows]], process, error)
         return [indexes[item] for item in unfinished]
@@ -57,11 +59,8 @@ class ChildCall(SlotCall):
             return await self._run_rows(half, self._pool.get_successor(process))
 
         group = self.group
-        if len(rows) == 1 and (process.job_count == 1 or not group.is_cooperative):
-            # Changed code may have failed to import.
-            await asyncio.to_thread(self._key.pipeline.code.verify_digest)
-            if group.can_retry_with_more_memory(error):
-                raise error
+        if len(rows) == 1 and (process.job_count == 1 or not (process.key.is_shared or group.is_generator)):
+            await self._check_end(time.monotonic(), error)
             self._emit_error(rows, error)
             return []
         if len(rows) > 1 and not group.is_generator:

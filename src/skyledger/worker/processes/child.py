@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import json
 import os
+import pickle
+import re
 import shutil
 import signal
 import socket
@@ -13,17 +15,29 @@ import tempfile
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
+from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.resources import MIB_PER_GB, Resources
-from skyledger.system.process import THREAD_COUNT_VARIABLES
-from skyledger.worker.failures import OutOfMemoryError, ProcessError
+from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
 from skyledger.worker.processes import fork_server, supervisor
+from skyledger.worker.processes.environment import build_job_environment
 from skyledger.worker.processes.logs import LogCapture
+from skyledger.worker.processes.preloading import Preload
 from skyledger.worker.processes.supervisor import Exit, Launch
 
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
 SERVER_EXIT_TIMEOUT_S = 0.2
+IMPORT_TIMEOUT_S = 600.0
 MAX_PENDING_FORKS = 8  # Their requests fit in the socket's buffer, so sending never blocks.
+
+
+class FunctionProgram(NamedTuple):
+    """A `function_server` for one stage."""
+
+    pipeline: Pipeline
+    stage_name: str
+    channel: socket.socket
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,16 +55,15 @@ class ChildProcess:
 
     def start_program(self, arguments: list[str], max_file_bytes: int) -> None:
         memory_mib = self.resources.memory_mib
-        environment = {"SKYLEDGER_CORES": str(self.resources.cores or 1)}
-        if memory_mib:
-            environment["SKYLEDGER_MEMORY_MIB"] = str(memory_mib)
+        environment = {"SKYLEDGER_MEMORY_MIB": str(memory_mib)} if memory_mib else {}
         launch = Launch(arguments, environment, max_file_bytes, memory_mib << 20)
         self._writer.write(json.dumps(launch).encode() + b"\n")
 
     async def wait_for_exit(self) -> Exit:
-        line = await self._reader.readline()
-        # If the supervisor dies, the kernel kills the program.
-        return Exit(*json.loads(line)) if line else Exit(-signal.SIGKILL)
+        with contextlib.suppress(ConnectionError):
+            if line := await self._reader.readline():
+                return Exit(*json.loads(line))
+        raise InfrastructureError(f"the supervisor of {self.name} was killed, or could not fork")
 
     async def stop(self) -> None:
         """Kill the program and its descendants, and remove its directory."""
@@ -60,7 +73,8 @@ class ChildProcess:
         self, event: str, log: str, error_type: type[ProcessError] = ProcessError
     ) -> ProcessError:
         """Failures are grouped by their message, so it omits the directory's random name."""
-        return error_type(f"{self.name} {event}\n{log}".replace(f"{self.directory}/", ""), log)
+        message = f"{self.name} {event}\n{log}".replace(f"{self.directory}/", "")
+        return error_type(re.sub(r"/proc/\d+/cwd", supervisor.SCRATCH_NAME, message), log)
 
     def build_exit_error(self, outcome: Exit, log: str, detail: str = "") -> ProcessError:
         if outcome.code >= 0:
@@ -77,20 +91,21 @@ class ChildProcess:
 class ForkServer:
     """A server process starts with its first child, and again if it has exited."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_interactive: bool = False) -> None:
+        self._is_interactive = is_interactive
         # By a job's cores, because numpy fixes its thread count when it is imported.
-        self._servers: dict[int, tuple[subprocess.Popen[bytes], socket.socket]] = {}
+        self._servers: dict[int, _ServerProcess] = {}
         self._fork_limit = asyncio.Semaphore(MAX_PENDING_FORKS)
 
     def close(self) -> None:
-        for core_count in list(self._servers):
-            self._stop_server(core_count)
+        while self._servers:
+            self._servers.popitem()[1].close()
 
     @contextlib.asynccontextmanager
     async def open_child(
-        self, name: str, resources: Resources, channel: socket.socket | None = None
+        self, name: str, resources: Resources, function: FunctionProgram | None = None
     ) -> AsyncIterator[ChildProcess]:
-        """The program is a command, or a `function_server` on `channel`. Raises `OSError`.
+        """The program is `function`, or else a command. Raises `OSError`.
 
         On exit, the program and its descendants are dead and its directory is removed.
         """
@@ -105,48 +120,79 @@ class ForkServer:
             log_file = stack.enter_context(os.fdopen(log_writer, "wb"))
             removal = await stack.enter_async_context(contextlib.AsyncExitStack())
             async with self._fork_limit:
-                with supervisor_connection, log_file:
-                    self._request_fork(
-                        resources.cores,
-                        [file.fileno() for file in (supervisor_connection, log_file, channel) if file],
+                with supervisor_connection, log_file, open(os.devnull, "rb") as null_file:
+                    streams = (
+                        [0, 1, 2] if self._is_interactive else [null_file.fileno(), log_writer, log_writer]
                     )
+                    self._request_fork(resources.cores, [*streams, supervisor_connection.fileno()], function)
                 stack.push_async_callback(_stop_supervisor, reader, writer)
                 if not (line := await reader.readline()):
-                    raise OSError(
-                        f"cannot create a job directory: {log.take_text() or 'the fork server exited'}"
-                    )
+                    raise OSError(f"cannot create a job directory: {log.take_text() or 'the fork failed'}")
             directory = Path(json.loads(line))
             # The directory is still there only if the supervisor was killed.
             removal.push_async_callback(asyncio.to_thread, shutil.rmtree, directory, ignore_errors=True)
             yield ChildProcess(name, resources, directory, log, reader, writer)
 
-    def _request_fork(self, core_count: int, descriptors: list[int]) -> None:
-        if core_count in self._servers and self._servers[core_count][0].poll() is not None:
-            self._stop_server(core_count)
-        if core_count not in self._servers:
-            self._servers[core_count] = _start_server(core_count)
-        socket.send_fds(self._servers[core_count][1], [tempfile.gettempdirb()], descriptors)
+    def _request_fork(
+        self, core_count: int, descriptors: list[int], function: FunctionProgram | None
+    ) -> None:
+        if server := self._servers.get(core_count):
+            # A newly loaded pipeline gets a new interpreter, because a library may have changed too.
+            if not function or server.pipeline in (None, function.pipeline):
+                with contextlib.suppress(ConnectionError):
+                    return server.request_fork(descriptors, function)
+            self._servers.pop(core_count).close()
+        self._servers[core_count] = _ServerProcess(core_count)
+        return self._servers[core_count].request_fork(descriptors, function)
 
-    def _stop_server(self, core_count: int) -> None:
-        process, requests = self._servers.pop(core_count)
-        requests.close()
+
+class _ServerProcess:
+    """A `fork_server`, and the further one that it has forked for each stage's function."""
+
+    def __init__(self, core_count: int) -> None:
+        # Children have the worker's `sys.path`, so they import the files whose digest the worker verifies.
+        script = f"import sys; sys.path[:] = sys.argv[1:]; from {fork_server.__name__} import main; main()"
+        options = ["-uB" if sys.dont_write_bytecode else "-u", "-X", "faulthandler", "-c", script]
+        requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with requests, server_requests:
+            self._process = subprocess.Popen(
+                [sys.executable, *options, *map(os.path.abspath, sys.path)],
+                stdin=server_requests.fileno(),
+                cwd="/",
+                env=build_job_environment(os.environ, core_count),
+                start_new_session=True,
+            )
+            self._requests = requests.dup()
+        self._stage_servers: dict[str, socket.socket] = {}
+        self.pipeline: Pipeline | None = None
+
+    def close(self) -> None:
+        for requests in (self._requests, *self._stage_servers.values()):
+            requests.close()
         with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(SERVER_EXIT_TIMEOUT_S)
-        process.kill()
-        process.wait()
+            self._process.wait(SERVER_EXIT_TIMEOUT_S)
+        self._process.kill()
+        self._process.wait()
 
+    def request_fork(self, descriptors: list[int], function: FunctionProgram | None) -> None:
+        """Raises `ConnectionError` if a server has exited."""
+        requests = self._requests
+        if function:
+            requests = self._open_stage_server(function.pipeline, function.stage_name)
+            descriptors = [*descriptors, function.channel.fileno()]
+        socket.send_fds(requests, [pickle.dumps(tempfile.gettempdir())], descriptors)
 
-def _start_server(core_count: int) -> tuple[subprocess.Popen[bytes], socket.socket]:
-    environment = os.environ | dict.fromkeys(THREAD_COUNT_VARIABLES if core_count else (), str(core_count))
-    # Children have the worker's `sys.path`, so they import the files whose digest the worker verifies.
-    script = f"import sys; sys.path[:] = sys.argv[1:]; from {fork_server.__name__} import main; main()"
-    command = [sys.executable, "-u", "-X", "faulthandler", "-c", script, *map(os.path.abspath, sys.path)]
-    requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    with requests, server_requests:
-        process = subprocess.Popen(
-            command, stdin=server_requests.fileno(), env=environment, start_new_session=True
-        )
-        return process, requests.dup()
+    def _open_stage_server(self, pipeline: Pipeline, stage_name: str) -> socket.socket:
+        self.pipeline = pipeline
+        if stage_name not in self._stage_servers:
+            module_name = pipeline.spec.stages[stage_name].module_name
+            packages = {name.partition(".")[0] for name in (module_name, *pipeline.spec.imported_modules)}
+            preload = Preload(module_name, frozenset(packages), tempfile.gettempdir(), IMPORT_TIMEOUT_S)
+            requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            with requests, server_requests:
+                socket.send_fds(self._requests, [pickle.dumps(preload)], [server_requests.fileno()])
+                self._stage_servers[stage_name] = requests.dup()
+        return self._stage_servers[stage_name]
 
 
 async def _stop_supervisor(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

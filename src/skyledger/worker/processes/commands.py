@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from pathlib import Path
 
 import numpy as np
@@ -12,50 +13,45 @@ from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
 from skyledger.system.clock import get_time
-from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
+from skyledger.worker.calls import JobGroup, ResultsCallback
 from skyledger.worker.failures import OutputError, ProcessError
-from skyledger.worker.outbox import Outbox
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
-from skyledger.worker.processes.child import ChildProcess, ForkServer
+from skyledger.worker.processes.checks import IsolatedCall, WorkerMonitor, check_free_space
+from skyledger.worker.processes.child import ChildProcess
+from skyledger.worker.processes.functions import ProcessContext
 from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
 
 
-class CommandCall(SlotCall):
-    """A command reads its code from disk, so an outcome counts only if that code still matches."""
-
-    group: JobGroup
-
+class CommandCall(IsolatedCall):
     def __init__(
-        self, group: JobGroup, fork_server: ForkServer, outbox: Outbox, on_results: ResultsCallback
+        self, group: JobGroup, monitor: WorkerMonitor, context: ProcessContext, on_results: ResultsCallback
     ) -> None:
-        super().__init__(group, on_results)
+        super().__init__(group, monitor, on_results)
         assert isinstance(group.stage, CommandStage)
         self._stage = group.stage
-        self._code = group.pipeline.code
-        self._fork_server = fork_server
-        self._outbox = outbox
+        self._context = context
 
     async def run(self) -> list[IntArray]:
-        await asyncio.to_thread(self._code.verify_digest)
+        await self._check_start()
         config, batch = self._stage.config, self.group.batch.select_jobs(self.group.indexes)
         name = Path(self._stage.program).name
-        async with self._fork_server.open_child(name, self.group.lease.grant.resources) as child:
+        async with self._context.fork_server.open_child(name, self.group.lease.grant.resources) as child:
             try:
-                log, duration_s, peak_memory_mib = await run_program(self._stage, batch, child)
+                log, duration_s, peak_memory_mib = await _run_program(self._stage, batch, child)
             except (ProcessError, ExcludeJob) as error:
-                await asyncio.to_thread(self._code.verify_digest)
-                if self.group.can_retry_with_more_memory(error):
-                    raise
+                await self._check_end(time.monotonic(), error)
                 return self._isolate_error(error)
-            await asyncio.to_thread(self._code.verify_digest)
+            await self._check_end(time.monotonic())
+            check_free_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
-            async with self._outbox.reserve_capacity(
+            async with self._context.reserve_capacity(
                 await asyncio.to_thread(_measure_outputs, config, child)
             ):
-                results = await asyncio.to_thread(read_results, config, batch, child.scratch_directory, log)
+                results = await asyncio.to_thread(_read_results, config, batch, child.scratch_directory, log)
+                results.log = log if results.failures or self._context.keeps_logs else ""
                 results.indexes = self.group.indexes
                 results.duration_s, results.peak_memory_mib = duration_s, peak_memory_mib
                 await child.stop()  # The next job of this slot needs the directory's space.
@@ -63,7 +59,7 @@ class CommandCall(SlotCall):
         return []
 
 
-async def run_program(
+async def _run_program(
     stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess
 ) -> tuple[str, float, int]:
     """Return the log, the duration and the peak memory, or else raise `ProcessError` or `ExcludeJob`."""
@@ -90,7 +86,7 @@ async def run_program(
 def _measure_outputs(config: StageSpec, child: ChildProcess) -> int:
     byte_count = 0
     for name in config.outputs:
-        with contextlib.suppress(OSError):  # `read_results` reports it.
+        with contextlib.suppress(OSError):  # `_read_results` reports it.
             byte_count += (child.scratch_directory / config.get_file_name(name)).stat().st_size
     return byte_count
 
@@ -106,7 +102,7 @@ async def _build_arguments(builder: ArgumentBuilder) -> list[str]:
         await asyncio.gather(thread, return_exceptions=True)
 
 
-def read_results(config: StageSpec, batch: ImageBatch | PatchBatch, directory: Path, log: str) -> Results:
+def _read_results(config: StageSpec, batch: ImageBatch | PatchBatch, directory: Path, log: str) -> Results:
     def read_output(name: str) -> bytes | pa.Table:
         if name == LOG_OUTPUT:
             return log.encode()
@@ -117,6 +113,6 @@ def read_results(config: StageSpec, batch: ImageBatch | PatchBatch, directory: P
         returned = {name: read_output(name) for name in config.outputs}
     except OutputError as error:
         returned = error
-    results = ResultConverter(batch, config).convert_job_results(np.arange(1), [returned])
-    results.log = log if results.failures else ""
-    return results
+    if isinstance(batch, PatchBatch):  # An output may be a link to an input, so this comes last.
+        batch.inputs[0].copies.remove_files()
+    return ResultConverter(batch, config).convert_job_results(np.arange(1), [returned])

@@ -1,78 +1,65 @@
 """Forks a worker's children, which then share its imports and need no interpreter start.
 
-The worker cannot fork them itself, because it has threads, connections and the plan. This process never
-imports pipeline code, whose random generators, open files and threads would not survive a fork.
+The worker cannot fork them itself, because it has threads, connections and the plan. The first server forks
+commands, and one further server for each function, which imports that function's libraries.
 
-Its stdin is a socket to the worker. Each message is the parent of the child's directory, with the descriptors
-of the supervisor's socket, of the log and, for a function, of its channel. It exits when the socket closes.
+A server's stdin is a socket to the worker, and it exits when that closes. Each message is a pickle:
+
+- The parent of a child's directory. Its descriptors are the child's stdin, stdout and stderr, the
+  supervisor's socket and, for a function, its channel.
+- A `Preload`. Its one descriptor is the socket of the new server.
 """
 
 import contextlib
-import gc
 import os
+import pickle
 import signal
 import socket
 import sys
-from collections.abc import Callable
-from functools import cache, partial
-from typing import NoReturn
+from functools import partial
 
 from skyledger.system.process import tune_process
-from skyledger.worker.processes.supervisor import IGNORED_SIGNALS, Program, supervise_program
+from skyledger.worker.processes.supervisor import IGNORED_SIGNALS, Program, fork_process, supervise_program
 
-_MAX_PATH_BYTES = 4096
-_MAX_DESCRIPTORS = 3
+MAX_MESSAGE_BYTES = 64 << 10
+_MAX_DESCRIPTORS = 5
 
 
 def main() -> None:
     tune_process()
     for signal_number in IGNORED_SIGNALS:
         signal.signal(signal_number, lambda *_: None)
-    signal.signal(signal.SIGCHLD, lambda *_: _reap_supervisors(os.WNOHANG))
+    _serve_requests(_execute_command)
+    os._exit(0)
+
+
+def _serve_requests(program: Program) -> None:
+    signal.signal(signal.SIGCHLD, lambda *_: _reap_children(os.WNOHANG))
     requests = socket.socket(fileno=sys.stdin.fileno())
     while True:
-        directory, descriptors, _, _ = socket.recv_fds(requests, _MAX_PATH_BYTES, _MAX_DESCRIPTORS)
+        message, descriptors, _, _ = socket.recv_fds(requests, MAX_MESSAGE_BYTES, _MAX_DESCRIPTORS)
         if not descriptors:
-            _reap_supervisors(0)
-            os._exit(0)
-        connection, log, *channel = descriptors
-        program = partial(_import_function_server(), channel[0]) if channel else _execute_command
-        if os.fork() == 0:
-            _run_supervisor(program, os.fsdecode(directory), connection, log)
+            _reap_children(0)
+            return
+        # Unpickling a `Preload` imports numpy and pyarrow, so a pipeline of commands does not pay for them.
+        request = pickle.loads(message)
+        with contextlib.suppress(OSError):  # The worker sees the descriptors close.
+            if isinstance(request, str):
+                fork_process(partial(supervise_program, program, request, descriptors))
+            else:
+                fork_process(partial(request.run_server, descriptors[0], _serve_requests))
         for descriptor in descriptors:
             os.close(descriptor)
 
 
-def _reap_supervisors(options: int) -> None:
+def _reap_children(options: int) -> None:
     """Waiting for them adds their jobs' CPU time to the worker's."""
     with contextlib.suppress(ChildProcessError):
         while os.waitpid(-1, options)[0]:
             pass
 
 
-@cache
-def _import_function_server() -> Callable[[int, list[str]], None]:
-    """A pipeline of commands does not pay for numpy and pyarrow."""
-    from skyledger.worker.processes.function_server import serve_calls
-
-    gc.freeze()  # A collection in a child would otherwise copy the pages of every imported object.
-    return serve_calls
-
-
-def _execute_command(arguments: list[str]) -> None:
+def _execute_command(arguments: list[str], _descriptors: list[int]) -> None:
     for signal_number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores these, which exec preserves.
         signal.signal(signal_number, signal.SIG_DFL)
     os.execv(arguments[0], arguments)
-
-
-def _run_supervisor(program: Program, parent_directory: str, connection: int, log: int) -> NoReturn:
-    try:
-        for target, source in enumerate((connection, log, log)):
-            os.dup2(source, target)
-        os.close(connection)
-        os.close(log)
-        supervise_program(program, parent_directory)
-    except OSError as error:
-        print(error, file=sys.stderr)
-    finally:
-        os._exit(0)

@@ -1,37 +1,44 @@
 """The main loop of a child process that calls one stage's function for its worker.
 
 The worker first sends a `Setup`, which the child answers with None after the import. Each later message is a
-`Request` or a `Reply`.
+`Request` or a `Reply`. A `SharedWorkspaceError` in place of a reply voids all running calls.
 """
 
 import asyncio
 import contextlib
 import os
-import shutil
 import signal
 import time
-from pathlib import Path
+from collections.abc import Iterator
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 import numpy.random
 
 from skyledger.pipeline import ImageBatch, PatchBatch
+from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.procfs import read_resident_bytes
-from skyledger.worker.calls import StageJobs
+from skyledger.worker.calls import ResultsCallback, StageJobs
+from skyledger.worker.failures import InfrastructureError
 from skyledger.worker.function_calls import AsyncCall, BlockingCall
 from skyledger.worker.processes.channel import BlockingChannel
+from skyledger.worker.processes.debugging import add_debugger
 from skyledger.worker.processes.memory import PeakMeter
+from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace
 from skyledger.worker.results import Results
+
+WORKSPACE_CHECK_INTERVAL_S = 0.1  # This limits the work that concurrent calls lose by sharing a directory.
 
 
 class Setup(NamedTuple):
     stage_name: str
     config: StageSpec
-    working_directory: str | None  # None for the scratch directory, which is then emptied after each call.
+    is_shared: bool  # Whether its calls are concurrent.
+    uses_debugger: bool
 
 
 class Request(NamedTuple):
@@ -43,21 +50,25 @@ class Reply(NamedTuple):
     call_id: int
     results: Results | None
     unfinished: list[IntArray] | None  # The return value of `SlotCall.run`. None if more replies follow.
-    resident_bytes: int = 0  # Of the process, before the call.
+    finished_at: float  # In the machine's monotonic time.
+    resident_bytes: int  # The process's memory before the call.
+    is_reusable: bool  # Whether the process may get another call.
+    error: InfrastructureError | None
 
 
-def serve_calls(descriptor: int, _arguments: list[str]) -> None:
+def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
     signal.signal(signal.SIGTERM, lambda *_: None)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     numpy.random.seed()  # Every child inherits the same state.
-    channel = BlockingChannel(descriptor)
+    InputCopies.directory = os.path.dirname(os.getcwd())
+    channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     setup: Setup = channel.read_message()
-    scratch_directory = None if setup.working_directory else os.getcwd()
-    if setup.working_directory:
-        os.chdir(setup.working_directory)
-        os.environ["PWD"] = setup.working_directory
-    server = _Server(channel, load_function(setup.stage_name, setup.config), scratch_directory)
+    stage = load_function(setup.stage_name, setup.config)
+    workspace.start_calls()
+    server = _Server(
+        channel, add_debugger(stage) if setup.uses_debugger else stage, workspace, setup.is_shared
+    )
     channel.send_message(None)
     with contextlib.suppress(EOFError, ConnectionError):
         server.run()
@@ -75,12 +86,14 @@ class _CallMeter:
 
 
 class _Server:
-    def __init__(self, channel: BlockingChannel, stage: FunctionStage, scratch_directory: str | None) -> None:
+    def __init__(
+        self, channel: BlockingChannel, stage: FunctionStage, workspace: Workspace, is_shared: bool
+    ) -> None:
         self._channel = channel
         self._stage = stage
-        self._scratch_directory = scratch_directory
+        self._workspace = workspace
+        self._is_shared = is_shared
         self._pid = os.getpid()
-        self._temporary_directory = Path(os.environ["TMPDIR"]).resolve()
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     def run(self) -> None:
@@ -90,13 +103,13 @@ class _Server:
             self._run_blocking_call(*self._channel.read_message())
 
     def _run_blocking_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
-        meter = _CallMeter()
-        results: list[Results] = []
-        call = BlockingCall(StageJobs(self._stage, batch, np.arange(len(batch))), results.append)
-        self._end_call(call_id, results, call.run(), meter, call)
+        jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
+        with self._answer_call(call_id, jobs) as (on_results, unfinished):
+            unfinished += BlockingCall(jobs, on_results, self._end_job).run()
 
     async def _serve_concurrent_calls(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_workspace())
             while True:
                 call_id, batch = await self._channel.read_message_when_ready()
                 if batch is not None:
@@ -106,38 +119,54 @@ class _Server:
                 del batch  # It keeps the file of its inputs open.
 
     async def _run_async_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
-        def send_results(item: Results) -> None:
-            self._channel.send_message(Reply(call_id, item, None))
-
-        meter = _CallMeter()
-        results: list[Results] = []
         jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
-        call = AsyncCall(jobs, send_results if jobs.is_generator else results.append)
-        self._end_call(call_id, results, await call.run(), meter, call)
+        with self._answer_call(call_id, jobs) as (on_results, unfinished):
+            unfinished += await AsyncCall(jobs, on_results, self._end_job).run()
         self._tasks.pop(call_id, None)
 
-    def _end_call(
-        self,
-        call_id: int,
-        results: list[Results],
-        unfinished: list[IntArray],
-        meter: _CallMeter,
-        call: BlockingCall | AsyncCall,
-    ) -> None:
+    @contextlib.contextmanager
+    def _answer_call(self, call_id: int, jobs: StageJobs) -> Iterator[tuple[ResultsCallback, list[IntArray]]]:
+        """Yield the call's `on_results`, and a list for the jobs that it leaves unfinished."""
+        send_reply = partial(self._send_reply, call_id, None if self._is_shared else _CallMeter())
+        results: list[Results] = []
+        unfinished: list[IntArray] = []
+        try:
+            yield send_reply if jobs.is_generator else results.append, unfinished
+        except InfrastructureError as error:
+            send_reply(None, [], error)
+        else:
+            self._end_job()
+            send_reply(results[0] if results else None, unfinished)
+
+    def _end_job(self) -> bool:
+        """Return whether another job may run in this process."""
         if os.getpid() != self._pid:  # The function forked, and returned in both processes.
             os._exit(0)
-        if results and not self._stage.is_cooperative:  # Concurrent calls cannot be told apart.
-            meter.record_usage(results[0])
-        if isinstance(batch := call.group.batch, PatchBatch):
-            batch.inputs[0].remove_copies()
-        for path in call.output_paths:
-            if path.parent.resolve().is_relative_to(self._temporary_directory):
-                with contextlib.suppress(OSError):
-                    path.unlink()
-        if self._scratch_directory:
-            shutil.rmtree(self._scratch_directory, ignore_errors=True)
-            os.makedirs(self._scratch_directory, exist_ok=True)
-            os.chdir(self._scratch_directory)
+        return self._is_shared or self._workspace.clean_directory()
+
+    async def _watch_workspace(self) -> None:
+        while self._is_shared:
+            self._check_shared_workspace()
+            await asyncio.sleep(WORKSPACE_CHECK_INTERVAL_S)
+
+    def _check_shared_workspace(self) -> None:
+        if self._is_shared and not self._workspace.is_untouched():
+            self._channel.send_message(SharedWorkspaceError())
+
+    def _send_reply(
+        self,
+        call_id: int,
+        meter: _CallMeter | None,
+        results: Results | None,
+        unfinished: list[IntArray] | None = None,
+        error: InfrastructureError | None = None,
+    ) -> None:
+        self._check_shared_workspace()
+        if (
+            meter and results and unfinished is not None
+        ):  # A generator's concurrent jobs cannot be told apart.
+            meter.record_usage(results)
+        resident_bytes, is_reusable = meter.resident_bytes if meter else 0, self._workspace.is_reusable
         self._channel.send_message(
-            Reply(call_id, results[0] if results else None, unfinished, meter.resident_bytes)
+            Reply(call_id, results, unfinished, time.monotonic(), resident_bytes, is_reusable, error)
         )

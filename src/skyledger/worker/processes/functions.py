@@ -3,10 +3,9 @@
 import asyncio
 import contextlib
 import itertools
-import os
 import socket
 import sys
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
@@ -17,22 +16,26 @@ from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import Resources
 from skyledger.system.errors import find_first_error
 from skyledger.worker.calls import ResultsCallback
-from skyledger.worker.failures import ProcessError
-from skyledger.worker.outbox import Outbox
+from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
 from skyledger.worker.processes.channel import AsyncChannel
-from skyledger.worker.processes.child import ChildProcess, ForkServer
+from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import Reply, Request, Setup
+from skyledger.worker.processes.workspace import SharedWorkspaceError
 
-IMPORT_TIMEOUT_S = 600.0
 # A process is replaced once its memory between calls exceeds twice that after its first call, plus this.
 MAX_LEAKED_BYTES = 512 << 20
-MAX_LEAKED_SHARE = 0.1  # Of its memory limit, if it has one.
+MAX_LEAKED_SHARE = 0.1  # The share of its memory limit, if it has one.
+
+# Waits until outputs of the given size may be loaded, and counts them while they are.
+ReserveCapacity = Callable[[int], AbstractAsyncContextManager[object]]
+ReplyCheck = Callable[[Reply], Awaitable[None]]
 
 
 class ProcessContext(NamedTuple):
     fork_server: ForkServer
-    outbox: Outbox
+    reserve_capacity: ReserveCapacity
     tasks: asyncio.TaskGroup
+    keeps_logs: bool  # Whether the results of a successful command have its log.
 
 
 class ProcessKey(NamedTuple):
@@ -41,9 +44,11 @@ class ProcessKey(NamedTuple):
     pipeline: Pipeline
     stage_name: str
     resources: Resources
+    is_shared: bool  # Whether the calls are concurrent.
 
 
 class _PendingCall(NamedTuple):
+    check_reply: ReplyCheck
     on_results: ResultsCallback
     unfinished: asyncio.Future[list[IntArray]]
 
@@ -60,8 +65,8 @@ class FunctionProcess:
     ) -> None:
         self.key = key
         self.is_open = True
-        self.is_leaking = False
-        self.job_count = 0  # Of all its calls so far.
+        self.is_reusable = True
+        self.job_count = 0  # The jobs of all its calls so far.
         self._context = context
         self._config = key.pipeline.stages[key.stage_name].config
         self._on_idle = on_idle
@@ -78,37 +83,43 @@ class FunctionProcess:
             if not self._task.cancelling():  # A second cancellation would interrupt its cleanup.
                 self._task.cancel()
 
-    async def run_call(self, batch: ImageBatch | PatchBatch, on_results: ResultsCallback) -> list[IntArray]:
-        """Return and raise as `SlotCall.run`. Raises `ProcessError` if the process exits or times out."""
+    async def run_call(
+        self, batch: ImageBatch | PatchBatch, check_reply: ReplyCheck, on_results: ResultsCallback
+    ) -> list[IntArray]:
+        """Return and raise as `SlotCall.run`, and raise what `check_reply` raises.
+
+        Raises `ProcessError` if the process exits or times out, and `SharedWorkspaceError`.
+        """
         assert self.is_open
         call_id, unfinished = next(self._call_ids), asyncio.Future[list[IntArray]]()
-        self._calls[call_id] = _PendingCall(on_results, unfinished)
+        self._calls[call_id] = _PendingCall(check_reply, on_results, unfinished)
         self.job_count += len(batch)
         self._requests.put_nowait(Request(call_id, batch))
         try:
             return await unfinished
-        except asyncio.CancelledError:
+        finally:
             if self._calls.pop(call_id, None):
                 self._requests.put_nowait(Request(call_id, None))
                 if not self._calls:
                     self.close()  # Nothing else interrupts a function that blocks.
-            raise
 
     async def _run(self, limit: AbstractAsyncContextManager[None]) -> None:
         async with limit, contextlib.AsyncExitStack() as stack:
             try:
                 await self._run_child(stack)
-            except* (ProcessError, CodeMismatchError, OSError) as errors:
+            except* (ProcessError, InfrastructureError, SharedWorkspaceError, OSError) as errors:
                 self.is_open = False
                 for call in self._calls.values():
                     if not call.unfinished.done():
                         call.unfinished.set_exception(find_first_error(errors))
+                self._calls.clear()
 
     async def _run_child(self, stack: contextlib.AsyncExitStack) -> None:
         channel, child_channel = map(stack.enter_context, socket.socketpair())
         resources, name = self.key.resources, str(self._config.function or self._config.batch_function)
+        program = FunctionProgram(self.key.pipeline, self.key.stage_name, child_channel)
         child = await stack.enter_async_context(
-            self._context.fork_server.open_child(name, resources, child_channel)
+            self._context.fork_server.open_child(name, resources, program)
         )
         child_channel.close()
         child.start_program([], self._config.max_file_bytes)
@@ -123,11 +134,10 @@ class FunctionProcess:
         try:
             async with asyncio.timeout(IMPORT_TIMEOUT_S), _block_on_disconnect():
                 await channel.send_message(
-                    Setup(self.key.stage_name, config, None if config.timeout_s else os.getcwd())
+                    Setup(self.key.stage_name, config, self.key.is_shared, self.key.pipeline.uses_debugger)
                 )
                 await channel.wait_for_message()
                 await channel.read_message()
-            await self._verify_code()
             tasks.create_task(self._send_requests(channel))
             limit = f"timeout_s = {config.timeout_s or 0:g}"
             async with self._deadline, _block_on_disconnect():
@@ -147,35 +157,37 @@ class FunctionProcess:
     async def _receive_reply(self, child: ChildProcess, channel: AsyncChannel) -> None:
         byte_count = await channel.wait_for_message()
         self._deadline.reschedule(None)
-        if self._config.timeout_s:
-            await self._verify_code()
-        async with self._context.outbox.reserve_capacity(byte_count):
-            self._accept_reply(await channel.read_message(), child.log.take_text())
+        async with self._context.reserve_capacity(byte_count):
+            if isinstance(reply := await channel.read_message(), SharedWorkspaceError):
+                raise reply
+            sys.stderr.write(log := child.log.take_text())
+            if (call := self._calls.get(reply.call_id)) is None:
+                return
+            try:
+                await call.check_reply(reply)
+            except (InfrastructureError, CodeMismatchError, OutOfMemoryError, OSError) as error:
+                if not call.unfinished.done():
+                    call.unfinished.set_exception(error)
+            if not call.unfinished.done():
+                self._accept_reply(call, reply, log)
 
-    def _accept_reply(self, reply: Reply, log: str) -> None:
-        if not self._config.timeout_s:
-            sys.stderr.write(log)
-        if (call := self._calls.get(reply.call_id)) is None or call.unfinished.done():
-            return
+    def _accept_reply(self, call: _PendingCall, reply: Reply, log: str) -> None:
         if reply.unfinished is not None:
             self._calls.pop(reply.call_id).unfinished.set_result(reply.unfinished)
-            self._detect_leak(reply)
+            self.is_reusable = reply.is_reusable and not self._detect_leak(reply)
             if not self._calls:
                 self._on_idle(self)
         if reply.results is not None:
             reply.results.log = log if reply.results.failures else ""
             call.on_results(reply.results)
 
-    def _detect_leak(self, reply: Reply) -> None:
+    def _detect_leak(self, reply: Reply) -> bool:
         if reply.call_id <= 1:
             self._baseline_bytes = reply.resident_bytes
         allowed_bytes = self._baseline_bytes + MAX_LEAKED_BYTES
         if limit_bytes := self.key.resources.memory_mib << 20:
             allowed_bytes = min(allowed_bytes, int(MAX_LEAKED_SHARE * limit_bytes))
-        self.is_leaking = reply.resident_bytes > self._baseline_bytes + allowed_bytes
-
-    async def _verify_code(self) -> None:
-        await asyncio.to_thread(self.key.pipeline.code.verify_digest)
+        return reply.resident_bytes > self._baseline_bytes + allowed_bytes
 
 
 @contextlib.asynccontextmanager

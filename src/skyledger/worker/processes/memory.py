@@ -6,13 +6,25 @@ import resource
 
 from skyledger.system.procfs import list_descendants, read_proc_file, read_resident_bytes
 
+_RESIDENT_SIZE = re.compile(rb"Rss(?:Anon|Shmem):\s*(\d+) kB")
 _PROPORTIONAL_SIZE = re.compile(rb"Pss_Anon: *(\d+) kB")
+# Writable shared memory of any kind: anonymous, System V or POSIX. Files in a job's directory are exempt.
+_SHARED_MAPPING_SIZE = re.compile(
+    rb" rw.s .* (?:/dev/zero|\[anon_shmem|/SYSV|/memfd:|/dev/shm/(?!.*skyledger-job-))"
+    rb"(?s:.*?)\nPss: *(\d+) kB"
+)
+_OOM_KILL_COUNT = re.compile(rb"oom_kill (\d+)")
 
 
 def do_descendants_exceed(pid: int, limit_bytes: int) -> bool:
-    """Resident sizes are cheap to read, but count a page again in each fork that shares it."""
+    """Resident sizes are cheap to read, but count inputs, and count a page again in each fork."""
     pids = list_descendants(pid)
-    return all(sum(map(read, pids)) > limit_bytes for read in (read_resident_bytes, _read_proportional_bytes))
+    return all(sum(map(read, pids)) > limit_bytes for read in (_read_upper_bound, _read_proportional_bytes))
+
+
+def count_oom_kills() -> int:
+    """Return the number of processes that this machine's kernel has killed for their memory."""
+    return _sum_fields(_OOM_KILL_COUNT, "/proc/vmstat")
 
 
 class PeakMeter:
@@ -29,6 +41,15 @@ class PeakMeter:
         return max(own_kib, children_kib * (children_kib > self._children_kib)) >> 10
 
 
+def _read_upper_bound(pid: int) -> int:
+    return _sum_fields(_RESIDENT_SIZE, f"/proc/{pid}/status") << 10
+
+
 def _read_proportional_bytes(pid: int) -> int:
     match = _PROPORTIONAL_SIZE.search(read_proc_file(f"/proc/{pid}/smaps_rollup"))
-    return int(match[1]) << 10 if match else read_resident_bytes(pid)  # Old kernels lack the field.
+    private_bytes = int(match[1]) << 10 if match else read_resident_bytes(pid)  # Old kernels lack the field.
+    return private_bytes + (_sum_fields(_SHARED_MAPPING_SIZE, f"/proc/{pid}/smaps") << 10)
+
+
+def _sum_fields(pattern: re.Pattern[bytes], path: str) -> int:
+    return sum(map(int, pattern.findall(read_proc_file(path))))

@@ -1,9 +1,12 @@
 """Chooses the child process for each call of a function."""
 
 import asyncio
+import itertools
 import weakref
 from collections import defaultdict
 
+from skyledger.protocol.resources import Resources
+from skyledger.worker.calls import JobGroup
 from skyledger.worker.processes.functions import FunctionProcess, ProcessContext, ProcessKey
 
 IDLE_TIMEOUT_S = 30.0
@@ -11,7 +14,9 @@ MAX_BISECTING_PROCESSES = 32
 
 
 class FunctionPool:
-    def __init__(self, context: ProcessContext) -> None:
+    def __init__(self, context: ProcessContext, *, shares_processes: bool) -> None:
+        self._shares_processes = shares_processes
+        self._unshared_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
         self._context = context
         self._idle_timers: defaultdict[ProcessKey, dict[FunctionProcess, asyncio.TimerHandle]]
         self._idle_timers = defaultdict(dict)
@@ -19,20 +24,33 @@ class FunctionPool:
         self._successors = weakref.WeakKeyDictionary[FunctionProcess, list[FunctionProcess | None]]()
         self._bisection_limit = asyncio.Semaphore(MAX_BISECTING_PROCESSES)
 
-    def take_process(self, key: ProcessKey) -> FunctionProcess:
-        """Return a process without calls. It comes back to the pool when it is idle again."""
+    def get_process(self, group: JobGroup) -> FunctionProcess:
+        """Return a process for one call. It comes back to the pool when it is idle again."""
+        pipeline, stage_name, resources = group.pipeline, group.batch.stage_name, group.lease.grant.resources
+        can_share = group.is_cooperative and (pipeline.spec.version, stage_name) not in self._unshared_stages
+        if not (self._shares_processes and can_share):
+            resources = Resources(resources.cores, resources.memory_mib)
+            return self._take_idle_process(ProcessKey(pipeline, stage_name, resources, is_shared=False))
+        # One job's memory limit does not apply to a shared process.
+        key = ProcessKey(pipeline, stage_name, Resources(resources.cores), is_shared=True)
+        if key not in self._shared_processes or not self._shared_processes[key].is_open:
+            self._shared_processes[key] = self._take_idle_process(key)
+        return self._shared_processes[key]
+
+    def stop_sharing(self, key: ProcessKey) -> None:
+        self._unshared_stages.add((key.pipeline.spec.version, key.stage_name))
+
+    def close_idle_processes(self) -> None:
+        for process in itertools.chain.from_iterable(self._idle_timers.values()):
+            process.close()
+
+    def _take_idle_process(self, key: ProcessKey) -> FunctionProcess:
         while self._idle_timers[key]:
             process, timer = self._idle_timers[key].popitem()  # The most recent, so that a surplus expires.
             timer.cancel()
             if process.is_open:
                 return process
         return FunctionProcess(self._context, key, self._release_process)
-
-    def get_shared_process(self, key: ProcessKey) -> FunctionProcess:
-        """Return the process for concurrent calls of an async function."""
-        if key not in self._shared_processes or not self._shared_processes[key].is_open:
-            self._shared_processes[key] = self.take_process(key)
-        return self._shared_processes[key]
 
     def get_successor(self, crashed: FunctionProcess) -> FunctionProcess:
         """Return each of two processes in turn, so that the calls that `crashed` had are bisected."""
@@ -48,7 +66,7 @@ class FunctionPool:
     def _release_process(self, process: FunctionProcess) -> None:
         if self._shared_processes.get(process.key) is process:
             del self._shared_processes[process.key]
-        if process.is_leaking:
+        if not process.is_reusable:
             process.close()
         else:
             timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_S, self._expire_process, process)

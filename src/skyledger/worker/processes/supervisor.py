@@ -1,9 +1,9 @@
 """The parent of a job's processes. It outlives a killed worker, to kill them and remove their directory.
 
-`fork_server` starts one for each child. Its stdin is a socket to the worker, with a JSON line per message:
+`fork_server` starts one for each child. It has a socket to the worker, with a JSON line per message:
 
 1. It sends the path of a new directory, in which the worker then writes the job's inputs.
-2. It receives a `Launch`, and starts the program with its own stdout and stderr.
+2. It receives a `Launch`, and starts the program with its own stdin, stdout and stderr.
 3. When the program exits or exceeds its memory, it kills the remaining descendants and sends an `Exit`.
 4. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
 """
@@ -15,10 +15,12 @@ import os
 import resource
 import select
 import signal
+import socket
 import sys
 import tempfile
 import traceback
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from skyledger.worker.processes.memory import do_descendants_exceed
@@ -26,11 +28,13 @@ from skyledger.worker.processes.memory import do_descendants_exceed
 SCRATCH_NAME = "scratch"
 EXEC_FAILURE_EXIT_CODE = 127
 MEMORY_CHECK_INTERVAL_S = 0.05
+MAX_TMPDIR_BYTES = 64  # A socket's path has at most 107 bytes, and `multiprocessing` appends 32 to TMPDIR.
 # A batch system signals every process of a pilot, and this one must still clean up.
 IGNORED_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
-Program = Callable[[list[str]], None]  # Runs in the new process, with the arguments from the worker.
+# Runs in the new process, with the arguments and the further descriptors from the worker.
+Program = Callable[[list[str], list[int]], None]
 
 
 class Launch(NamedTuple):
@@ -46,47 +50,12 @@ class Exit(NamedTuple):
     has_exceeded_memory: bool = False
 
 
-def supervise_program(program: Program, parent_directory: str) -> None:
-    os.setsid()
-    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)  # Orphaned descendants become its children.
-    signal.signal(signal.SIGCHLD, lambda *_: None)
-    with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
-        scratch_directory = os.path.join(directory, SCRATCH_NAME)
-        os.mkdir(scratch_directory)
-        _send_message(directory)
-        if not (line := sys.stdin.readline()):
-            return
-        launch = Launch(*json.loads(line))
-        if (pid := os.fork()) == 0:
-            _run_program(program, launch, scratch_directory)
-        try:
-            outcome = _wait_for_exit(pid, launch.max_memory_bytes)
-        finally:
-            _kill_descendants()
-        _send_message(outcome)
-        sys.stdin.read()
-
-
-def _send_message(value: object) -> None:
-    os.write(sys.stdin.fileno(), json.dumps(value).encode() + b"\n")
-
-
-def _run_program(program: Program, launch: Launch, scratch_directory: str) -> None:
+def fork_process(run: Callable[[], object]) -> int:
+    """Return the id of a new process, which exits when `run` ends."""
+    if pid := os.fork():
+        return pid
     try:
-        os.setsid()  # Its signals to its own process group must not reach the supervisor.
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
-            signal.signal(signal_number, signal.SIG_DFL)
-        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would be deleted with the directory.
-        with contextlib.suppress(ValueError):  # The site's own limit is lower.
-            resource.setrlimit(resource.RLIMIT_FSIZE, (launch.max_file_bytes, launch.max_file_bytes))
-        with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
-            file.write("1000")  # When memory runs out, the kernel kills a job rather than the worker.
-        os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
-        os.chdir(scratch_directory)
-        os.environ.update(launch.environment, TMPDIR=scratch_directory, PWD=scratch_directory)
-        tempfile.tempdir = None
-        program(launch.arguments)
+        run()
     except (OSError, ValueError) as error:
         print(f"cannot start the program: {error}", file=sys.stderr)
     except BaseException:
@@ -95,7 +64,68 @@ def _run_program(program: Program, launch: Launch, scratch_directory: str) -> No
         os._exit(EXEC_FAILURE_EXIT_CODE)
 
 
-def _wait_for_exit(pid: int, max_memory_bytes: int) -> Exit | None:
+def adopt_orphans() -> None:
+    """Make orphaned descendants children of this process."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def has_children() -> bool:
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return False
+    return True
+
+
+def supervise_program(program: Program, parent_directory: str, descriptors: list[int]) -> None:
+    def send_message(value: object) -> None:
+        connection.sendall(json.dumps(value).encode() + b"\n")
+
+    def run_program(launch: Launch) -> None:
+        connection.close()
+        _prepare_process(launch)
+        program(launch.arguments, descriptors[4:])
+
+    for target, source in enumerate(descriptors[:3]):
+        os.dup2(source, target)
+        os.close(source)
+    connection = socket.socket(fileno=descriptors[3])
+    os.setsid()
+    adopt_orphans()
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
+        os.mkdir(scratch_directory := os.path.join(directory, SCRATCH_NAME))
+        os.chdir(scratch_directory)
+        send_message(directory)
+        with connection.makefile() as reader:
+            if not (line := reader.readline()):
+                return
+        launch = Launch(*json.loads(line))
+        pid = fork_process(partial(run_program, launch))
+        try:
+            outcome = _wait_for_exit(pid, launch.max_memory_bytes, connection)
+        finally:
+            _kill_descendants()
+        send_message(outcome)
+        connection.recv(1)
+
+
+def _prepare_process(launch: Launch) -> None:
+    os.setsid()  # The program's signals to its own process group must not reach the supervisor.
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
+        signal.signal(signal_number, signal.SIG_DFL)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would be deleted with the directory.
+    with contextlib.suppress(ValueError):  # The site's own limit is lower.
+        resource.setrlimit(resource.RLIMIT_FSIZE, (launch.max_file_bytes, launch.max_file_bytes))
+    with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
+        file.write("1000")  # When memory runs out, the kernel kills a job rather than the worker.
+    is_short = len(os.getcwdb()) <= MAX_TMPDIR_BYTES
+    tempfile.tempdir = os.getcwd() if is_short else f"/proc/{os.getppid()}/cwd"
+    os.environ.update(launch.environment, TMPDIR=tempfile.tempdir, PWD=os.getcwd())
+
+
+def _wait_for_exit(pid: int, max_memory_bytes: int, connection: socket.socket) -> Exit | None:
     """Return None if the socket closes first."""
     interval_s = MEMORY_CHECK_INTERVAL_S if max_memory_bytes else None
     signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK)
@@ -106,7 +136,10 @@ def _wait_for_exit(pid: int, max_memory_bytes: int) -> Exit | None:
             return Exit(os.waitstatus_to_exitcode(status), usage.ru_maxrss >> 10)
         if max_memory_bytes and do_descendants_exceed(os.getpid(), max_memory_bytes):
             return Exit(-signal.SIGKILL, has_exceeded_memory=True)
-        if sys.stdin in select.select([sys.stdin, signal_reader], [], [], 0 if exited_pid else interval_s)[0]:
+        readable, _, _ = select.select(
+            [connection.fileno(), signal_reader], [], [], 0 if exited_pid else interval_s
+        )
+        if connection.fileno() in readable:
             os.kill(pid, signal.SIGKILL)  # Usually the only descendant, which saves a scan of /proc.
             os.waitpid(pid, 0)
             return None
