@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import contextlib
 import ctypes
+import multiprocessing
 import os
 import re
 import signal
@@ -23,6 +24,7 @@ import psutil
 import tomlkit
 
 from benchmarks.campaigns import open_ready_testbed
+from benchmarks.emulated_fleet import run_front_ends
 from benchmarks.harness import REPOSITORY
 from benchmarks.overload_storage import SITE, limit_filesystem, limit_s3
 from skyledger.config.cluster import Role, load_cluster
@@ -93,8 +95,38 @@ def limit_leader(scenario: dict[str, Any], _directory: Path) -> Iterator[Callabl
             competitor.kill()
 
 
+@contextlib.contextmanager
+def emulate_fleet(scenario: dict[str, Any], directory: Path) -> Iterator[Callable[[Testbed], None]]:
+    """The leader runs at full speed, and emulated workers behind 24 front ends replace the real ones."""
+    worker_count = scenario["testbed"]["workers"][SITE]
+    scenario["testbed"]["workers"][SITE] = scenario["testbed"]["workers_per_process"] = 1
+    scenario["pipeline"]["parameters"]["output_bytes"] = 0
+    names = [f"front-end-{index}" for index in range(24)]
+
+    def start_front_ends(testbed: Testbed) -> None:
+        for index in range(4):
+            arguments = (
+                testbed.paths.cluster_file,
+                SITE,
+                names[index::4],
+                worker_count // len(names),
+                str(directory / "duration"),
+            )
+            multiprocessing.get_context("spawn").Process(
+                target=run_front_ends, args=arguments, daemon=True
+            ).start()
+
+    yield start_front_ends
+
+
 # Each may change the scenario or start a server, and yields a function that limits the started testbed.
-BOTTLENECKS = {"stores": limit_stores, "leader": limit_leader, "filesystem": limit_filesystem, "s3": limit_s3}
+BOTTLENECKS = {
+    "stores": limit_stores,
+    "leader": limit_leader,
+    "fleet": emulate_fleet,
+    "filesystem": limit_filesystem,
+    "s3": limit_s3,
+}
 
 
 class WriteCounter:
@@ -122,6 +154,11 @@ class WriteCounter:
 def count_elections(testbed: Testbed) -> int:
     logs = (path.read_text() for path in testbed.paths.logs.glob("*registry*"))
     return sum(len(re.findall(r"\d leads term", log)) for log in logs)
+
+
+def list_registry_cpu_seconds(testbed: Testbed) -> list[float]:
+    processes = (psutil.Process(node.process.pid) for node in testbed.list_nodes(SITE, Role.REGISTRY))
+    return [sum(process.cpu_times()[:2]) for process in processes]
 
 
 def set_mean_duration(directory: Path, duration_s: float) -> None:
@@ -158,7 +195,8 @@ async def measure_phases(testbed: Testbed, options: argparse.Namespace, director
     started_at, election_count = time.monotonic(), count_elections(testbed)
     previous = await operator.get_status()
     print(
-        "time_s offered/s done/s accepted/s unaccepted elections writes/copy status_s workers problems",
+        "time_s offered/s done/s accepted/s unaccepted elections writes/copy",
+        "status_s workers leader_cores problems",
         flush=True,
     )
     for phase in options.phases:
@@ -169,16 +207,18 @@ async def measure_phases(testbed: Testbed, options: argparse.Namespace, director
             continue
         load, duration_s = float(name), float(seconds)
         set_mean_duration(directory, options.workers / (load * options.capacity))
+        initial_cpu_s = list_registry_cpu_seconds(testbed)
         status_s = await measure_slowest_status(testbed, duration_s)
         status = await operator.get_status(timeout_s=120)
         elapsed_s = status.time - previous.time
+        leader_cpu_s = max(map(float.__sub__, list_registry_cpu_seconds(testbed), initial_cpu_s))
         print(
             f"{time.monotonic() - started_at:6.0f} {load * options.capacity:9.0f}",
             f"{(status.done_job_count - previous.done_job_count) / elapsed_s:6.1f}",
             f"{(status.accepted_job_count - previous.accepted_job_count) / elapsed_s:10.1f}",
             f"{status.done_job_count - status.accepted_job_count:10}",
             f"{count_elections(testbed) - election_count:9} {writes.compute_writes_per_copy():11.3f}",
-            f"{status_s:8.2f} {status.sites[SITE].worker_count:7}",
+            f"{status_s:8.2f} {status.sites[SITE].worker_count:7} {leader_cpu_s / elapsed_s:12.3f}",
             *(problem[:80] for problem in status.problems[:2]),
             flush=True,
         )

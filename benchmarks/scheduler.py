@@ -61,7 +61,7 @@ class DirectNetwork:
     def register_handler(self, method: Method, handler: Callable[..., Awaitable[object]]) -> None:
         self._handlers[method.name] = handler
 
-    async def call_once(self, method: Method, request: object, *, timeout_s: float) -> object:
+    async def call_once(self, method: Method, request: object, **_options: object) -> object:
         return await self._handlers[method.name](None, request)
 
 
