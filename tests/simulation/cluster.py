@@ -16,6 +16,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import Role
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.pipeline.environment.digests import Environment
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.operator import GET_STATUS
 from skyledger.protocol.records import MoveReason, Release
@@ -33,7 +34,7 @@ from tests.simulation.invariants.outcome import check_accepted_manifests, iterat
 from tests.simulation.invariants.replicas import ReplicaChecker
 from tests.simulation.invariants.stalls import StallChecker
 from tests.simulation.invariants.violations import ViolationError
-from tests.simulation.loop import SimulatedProcess, run_simulation
+from tests.simulation.loop import SimulatedProcess, get_current_process, run_simulation
 from tests.simulation.mount import Mount, SharedFilesystem
 from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNetwork
 from tests.simulation.pipeline import PipelineBehavior
@@ -274,6 +275,9 @@ def run_cluster(
         "skyledger.registry.scheduling.dispatch.DispatchMachine._answer_poll": answer_poll,
         # Child processes cannot run in virtual time.
         "skyledger.worker.processes.runner.ChildCall": create_inline_call,
+        "skyledger.worker.versions.measure_environment": lambda _spec, stage_name, _directory: Environment(
+            [cluster.pipeline.describe_environment(get_current_process().name, stage_name)]
+        ),
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.worker.loading.PlanExpander": lambda plan: (
             build_shared_expander(cluster.plan) if cluster.has_one_plan else PlanExpander(plan)

@@ -43,6 +43,7 @@ class PipelineBehavior:
     on_start: Callable[[JobKey], None] = lambda key: None
     crash_hooks: list[Callable[[JobKey], None]] = field(default_factory=list)  # Each may kill the worker.
     build_columns: Callable[[PatchJob], dict[str, object]] = lambda job: {}  # Added to each catalog.
+    describe_environment: Callable[[str, str], str] = lambda worker, stage_name: "initial"
     start_counts: Counter[JobKey] = field(default_factory=Counter)
     running_job_count: int = 0
 

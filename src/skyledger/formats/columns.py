@@ -78,5 +78,10 @@ def decode_strings(column: pa.ChunkedArray) -> tuple[list[str], IntArray]:
     return strings, np.where(get_null_mask(codes), len(strings), convert_to_numpy(codes, np.int32))
 
 
+def decode_optional_strings(table: pa.Table, name: str) -> tuple[list[str], IntArray]:
+    """`decode_strings` of a column that is all null if an earlier format version lacks it."""
+    return decode_strings(table[name]) if name in table.column_names else ([], np.zeros(len(table), np.int32))
+
+
 def _combine_chunks(column: pa.ChunkedArray) -> pa.Array:
     return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()

@@ -1,5 +1,6 @@
 """A manifest's columns for external inputs: `external_NAME_path`, `_sha256`, `_size` and others."""
 
+import hashlib
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -9,6 +10,7 @@ import pyarrow as pa
 
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE
+from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import ExternalFile
 
 KEY_DTYPE = np.dtype("V16")
@@ -44,6 +46,25 @@ def read_external_files(row: Mapping[str, Any]) -> dict[str, ExternalFile]:
         for name in _list_names(row)
         if row[f"external_{name}_path"] is not None
     }
+
+
+def read_file_contents(table: pa.Table, jobs: IntArray) -> list[dict[str, ExternalFile]]:
+    """Return the digest, size and signature of each external input of `jobs`."""
+    files: list[dict[str, ExternalFile]] = [{} for _ in jobs]
+    for name in _list_names(table.column_names):
+        columns = [f"external_{name}_{field}" for field in ("sha256", "size", "signature")]
+        rows = table.select([item for item in columns if item in table.column_names]).take(
+            convert_to_arrow(jobs)
+        )
+        for job_files, sha256, *values in zip(files, *rows.to_pydict().values(), strict=True):
+            if sha256 is not None:
+                job_files[name] = ExternalFile("", sha256, *values)
+    return files
+
+
+def compute_file_key(paths: Iterable[str]) -> bytes:
+    """`paths` are those of one file at all sites."""
+    return hashlib.sha256("\0".join(sorted(set(paths))).encode()).digest()[: KEY_DTYPE.itemsize]
 
 
 def list_search_columns(columns: Iterable[str], key: str) -> list[str]:

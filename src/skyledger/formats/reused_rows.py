@@ -7,7 +7,13 @@ import numpy as np
 import pyarrow as pa
 from pyroaring import BitMap
 
-from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, decode_strings, encode_strings
+from skyledger.formats.columns import (
+    convert_to_arrow,
+    convert_to_numpy,
+    decode_optional_strings,
+    decode_strings,
+    encode_strings,
+)
 from skyledger.formats.merge import NO_PACK, MergedRows
 from skyledger.plan.arrays import IntArray, sort_unique
 from skyledger.protocol.files import FileRef, VersionCount
@@ -59,10 +65,7 @@ def factorize_versions(table: pa.Table) -> tuple[list[tuple[str | None, str]], I
 
 
 def decode_origins(table: pa.Table) -> tuple[list[str], IntArray]:
-    """`decode_strings` of the column `reused_from`, which a version 1 manifest lacks."""
-    if REUSED_FROM not in table.column_names:
-        return [], np.zeros(len(table), np.int32)
-    return decode_strings(table[REUSED_FROM])
+    return decode_optional_strings(table, REUSED_FROM)
 
 
 def count_versions(table: pa.Table) -> tuple[VersionCount, ...]:

@@ -11,7 +11,7 @@ from skyledger.ledger.succession import find_source_refusal
 from skyledger.protocol.files import Message
 from skyledger.protocol.ledger import CampaignHeader
 from skyledger.protocol.operator import CampaignListing, CampaignState, SiteStatus, SlotUsage, Status
-from skyledger.protocol.problems import Problem
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import AgedReport, SiteReport
 
@@ -127,13 +127,25 @@ def _find_problems(
 ) -> Iterator[Problem]:
     for name, aged in reports.items():
         if not (sites[name].stale and sites[name].fenced):  # Such a site may never replace its last report.
-            yield from aged.report.problems
+            yield from (item for item in aged.report.problems if item.kind != ProblemKind.EXTERNAL_INPUT)
     for each in ledger.campaigns.values():
         yield from replicas.describe_shortage(each, reports, sites)
     if campaign and not campaign.is_closed:
         yield from outages.describe_unrunnable_jobs(campaign, sites)
         yield from find_excess_failures(campaign, (aged.report for aged in reports.values())).values()
-        yield from find_release_problems(campaign)
+        yield from _list_release_problems(campaign, reports)
+
+
+def _list_release_problems(campaign: Campaign, reports: Mapping[str, AgedReport]) -> list[Problem]:
+    """Every site compares all external inputs, so one report of a conflict suffices."""
+    problems = (
+        item
+        for aged in reports.values()
+        if aged.report.campaign == campaign.name
+        for item in aged.report.problems
+    )
+    conflicts = [item for item in problems if item.kind == ProblemKind.EXTERNAL_INPUT]
+    return [*conflicts[:1], *find_release_problems(campaign)]
 
 
 def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:
@@ -182,7 +194,11 @@ def _classify_campaign(
     if campaign.closed_state:
         return campaign.closed_state
     if campaign.is_complete:
-        return "blocked" if any(item.is_blocking for item in find_release_problems(campaign)) else "complete"
+        return (
+            "blocked"
+            if any(item.is_blocking for item in _list_release_problems(campaign, reports))
+            else "complete"
+        )
     if campaign.is_paused:
         return "paused"
     unfinished = [

@@ -11,7 +11,6 @@ from skyledger.handoff.replicator import Replicator
 from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Network, RpcError
-from skyledger.protocol.reuse import MATCH_BLOCK
 from skyledger.protocol.storage import (
     SEND_HEARTBEAT,
     RetentionUpdate,
@@ -94,7 +93,7 @@ async def run_store(
         releases = ReleaseService(name, client)
         releases.register_handlers(network)
         reuse = ReuseService(client, LeaderClient(network, registry_nodes))
-        network.register_handler(MATCH_BLOCK, reuse.match_block)
+        reuse.register_handlers(network)
 
         tasks.create_task(cleaner.run_deletions())
         tasks.create_task(cleaner.run_sweeps())

@@ -1,5 +1,6 @@
 """The paths of the files outside skyledger that a job reads."""
 
+import contextlib
 from collections.abc import Mapping
 
 from skyledger.config.command import expand_placeholders
@@ -28,4 +29,17 @@ def expand_paths(inputs: Mapping[str, ExternalInputSpec], job: object, site: str
         if template is None:
             raise MissingValueError(f"external_inputs.{name}.path has no entry for the site {site}")
         paths[name] = expand_placeholders(template, lambda placeholder: get_job_value(job, placeholder))
+    return paths
+
+
+def list_copy_paths(spec: ExternalInputSpec, job: object) -> list[str]:
+    """Return the paths of the job's file at all sites. Every site and attempt gets the same list."""
+
+    def get_value(placeholder: str) -> object:
+        return f"{{{placeholder}}}" if placeholder in ("site", "attempt") else get_job_value(job, placeholder)
+
+    paths = []
+    for template in spec.list_paths():
+        with contextlib.suppress(MissingValueError):  # The row has no path for a site that lacks the file.
+            paths.append(expand_placeholders(template, get_value))
     return paths

@@ -31,7 +31,7 @@ def find_installed_roots(name: str) -> list[Path]:
     return [Path(location).parent for location in locations]
 
 
-def find_function_imports(module_name: str, directory: Path) -> dict[str, Path]:
+def find_function_imports(module_name: str, directory: Path | None) -> dict[str, Path]:
     """Return the modules that `module_name` imports from `directory` or from its own installation."""
     if module_name.startswith("skyledger."):
         return {}
@@ -44,7 +44,7 @@ def find_function_imports(module_name: str, directory: Path) -> dict[str, Path]:
     }
 
     def find_own_module(name: str) -> Path | None:
-        for root in (*roots, directory):
+        for root in filter(None, (*roots, directory)):
             if (path := find_module_file(name, root)) and (root not in own_files or path in own_files[root]):
                 return path
         return None
@@ -62,7 +62,7 @@ def find_script_imports(script: Path) -> list[Path]:
         return []
     target = script.resolve() if script.is_symlink() else script  # Python resolves the link too.
     find_sibling = partial(find_module_file, root=target.parent)
-    return list(_follow_imports(list(_parse_imports(script, "")), find_sibling).values())
+    return list(_follow_imports(list(parse_imports(script, "")), find_sibling).values())
 
 
 def _list_distribution_files(root: Path, module_name: str) -> set[Path]:
@@ -88,11 +88,11 @@ def _follow_imports(names: list[str], find_module: Callable[[str], Path | None])
         names.append(parent := name.rpartition(".")[0])
         if path := find_module(name):
             files[name] = path
-            names += _parse_imports(path, name if path.name == "__init__.py" else parent)
+            names += parse_imports(path, name if path.name == "__init__.py" else parent)
     return files
 
 
-def _parse_imports(path: Path, package: str) -> Iterator[str]:
+def parse_imports(path: Path, package: str) -> Iterator[str]:
     """Yield every name that may be an imported module, from within functions too."""
     try:
         source = path.read_bytes()
@@ -100,9 +100,7 @@ def _parse_imports(path: Path, package: str) -> Iterator[str]:
         raise InputError(f"cannot read the pipeline's file {path}: {error.strerror}") from error
     # A command's interpreter may have a newer syntax than this one, so single statements are tried next.
     statements = _IMPORT_STATEMENT.findall(source)
-    for node in _parse_nodes(source) or [
-        node for statement in statements for node in _parse_nodes(statement)
-    ]:
+    for node in parse_nodes(source) or [node for statement in statements for node in parse_nodes(statement)]:
         match node:
             case ast.Import(names=aliases):
                 yield from (alias.name for alias in aliases)
@@ -116,7 +114,7 @@ def _parse_imports(path: Path, package: str) -> Iterator[str]:
                 yield _resolve_name(name, package)
 
 
-def _parse_nodes(source: bytes) -> list[ast.AST]:
+def parse_nodes(source: bytes) -> list[ast.AST]:
     try:
         return list(ast.walk(ast.parse(source)))
     except (SyntaxError, ValueError):

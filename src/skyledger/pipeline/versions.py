@@ -108,6 +108,19 @@ def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Pat
     return _find_files(spec, spec.stages, spec.imported_modules, spec.list_files(), directory)
 
 
+def find_stage_files(spec: PipelineSpec, key: str, directory: Path | None) -> tuple[list[Path], list[Path]]:
+    """Return the files that the `code_digest` of a pinned stage covers, and those of its `files_digest`."""
+    stage = spec.stages[key]
+    scripts = {
+        name: set(_list_script_imports(spec, name, directory) if item.command and directory else ())
+        for name, item in spec.stages.items()
+    }
+    modules = {} if stage.command else imports.find_function_imports(stage.module_name, directory)
+    code = _find_files(spec, [key], modules.keys() & spec.imported_modules, scripts[key], directory)
+    declared_names = set(spec.files).difference(*scripts.values()).union(stage.files)
+    return list(code.values()), list(_find_files(spec, (), (), declared_names, directory).values())
+
+
 def _find_files(
     spec: PipelineSpec,
     stage_names: Iterable[str],

@@ -39,6 +39,10 @@ class ExposureRows:
             return np.zeros(len(detector), np.uint64)
         return self._row_hashes[self._locate_rows(exposure_index, detector)]
 
+    def are_distinct(self, names: tuple[str, ...]) -> bool:
+        """Return whether no two rows have the same values in the columns `names`."""
+        return set(names) <= set(self.names) and bool(np.diff(np.sort(self._hash_columns(names))).all())
+
     def select_rows(
         self, exposure_index: IntArray, detector: NDArray[np.int16]
     ) -> tuple["ExposureRows", IntArray]:
@@ -61,10 +65,13 @@ class ExposureRows:
 
     @cached_property
     def _row_hashes(self) -> IntArray:
+        return self._hash_columns(self.names)
+
+    def _hash_columns(self, names: tuple[str, ...]) -> IntArray:
         encode = msgspec.msgpack.encode
-        seed = xxhash.xxh3_64_intdigest(encode(self.names))
+        seed = xxhash.xxh3_64_intdigest(encode(names))
         chunks = map(self._decode_chunk, range(len(self.chunk_offsets) - 1))
-        rows = (row for columns in chunks for row in zip(*columns.values(), strict=True))
+        rows = (row for columns in chunks for row in zip(*map(columns.__getitem__, names), strict=True))
         return np.fromiter((xxhash.xxh3_64_intdigest(encode(row), seed) for row in rows), np.uint64)
 
 

@@ -23,6 +23,7 @@ class ProblemKind(enum.StrEnum):
     DISK = enum.auto()
     DROPPED_ROWS = enum.auto()
     EXCLUSION_LIMIT = enum.auto()
+    EXTERNAL_INPUT = enum.auto()
     FAILED_JOBS = enum.auto()
     INTERNAL_ERROR = enum.auto()
     LINK = enum.auto()

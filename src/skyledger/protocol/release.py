@@ -8,8 +8,10 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.operator import CampaignRecords, PublishReply
+from skyledger.protocol.problems import Problem, ProblemKind
 
 OBJECTS_PER_PATCH = 1 << 32  # object_id is the patch, then the row's index in its leaf.
+MAX_KEY = (1 << 64) - 1  # The highest key of an entry in `formats.file_index`.
 
 
 class AcceptedBlock(NamedTuple):
@@ -46,6 +48,29 @@ class LeafIndex(Message, frozen=True):
 
     leaves: bytes  # Records of `release.collection.model.LEAF_DTYPE`.
     schemas: list[SchemaSample]
+
+
+class FileQuery(Message, frozen=True):
+    """Selects external inputs that the jobs of `blocks` have read."""
+
+    blocks: list[AcceptedBlock]
+    names: list[str]
+    stale_sites: list[str]
+    first_key: int = 0
+    last_key: int = MAX_KEY
+
+
+class FileEntries(Message, frozen=True):
+    records: bytes  # Items of `formats.file_index.ENTRY_DTYPE`.
+    last_key: int  # `records` omits the files with a higher key.
+
+
+def describe_file_conflict(cause: str) -> Problem:
+    remedy = (
+        "give every site the correct file, then run `skyledger submit --supersede` with a successor that has "
+        "reuse_from; it runs the jobs that read other contents"
+    )
+    return Problem(ProblemKind.EXTERNAL_INPUT, cause, remedy, is_blocking=True)
 
 
 class ExpectedBlock(Message, frozen=True):
@@ -95,13 +120,22 @@ class AuditResult(msgspec.Struct, array_like=True):
 
 _OPERATOR = (Role.OPERATOR,)
 _BUILDERS = (Role.STORE, Role.OPERATOR)  # Of a release, and of a candidate.
-BUILD_RELEASE = Method("release.build", BuildRequest, PublishReply, (Role.REGISTRY,))
+BUILD_RELEASE = Method("release.build", BuildRequest, PublishReply, (Role.REGISTRY,), is_cancellable=True)
 INDEX_LEAVES = Method(
     "release.index_leaves",
     list[AcceptedBlock],
     dict[str, LeafIndex],
     _BUILDERS,
     _BUILDERS,
+    is_cancellable=True,
     allows_readers=True,
 )
-VERIFY_SHARD = Method("release.verify_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR)
+# One store reads the manifests for the first of these, and divides them among all stores for the other two.
+INDEX_FILES = Method("release.index_files", FileQuery, FileEntries, _BUILDERS, _BUILDERS, is_cancellable=True)
+COLLECT_FILES = Method("release.collect_files", FileQuery, FileEntries, (Role.REGISTRY,), is_cancellable=True)
+FIND_FILE_CONFLICT = Method(
+    "release.find_file_conflict", FileQuery, str, (Role.REGISTRY,), is_cancellable=True
+)
+VERIFY_SHARD = Method(
+    "release.verify_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR, is_cancellable=True
+)

@@ -2,7 +2,7 @@
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
-from skyledger.protocol.files import FileRef, Message, Seal
+from skyledger.protocol.files import ExternalFile, FileRef, Message, Seal
 from skyledger.protocol.work import Completion
 from skyledger.specs.reuse import RerunRule
 
@@ -10,6 +10,8 @@ from skyledger.specs.reuse import RerunRule
 class MatchSource(Message, frozen=True):
     plan: FileRef
     rerun: list[RerunRule]
+    # If the stage has external inputs, a serialized `BitMap` of the jobs whose files a worker has confirmed.
+    confirmed_jobs: bytes | None = None
 
 
 class MatchRequest(Message, frozen=True):
@@ -20,7 +22,16 @@ class MatchRequest(Message, frozen=True):
     jobs: bytes  # A serialized `BitMap` of those that are neither done nor excluded.
     sources: list[MatchSource]  # Nearest first.
     versions: list[tuple[str, str]]  # The campaigns and pipeline versions with an equal fingerprint.
+    environments: list[str]  # The acceptable environment digests, or prefixes of them.
     skips_unreachable: bool  # Treat a file that is on no reachable store as absent, instead of failing.
+
+
+class RecordedFiles(Message, frozen=True):
+    """The external inputs that a source's result for `job` has read. Their paths are omitted."""
+
+    source_index: int
+    job: int
+    files: dict[str, ExternalFile]
 
 
 class SourceQuery(Message, frozen=True):
@@ -36,5 +47,8 @@ class SourceBlock(Message, frozen=True):
 
 
 MATCH_BLOCK = Method("reuse.match_block", MatchRequest, list[Completion], (Role.REGISTRY,))
+LIST_RECORDED_FILES = Method(
+    "reuse.list_recorded_files", MatchRequest, list[RecordedFiles], (Role.WORKER,), is_cancellable=True
+)
 # The reply has only the accepted blocks.
 READ_SOURCE_BLOCKS = Method("reuse.read_source_blocks", SourceQuery, dict[int, SourceBlock], (Role.STORE,))

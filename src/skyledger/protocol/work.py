@@ -86,6 +86,22 @@ class Backlog(enum.IntEnum):
     REPORTS = 2
 
 
+class FileCheck(Message, frozen=True):
+    """Asks a worker whether the external inputs of reusable results are unchanged (R18.3)."""
+
+    check_id: int
+    campaign: str
+    request: bytes  # A `MatchRequest`, in MessagePack.
+
+
+class FileCheckState(Message, frozen=True):
+    check_id: int
+    is_finished: bool = False
+    confirmed_jobs: list[bytes] = []  # For each source of the request: the jobs whose files are unchanged.
+    unreadable_jobs: bytes = BitMap().serialize()  # The jobs with a file that the worker cannot read.
+    error: str | None = None
+
+
 class PollRequest(Message, frozen=True):
     """A worker's whole state. Jobs that it does not list are free to be leased again.
 
@@ -112,6 +128,8 @@ class PollRequest(Message, frozen=True):
     remaining_s: float | None = None  # The time until the worker's time limit, if it has one.
     is_draining: bool = False  # The worker was told to stop, so its loss says nothing about its jobs.
     backlog: Backlog | None = None
+    environments: tuple[str, ...] = ()  # The environment digest of each stage of `pipeline_version`.
+    file_check: FileCheckState | None = None  # The latest check that the worker has received.
 
     @property
     def has_events(self) -> bool:
@@ -142,6 +160,7 @@ class PollReply(Message, frozen=True):
     cancelled_lease_ids: list[int]  # Revoked, or all their unfinished jobs are done elsewhere.
     pipeline: PipelineSpec | None = None  # The current version, unless the request named it.
     recalled_lease_ids: tuple[int, ...] = ()  # Give back their unstarted jobs.
+    file_check: FileCheck | None = None
 
 
 class FrontEndReply(Message, frozen=True):

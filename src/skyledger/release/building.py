@@ -4,10 +4,10 @@ import asyncio
 
 from skyledger.net.rpc import RpcError
 from skyledger.plan.plan import Plan, decode_plan
-from skyledger.protocol.files import FileRef, describe_document
+from skyledger.protocol.files import describe_document
 from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.records import Release
-from skyledger.protocol.release import BuildRequest
+from skyledger.protocol.release import BuildRequest, FileQuery, describe_file_conflict
 from skyledger.release import hats, layout
 from skyledger.release.accepted import hash_release, list_accepted_blocks
 from skyledger.release.collection.model import (
@@ -18,6 +18,7 @@ from skyledger.release.collection.model import (
     list_table_names,
 )
 from skyledger.release.collection.schemas import choose_schema
+from skyledger.release.external_inputs import find_stored_conflict, list_shared_inputs
 from skyledger.release.leaf_index import index_tables, merge_leaf_records
 from skyledger.release.operations import build_operations
 from skyledger.release.ownership import build_ownership
@@ -30,6 +31,7 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     """Return the release, with its documents stored at this site unless the request is only a check."""
     records = request.records
     try:
+        await _check_external_inputs(stores, request)
         contents = await build_documents(stores, request, records.spec.name)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
@@ -56,6 +58,16 @@ def describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Re
     return Release(hash_release(records, documents, layout.VERSION), documents, layout.VERSION)
 
 
+async def _check_external_inputs(stores: StoreClient, request: BuildRequest) -> None:
+    records = request.records
+    if any(pipeline.list_external_inputs() for pipeline in records.list_pipelines()):
+        plan = await _read_plan(stores, request)
+        names = await asyncio.to_thread(list_shared_inputs, plan, records.list_pipelines())
+        query = FileQuery(list_accepted_blocks(records), names, request.stale_sites)
+        if cause := await find_stored_conflict(stores, query):
+            raise ReleaseRefusedError([str(describe_file_conflict(cause))], is_permanent=True)
+
+
 def _encode_history_documents(records: CampaignRecords) -> dict[str, bytes]:
     return {
         layout.OWNERSHIP_PATH: layout.encode_json(build_ownership(records)),
@@ -67,12 +79,11 @@ async def _build_catalog_documents(
     stores: StoreClient, request: BuildRequest, collection_name: str
 ) -> dict[str, bytes]:
     """Return the documents under index/. Everything that needs the rows derives from them later."""
-    spec, stage = request.records.spec, request.records.spec.pipeline.patch
+    stage = request.records.spec.pipeline.patch
     tables = list_table_names(stage)
     blocks = list_accepted_blocks(request.records) if tables else []
-    sites = sorted(stores.cluster.sites, key=request.stale_sites.__contains__)
     plan, indexes = await gather_pair(
-        _read_plan(stores, spec.plan, sites), index_tables(stores, blocks, request.stale_sites)
+        _read_plan(stores, request), index_tables(stores, blocks, request.stale_sites)
     )
 
     def encode_documents() -> dict[str, bytes]:
@@ -103,5 +114,6 @@ async def _build_catalog_documents(
     return await asyncio.to_thread(encode_documents)
 
 
-async def _read_plan(stores: StoreClient, plan: FileRef, sites: list[str]) -> Plan:
-    return await asyncio.to_thread(decode_plan, await stores.read_file(plan, sites))
+async def _read_plan(stores: StoreClient, request: BuildRequest) -> Plan:
+    sites = sorted(stores.cluster.sites, key=request.stale_sites.__contains__)
+    return await asyncio.to_thread(decode_plan, await stores.read_file(request.records.spec.plan, sites))

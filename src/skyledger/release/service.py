@@ -4,6 +4,7 @@ import asyncio
 
 from cachetools import TTLCache
 
+from skyledger.formats.file_index import MAX_MESSAGE_ENTRIES, FileIndex
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import decode_plan
@@ -11,16 +12,23 @@ from skyledger.protocol.files import FileRef
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import (
     BUILD_RELEASE,
+    COLLECT_FILES,
+    FIND_FILE_CONFLICT,
+    INDEX_FILES,
     INDEX_LEAVES,
     VERIFY_SHARD,
     AcceptedBlock,
     AuditRequest,
     AuditResult,
     BuildRequest,
+    FileEntries,
+    FileQuery,
     LeafIndex,
 )
+from skyledger.release.accepted import read_manifests
 from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
+from skyledger.release.external_inputs import fill_index, find_stored_conflict, index_manifests
 from skyledger.release.leaf_index import index_leaves
 from skyledger.release.sources import StoreSource
 from skyledger.store.client import StoreClient
@@ -43,6 +51,11 @@ class ReleaseService:
         network.register_handler(BUILD_RELEASE, self._build_release)
         network.register_handler(INDEX_LEAVES, self._index_leaves)
         network.register_handler(VERIFY_SHARD, self._verify_shard)
+        network.register_handler(INDEX_FILES, self._index_files)
+        network.register_handler(COLLECT_FILES, self._collect_files)
+        network.register_handler(
+            FIND_FILE_CONFLICT, lambda _, query: find_stored_conflict(self._stores, query)
+        )
 
     async def evict_idle_plans(self) -> None:
         while True:
@@ -57,6 +70,17 @@ class ReleaseService:
         async with self._task_slots:
             return await index_leaves(self._stores, blocks)
 
+    async def _index_files(self, _caller: Identity, query: FileQuery) -> FileEntries:
+        async with self._task_slots:
+            manifests = await read_manifests(self._stores, query.blocks)
+            return await asyncio.to_thread(
+                index_manifests, manifests, query.names, query.first_key, query.last_key
+            )
+
+    async def _collect_files(self, _caller: Identity, query: FileQuery) -> FileEntries:
+        await fill_index(self._stores, query, index := FileIndex(MAX_MESSAGE_ENTRIES))
+        return await asyncio.to_thread(index.encode_entries)
+
     async def _verify_shard(self, _caller: Identity, request: AuditRequest) -> AuditResult:
         async with self._task_slots:
             expander = await self._load_expander(request.plan)
@@ -69,6 +93,8 @@ class ReleaseService:
                 try:
                     contents = await self._stores.read_document(file, self._name)
                 except RpcError as error:  # Even NOT_FOUND holds only for this site.
+                    if error.is_overload:
+                        raise
                     raise RpcError(ErrorCode.UNAVAILABLE, f"cannot read the plan: {error}") from error
                 expander = PlanExpander(await asyncio.to_thread(decode_plan, contents))
             self._expanders[file] = expander

@@ -1,19 +1,29 @@
 """Matches one block of a successor with the accepted blocks of its sources (R17.5)."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import AsyncGenerator, Sequence
+from contextlib import aclosing
+from itertools import repeat
 
 import numpy as np
 import pyarrow as pa
 from pyroaring import BitMap
 
+from skyledger.formats.external import read_file_contents
 from skyledger.formats.manifest import Manifest, read_source_rows
 from skyledger.formats.reused_rows import SourceRows
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import RpcError
 from skyledger.plan.matching import JobPairs, PlanMatcher
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.reuse import READ_SOURCE_BLOCKS, MatchRequest, MatchSource, SourceBlock, SourceQuery
+from skyledger.protocol.reuse import (
+    READ_SOURCE_BLOCKS,
+    MatchRequest,
+    MatchSource,
+    RecordedFiles,
+    SourceBlock,
+    SourceQuery,
+)
 from skyledger.protocol.work import Completion
 from skyledger.reuse import rows
 from skyledger.reuse.packs import PackAdopter, hold_files
@@ -31,8 +41,30 @@ class BlockMatcher:
         self.completions: list[Completion] = []
 
     async def match_source(self, source: MatchSource, matcher: PlanMatcher) -> None:
+        jobs = self.unmatched_jobs
+        if source.confirmed_jobs is not None:
+            jobs = jobs & BitMap.deserialize(source.confirmed_jobs)
+        async with aclosing(self._iterate_candidates(source, matcher, jobs)) as candidates:
+            async for block, source_rows, pairs in candidates:
+                adopter = PackAdopter(self._stores, self._request, block, source_rows)
+                for completion in await adopter.adopt_rows(pairs):
+                    self.completions.append(completion)
+                    self.unmatched_jobs -= BitMap.deserialize(completion.jobs)
+
+    async def list_recorded_files(self, source_index: int, matcher: PlanMatcher) -> list[RecordedFiles]:
+        source, records = self._request.sources[source_index], list[RecordedFiles]()
+        async with aclosing(self._iterate_candidates(source, matcher, self.unmatched_jobs)) as candidates:
+            async for _, source_rows, pairs in candidates:
+                files = await asyncio.to_thread(read_file_contents, source_rows.table, pairs.other_jobs)
+                records += map(RecordedFiles, repeat(source_index), pairs.jobs.tolist(), files)
+        return records
+
+    async def _iterate_candidates(
+        self, source: MatchSource, matcher: PlanMatcher, jobs: BitMap
+    ) -> AsyncGenerator[tuple[SourceBlock, SourceRows, JobPairs], None]:
+        """Yield each of the source's blocks with the results that are reusable if their packs are present."""
         request = self._request
-        pairs_by_block = await asyncio.to_thread(self._pair_jobs, matcher)
+        pairs_by_block = await asyncio.to_thread(self._pair_jobs, matcher, jobs) if jobs else {}
         for index, block in (await self._read_blocks(source.plan.campaign, list(pairs_by_block))).items():
             manifest = block.seal.manifest
             if not (block.is_held and (await hold_files(self._stores, request, [manifest])).all()):
@@ -40,19 +72,17 @@ class BlockMatcher:
             source_rows = await asyncio.to_thread(read_source_rows, await self._stores.read_file(manifest))
             pairs = pairs_by_block[index]
             pairs = pairs.select_pairs(
-                rows.select_valid_rows(source_rows, request.versions)[pairs.other_jobs]
+                rows.select_valid_rows(source_rows, request.versions, request.environments)[pairs.other_jobs]
             )
             pairs = await asyncio.to_thread(
                 rows.apply_rerun_rules, matcher.expander, request.block, source_rows, pairs, source.rerun
             )
             if len(pairs.jobs) and matcher.expander.plan.graph.is_patch_block(request.block):
                 pairs = await self._compare_inputs(matcher, index, source_rows, pairs)
-            for completion in await PackAdopter(self._stores, request, block, source_rows).adopt_rows(pairs):
-                self.completions.append(completion)
-                self.unmatched_jobs -= BitMap.deserialize(completion.jobs)
+            yield block, source_rows, pairs
 
-    def _pair_jobs(self, matcher: PlanMatcher) -> dict[int, JobPairs]:
-        block, jobs = self._request.block, np.array(self.unmatched_jobs.to_array(), np.int64)
+    def _pair_jobs(self, matcher: PlanMatcher, candidates: BitMap) -> dict[int, JobPairs]:
+        block, jobs = self._request.block, np.array(candidates.to_array(), np.int64)
         if not matcher.expander.plan.graph.is_patch_block(block):
             jobs = jobs[matcher.find_unchanged_images(block)[jobs]]
         return matcher.pair_jobs(block, jobs)
@@ -70,8 +100,8 @@ class BlockMatcher:
                 for index, block in blocks.items()
                 if block.seal.excluded_job_count
             }
-        except RpcError:
-            if not request.skips_unreachable:
+        except RpcError as error:
+            if error.is_overload or not request.skips_unreachable:
                 raise
             return pairs.select_pairs(slice(0))
         current = await asyncio.to_thread(rows.fingerprint_current_inputs, matcher, request.block, tables)

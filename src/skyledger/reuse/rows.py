@@ -1,4 +1,4 @@
-"""Which rows of a source's manifest may be reused, if their packs are present (R17.3 to R17.6)."""
+"""Which rows of a source's manifest may be reused, if their packs are present (R17, R18)."""
 
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
@@ -6,12 +6,13 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from skyledger.formats.columns import convert_to_numpy, decode_strings, get_null_mask
+from skyledger.formats.columns import convert_to_numpy, decode_optional_strings, decode_strings, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE, Digests, compute_input_digests, hash_input_keys
 from skyledger.formats.reused_rows import SourceRows, factorize_versions
 from skyledger.plan.arrays import BoolArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.matching import JobPairs, PlanMatcher, encode_image_keys, select_exposure_jobs
+from skyledger.specs.pipeline import UNRECORDED_ENVIRONMENT
 from skyledger.specs.reuse import RerunRule
 
 DigestTables = Mapping[int, pa.Table]  # By image block: the `NAME_sha256` columns of the patch inputs.
@@ -24,11 +25,19 @@ class PatchFingerprints(NamedTuple):
     contents: Digests  # The manifest's `input_digest`.
 
 
-def select_valid_rows(source: SourceRows, versions: Collection[tuple[str, str]]) -> BoolArray:
-    """Return which jobs succeeded under one of `versions`."""
+def select_valid_rows(
+    source: SourceRows, versions: Collection[tuple[str, str]], environments: Collection[str]
+) -> BoolArray:
+    """Return which jobs succeeded under one of `versions`, in one of `environments`."""
     pairs, codes = factorize_versions(source.table)
     is_allowed = np.array([(campaign or source.campaign, version) in versions for campaign, version in pairs])
-    return np.asarray(is_allowed[codes] & get_null_mask(source.table["exclusion_reason"]))
+    digests, digest_codes = decode_optional_strings(source.table, "environment_digest")
+    is_current = np.array(
+        [item.startswith(tuple(environments)) for item in (*digests, UNRECORDED_ENVIRONMENT)]
+    )
+    return np.asarray(
+        is_allowed[codes] & is_current[digest_codes] & get_null_mask(source.table["exclusion_reason"])
+    )
 
 
 def apply_rerun_rules(

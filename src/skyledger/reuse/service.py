@@ -1,16 +1,16 @@
-"""Serves `MATCH_BLOCK`, with the plans of a successor and its sources in memory."""
+"""A store's side of `protocol.reuse`, with the plans of a successor and its sources in memory."""
 
 import asyncio
 
 from cachetools import TTLCache
 
 from skyledger.net.leader import LeaderClient
-from skyledger.net.rpc import Identity
+from skyledger.net.rpc import Identity, Network
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.matching import PlanMatcher
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.reuse import MatchRequest
+from skyledger.protocol.reuse import LIST_RECORDED_FILES, MATCH_BLOCK, MatchRequest, RecordedFiles
 from skyledger.protocol.work import Completion
 from skyledger.reuse.block import BlockMatcher
 from skyledger.store.client import StoreClient
@@ -32,13 +32,26 @@ class ReuseService:
             MAX_CACHED_SOURCES, PLAN_LIFETIME_S, get_time
         )
 
-    async def match_block(self, _caller: Identity, request: MatchRequest) -> list[Completion]:
+    def register_handlers(self, network: Network) -> None:
+        network.register_handler(MATCH_BLOCK, self._match_block)
+        network.register_handler(LIST_RECORDED_FILES, self._list_recorded_files)
+
+    async def _match_block(self, _caller: Identity, request: MatchRequest) -> list[Completion]:
         async with self._slots:
             block = BlockMatcher(self._stores, self._leader, request)
             for source in request.sources:
                 if block.unmatched_jobs:
                     await block.match_source(source, await self._load_matcher(request.plan, source.plan))
             return block.completions
+
+    async def _list_recorded_files(self, _caller: Identity, request: MatchRequest) -> list[RecordedFiles]:
+        async with self._slots:
+            block, records = BlockMatcher(self._stores, self._leader, request), []
+            for index, source in enumerate(request.sources):
+                records += await block.list_recorded_files(
+                    index, await self._load_matcher(request.plan, source.plan)
+                )
+            return records
 
     async def evict_idle_plans(self) -> None:
         while True:

@@ -158,6 +158,9 @@ class PipelineSpec(StoredMap, frozen=True):
     def list_files(self) -> list[str]:
         return [*self.files, *self.image.files, *self.patch.files]
 
+    def list_external_inputs(self) -> list[tuple[str, ExternalInputSpec]]:
+        return [item for stage in self.stages.values() for item in stage.external_inputs.items()]
+
     def get_parameters(self, stage_name: str) -> dict[str, Any]:
         """Return the stage's `job.parameters`."""
         return self.parameters | self.stages[stage_name].parameters

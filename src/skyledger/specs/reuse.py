@@ -75,6 +75,8 @@ class ReuseSpec(StoredMap, frozen=True):
         """
         is_strict, version = pipeline.code_digest_version >= 3, origin.pipeline.version
         settings, earlier = (_encode_settings(item, stage, is_strict) for item in (pipeline, origin.pipeline))
+        if pipeline.stages[stage].reuse_environments:  # Each row's digest still decides (R18.1).
+            del settings["environment"]
         differences = [name for name in settings if settings[name] != earlier[name]]
         if is_strict and version not in (pipeline.version, *self.reuse_versions.get(stage, ())):
             differences.append("version")  # R18.2

@@ -22,6 +22,7 @@ from skyledger.worker.context import WorkerContext
 from skyledger.worker.failures import is_infrastructure_error
 from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.fetching import UnreadableInputError
+from skyledger.worker.file_checks import FileChecker
 from skyledger.worker.leases import DurationHistogram, LeaseState, LeaseTable, encode_jobs
 from skyledger.worker.locations import locate_outputs
 from skyledger.worker.metering import FetchMeter
@@ -64,6 +65,7 @@ class CampaignRunner:
         self._unreadable_blocks: list[int] = []
         self._memory_requests: list[MemoryRequest] = []
         self._preparer = LeasePreparer(plan, expander, context.site, partial(locate_outputs, context.stores))
+        self._file_checker = FileChecker(context, self._preparer, tasks)
         self._meter = FetchMeter()
         self._stager = InputStager(
             context.stores.read_ranges, context.slot_count, context.resources, self._meter
@@ -78,7 +80,7 @@ class CampaignRunner:
 
     async def run(self) -> None:
         self._tasks.create_task(self._outbox.run())
-        self._tasks.create_task(self._versions.run())
+        self._tasks.create_task(self._versions.run(self.reject_pipeline))
         async with aclosing(self._stager):
             await self._slots.run()
 
@@ -106,6 +108,8 @@ class CampaignRunner:
             pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
             problem=request.problem or delivery_problem or self._versions.problem,
             backlog=self._outbox.find_backlog(),
+            environments=tuple(environment.digest for environment in self._versions.environments),
+            file_check=self._file_checker.state,
         )
 
     def apply_reply(self, reply: PollReply) -> None:
@@ -120,6 +124,8 @@ class CampaignRunner:
         if reply.pipeline is not None and reply.pipeline.version != versions.spec.version:
             versions.reload_pipeline(reply.pipeline)
             self._return_unstarted_jobs()
+        if reply.file_check:
+            self._file_checker.start_check(reply.file_check, versions.spec)
         for grant in reply.leases:
             can_start = versions.pipeline is not None or grant.exclusion_reason is not None
             if can_start and not self._is_draining and grant.lease_id not in self._table.leases:
@@ -206,6 +212,8 @@ class CampaignRunner:
             self._announce_progress(lease)
 
     def _start_preparation(self, lease: LeaseState) -> None:
+        if lease.grant.exclusion_reason is None:
+            lease.environment = self._versions.environments[self._graph.is_patch_block(lease.grant.block)]
         self._preparations[lease] = self._tasks.create_task(
             self._prepare_lease(lease, self._versions.pipeline)
         )

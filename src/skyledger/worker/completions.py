@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.columns import build_binary_array, convert_to_arrow
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.pipeline.environment.digests import CHANGED_DIGEST
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.records import CatalogSchema
@@ -91,11 +92,17 @@ class CompletionBuffer:
             worker=worker,
             pipeline=lease.pipeline,
             home=home,
+            environment_digest=self._confirm_environment(),
         )
         if "patch" in lease.provenance and CATALOG_OUTPUT in lease.pipeline.patch.publish:
             parts = [part.results for part in chain.from_iterable(self._parts.values())]
             completion = declare_schemas(completion, parts, with_candidate=not is_schema_final)
         return completion, packs
+
+    def _confirm_environment(self) -> str:
+        environments = {lease.environment for lease in self._parts if lease.environment}
+        digests = {CHANGED_DIGEST if item.detect_change() else item.digest for item in environments}
+        return CHANGED_DIGEST if len(digests) > 1 else "".join(digests)
 
     def _merge_outcomes(self) -> Outcomes:
         parts = list(chain.from_iterable(self._parts.values()))

@@ -13,8 +13,9 @@ from typing import NamedTuple
 import numpy as np
 from cachetools import LRUCache
 
+from skyledger.formats.external import compute_file_key
 from skyledger.pipeline import ImageBatch, PatchBatch
-from skyledger.pipeline.external import MissingValueError, get_job_value
+from skyledger.pipeline.external import MissingValueError, get_job_value, list_copy_paths
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import ExternalFile
 from skyledger.system.process import count_cores
@@ -55,7 +56,8 @@ class FileHasher:
         try:
             job = batch[index]
             for name, path in job.external_inputs.items():
-                files[name] = self._hash_file(path)
+                key = compute_file_key(list_copy_paths(batch.external_input_specs[name], job))
+                files[name] = self._hash_file(path, key)
                 if column := batch.external_input_specs[name].sha256_column:
                     _check_digest(files[name].record, column, get_job_value(job, f"row.{column}"))
         except MissingValueError as error:
@@ -64,7 +66,15 @@ class FileHasher:
             return ProcessError(f"external_inputs.{name}: {error}")
         return files
 
-    def _hash_file(self, path: str) -> HashedFile:
+    def has_contents(self, path: str, recorded: ExternalFile) -> bool:
+        """Blocks. The file is read only if it has the recorded size and another signature."""
+        signature = _read_signature(path)
+        return signature[0] == recorded.size and (
+            _hash_signature(signature) == recorded.signature
+            or self._hash_file(path).record.sha256 == recorded.sha256
+        )
+
+    def _hash_file(self, path: str, key: bytes | None = None) -> HashedFile:
         signature = _read_signature(path)
         with self._lock:
             entry = self._entries.setdefault((path, signature), _CacheEntry())
@@ -72,7 +82,8 @@ class FileHasher:
             if entry.digest is None:
                 with open(path, "rb") as file:
                     entry.digest = hashlib.file_digest(file, "sha256").digest()
-            return HashedFile(ExternalFile(path, entry.digest, signature[0]), signature)
+            record = ExternalFile(path, entry.digest, signature[0], _hash_signature(signature), key)
+            return HashedFile(record, signature)
 
 
 class CheckedCall(SlotCall):
@@ -139,6 +150,10 @@ def _read_signature(path: str) -> _Signature:
     if not stat.S_ISREG(status.st_mode):
         raise ValueError(f"{path} is not a regular file")
     return status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _hash_signature(signature: _Signature) -> int:
+    return int.from_bytes(hashlib.sha256(repr(signature).encode()).digest()[:7])
 
 
 def _check_digest(file: ExternalFile, column: str, value: object) -> None:

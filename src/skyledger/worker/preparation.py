@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 
@@ -16,6 +16,7 @@ from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.healpix import compute_centers
 from skyledger.plan.plan import Plan
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.staging import LeaseInputs
 
@@ -60,6 +61,17 @@ class LeasePreparer:
             locations = await self._locate_inputs(lease, blocks, jobs)
             return await asyncio.to_thread(self._describe_patches, lease, inputs, locations)
 
+    def describe_jobs(self, block: int, jobs: IntArray, pipeline: PipelineSpec) -> ImageBatch | PatchBatch:
+        """Blocks. Return a batch without patch inputs, which suffices for the paths of external inputs."""
+        if not self._plan.graph.is_patch_block(block):
+            return self._build_image_batch(block, jobs, pipeline, 1)
+        patches, order = self._expander.expand_shard(block).patches[jobs], self._plan.patch_order
+        no_inputs = cast(list[PatchInputs], [None] * len(jobs))
+        settings = pipeline.get_parameters("patch"), pipeline.patch.external_inputs
+        return PatchBatch(
+            patches, *compute_centers(patches, order), no_inputs, order, self._site, 1, *settings
+        )
+
     def _select_inputs(self, lease: LeaseState) -> _InputGraph:
         shard = self._expander.expand_shard(lease.grant.block)
         starts, stops = shard.offsets[lease.jobs], shard.offsets[lease.jobs + 1]
@@ -71,19 +83,24 @@ class LeasePreparer:
         return _InputGraph(shard, np.flatnonzero(is_read), offsets, new_indexes.take(edges))
 
     def _describe_images(self, lease: LeaseState) -> ImageBatch:
-        jobs = self._expander.expand_image_block(lease.grant.block)
-        exposure_index, detector = jobs.exposure_index[lease.jobs], jobs.detector[lease.jobs]
-        images = self._expander.describe_images(exposure_index, detector)
-        lease.provenance = {"exposure_id": images.exposure_id, "detector": images.detector}
+        batch = self._build_image_batch(lease.grant.block, lease.jobs, lease.pipeline, lease.grant.attempt)
+        lease.provenance = {"exposure_id": batch.exposure_id, "detector": batch.detector}
         lease.detector_labels = self._plan.camera.labels_by_number
+        return batch
+
+    def _build_image_batch(
+        self, block: int, jobs: IntArray, pipeline: PipelineSpec, attempt: int
+    ) -> ImageBatch:
+        images = self._expander.expand_image_block(block)
+        exposure_index, detector = images.exposure_index[jobs], images.detector[jobs]
         return ImageBatch(
-            **vars(images),
+            **vars(self._expander.describe_images(exposure_index, detector)),
             site=self._site,
-            attempt=lease.grant.attempt,
-            parameters=lease.pipeline.get_parameters("image"),
+            attempt=attempt,
+            parameters=pipeline.get_parameters("image"),
             row=RowColumn(self._plan.rows, exposure_index, detector),
             detector_names=self._plan.camera.names_by_number,
-            external_input_specs=lease.pipeline.image.external_inputs,
+            external_input_specs=pipeline.image.external_inputs,
         )
 
     def _describe_patches(

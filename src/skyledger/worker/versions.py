@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 
+from skyledger.pipeline.environment.digests import Environment, measure_environment
 from skyledger.pipeline.loader import Pipeline
-from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
+from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, MIN_HOLD_S
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import wait_for_event
 from skyledger.system.errors import InputError
@@ -22,21 +24,26 @@ class VersionTracker:
         self._needs_load = asyncio.Event()
         self.spec = spec
         self.pipeline: Pipeline | None = None  # Always of `spec`.
+        self.environments: list[Environment] = []  # By stage, while `pipeline` is set.
         self.problem: str | None = None
 
     def reload_pipeline(self, spec: PipelineSpec) -> None:
         self._context.loader.discard_pipeline(self.pipeline)
-        self.spec, self.pipeline, self.problem = spec, None, None
+        self.spec, self.pipeline, self.environments, self.problem = spec, None, [], None
         self._needs_load.set()
 
-    async def run(self) -> None:
+    async def run(self, reject_pipeline: Callable[[Pipeline], None]) -> None:
         while True:
-            if self.pipeline is None:
-                await wait_for_event(self._needs_load, RELOAD_INTERVAL_S)
-            else:
-                await self._needs_load.wait()
-                self._needs_load.clear()
-            await self.load_version()
+            # `hold_s` grows with the fleet, whose checks would otherwise load a shared filesystem.
+            scale = (self._context.poller.hold_s / MIN_HOLD_S) ** 2 if self.pipeline else 1.0
+            await wait_for_event(self._needs_load, RELOAD_INTERVAL_S * scale)
+            if (pipeline := self.pipeline) is None:
+                await self.load_version()
+                continue
+            for environment in self.environments:
+                if environment.has_files and await asyncio.to_thread(environment.detect_change):
+                    reject_pipeline(pipeline)
+                    self._context.poller.request_poll(0.0)
 
     async def load_version(self) -> None:
         """Set `pipeline` or `problem`, unless `spec` changes meanwhile."""
@@ -44,6 +51,10 @@ class VersionTracker:
         try:
             pipeline = await context.loader.load_pipeline(
                 spec, context.allowed_pipelines, context.pipeline_path
+            )
+            # Jobs run in processes that start after this, so they import the files that it measures.
+            environments = await asyncio.to_thread(
+                lambda: [measure_environment(spec, name, context.pipeline_path) for name in spec.stages]
             )
         except (InputError, OSError) as error:
             problem = truncate_text(str(error), MAX_FAILURE_MESSAGE_LENGTH)
@@ -53,5 +64,5 @@ class VersionTracker:
         else:
             if spec is self.spec:
                 logger.info("%s loaded pipeline version %r", context.worker_id, spec.version)
-                self.pipeline, self.problem = pipeline, None
+                self.pipeline, self.environments, self.problem = pipeline, environments, None
                 context.poller.request_poll(0.0)

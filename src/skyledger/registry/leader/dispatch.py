@@ -90,6 +90,10 @@ class Dispatcher:
             with self._run_step():
                 self.scheduler.queue.set_policy_exclusions(exclusions)
 
+    def answer_worker(self, name: str) -> None:
+        with self._run_step():
+            self._machine.answer_worker(name, get_time())
+
     def set_readability(self, campaign: str, block: int, is_readable: bool) -> None:
         """No reader of an unreadable block is leased."""
         if self.scheduler and self.scheduler.campaign.name == campaign:

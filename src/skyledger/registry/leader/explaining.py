@@ -129,7 +129,7 @@ class JobExplainer:
         if self.dispatcher.is_paused:
             return "paused", f"{'the campaign' if campaign.ledger.is_paused else f'site {site}'} is paused"
         if campaign.awaits_reuse(block):
-            return "waiting", "a store has yet to find the reusable results of its block"
+            return "waiting", "a worker and a store have yet to find the reusable results of its block"
         detail = f"{scheduler.queue.count_jobs_before(block, job):,} job(s) come first"
         if not self.dispatcher.knows_all_leases:
             return "queued", f"{detail}, and a new leader waits for the workers to list their leases"

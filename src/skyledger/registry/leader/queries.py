@@ -21,6 +21,7 @@ from skyledger.protocol.sites import AgedReport
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.finish_estimate import FinishEstimator
 from skyledger.registry.leader.context import LeaderContext, attempt_step
+from skyledger.registry.leader.external_inputs import ExternalInputMonitor
 from skyledger.registry.leader.freezing import ViewFreezer
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.reporting import Reporter
@@ -31,10 +32,17 @@ SAMPLE_INTERVAL_S = 0.5
 
 
 class QueryHandler:
-    def __init__(self, context: LeaderContext, link: LedgerLink, reporter: Reporter) -> None:
+    def __init__(
+        self,
+        context: LeaderContext,
+        link: LedgerLink,
+        reporter: Reporter,
+        external_inputs: ExternalInputMonitor,
+    ) -> None:
         self._context = context
         self._link = link
         self._reporter = reporter
+        self._external_inputs = external_inputs
         self._freezer = ViewFreezer(context)
         cluster = context.cluster
         self._stalls = StallDetector({site: cluster.get_pack_copies(site) for site in cluster.sites})
@@ -51,6 +59,7 @@ class QueryHandler:
 
     async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
         context = self._context
+        await self._external_inputs.wait_for_last_blocks()
         await context.group.confirm_leadership()
         self._reporter.refresh_report()
         return await self.build_status(

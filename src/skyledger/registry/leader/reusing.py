@@ -17,6 +17,8 @@ from skyledger.protocol.work import Completion
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHeld
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
+from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.file_checks import FileCheckDispatcher
 from skyledger.specs.reuse import STAGE_NAMES
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
@@ -27,6 +29,9 @@ MAX_MATCH_JOBS = 1 << 18  # The reply then fits one frame, even if each job has 
 MAX_RETRY_DELAY_S = 8.0
 # A store that restarts within this time, or within `fence_after_s` if that is less, costs no recomputation.
 MAX_UNREACHABLE_S = 60.0
+# Once one worker has loaded the pipeline, the others have this long to report different environments.
+MAX_LOADING_S = 30.0
+WORKER_REVIEW_INTERVAL_S = 0.1
 
 
 class _Failure(NamedTuple):
@@ -37,8 +42,11 @@ class _Failure(NamedTuple):
 
 
 class Reuser:
-    def __init__(self, context: LeaderContext) -> None:
+    def __init__(self, context: LeaderContext, dispatcher: Dispatcher) -> None:
         self._context = context
+        self._dispatcher = dispatcher
+        self._file_checks = FileCheckDispatcher(dispatcher, context.term)
+        self._loading_deadline: float | None = None  # Set while a worker has the current pipeline version.
         self._max_match_count = MATCHES_PER_STORE * len(context.cluster.sites[context.site].stores)
         self._campaign: SiteCampaign | None = None
         self._candidates: dict[int, None] = {}  # Blocks that may have become ready, oldest first.
@@ -90,10 +98,15 @@ class Reuser:
         if (campaign := machine.latest_campaign) is not self._campaign:
             blocks = campaign.ledger.list_unaccepted_blocks(machine.site) if campaign else []
             self._campaign, self._candidates, self._failures = campaign, dict.fromkeys(blocks), {}
+            self._loading_deadline = None
         if campaign is None or campaign.ledger.spec.reuse is None or not campaign.state.has_plan:
+            return None
+        if campaign.ledger.is_complete or campaign.ledger.is_abandoned:
             return None
         if machine.is_paused or campaign.ledger.is_paused or machine.site in machine.ledger.site_modes.fenced:
             return None
+        if (self._candidates or self._failures) and not self._knows_environments(campaign):
+            return WORKER_REVIEW_INTERVAL_S
         for block, failure in list(self._failures.items()):
             if not campaign.can_match(block):
                 del self._failures[block]
@@ -107,10 +120,18 @@ class Reuser:
                 self._running.add(key)
         return RETRY_INTERVAL_S if self._failures else None
 
+    def _knows_environments(self, campaign: SiteCampaign) -> bool:
+        table, version = self._dispatcher.leases.evidence, campaign.ledger.pipeline.version
+        if not (self._dispatcher.knows_all_leases and table.list_environments(campaign.name, version)):
+            self._loading_deadline = None
+            return False
+        self._loading_deadline = self._loading_deadline or get_time() + MAX_LOADING_S
+        return get_time() >= self._loading_deadline or not table.has_loading_workers(campaign.name, version)
+
     async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         context, block, failures = self._context, request.block, self._failures
         try:
-            if request.sources and request.versions:
+            if request.sources and request.versions and request.environments:
                 await self._commit_results(campaign, request)
             await context.commit_entry(BlockMatched(campaign.name, block, request.epoch))
             failures.pop(block, None)
@@ -128,6 +149,9 @@ class Reuser:
 
     async def _commit_results(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         shard = min(campaign.graph.readers[request.block], default=request.block)
+        stage = campaign.ledger.pipeline.stages[STAGE_NAMES[campaign.graph.is_patch_block(request.block)]]
+        if stage.external_inputs:
+            request = await self._file_checks.confirm_files(request, len(stage.external_inputs))
         jobs = BitMap.deserialize(request.jobs)
         for start in range(0, len(jobs), MAX_MATCH_JOBS):
             page = replace(request, jobs=serialize_jobs(jobs[start : start + MAX_MATCH_JOBS]))
@@ -137,12 +161,17 @@ class Reuser:
     def _build_request(self, campaign: SiteCampaign, block: int) -> MatchRequest:
         ledger, stage = campaign.ledger, STAGE_NAMES[campaign.graph.is_patch_block(block)]
         assert ledger.spec.reuse is not None
-        sources = []
+        sources, stage_spec = [], ledger.pipeline.stages[stage]
+        confirmed_jobs = serialize_jobs(BitMap()) if stage_spec.external_inputs else None
+        environments = self._dispatcher.leases.evidence.list_environments(
+            ledger.name, ledger.pipeline.version
+        )
+        current_digests = {item[STAGE_NAMES.index(stage)] for item in environments} - {""}
         for source in ledger.spec.reuse.sources:
             ancestor = self._context.machine.ledger.campaigns[source.campaign]
             digests = {schema.digest for schema in (ledger.catalog_schema, ancestor.catalog_schema) if schema}
             if stage == "image" or len(digests) <= 1:
-                sources.append(MatchSource(ancestor.spec.plan, source.list_rules(stage)))
+                sources.append(MatchSource(ancestor.spec.plan, source.list_rules(stage), confirmed_jobs))
         failed_s = get_time() - self._failures[block].first_failed_at if block in self._failures else 0.0
         jobs = campaign.select_runnable_jobs(block, BitMap(range(campaign.graph.job_counts[block])))
         return MatchRequest(
@@ -153,6 +182,7 @@ class Reuser:
             jobs=serialize_jobs(jobs),
             sources=sources,
             versions=ledger.spec.reuse.list_reusable_versions(ledger.pipeline, stage),
+            environments=[*sorted(current_digests), *stage_spec.reuse_environments],
             skips_unreachable=failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s),
         )
 

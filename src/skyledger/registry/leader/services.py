@@ -10,6 +10,7 @@ from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.documents import DocumentFetcher
 from skyledger.registry.leader.excluding import JobExcluder
 from skyledger.registry.leader.explaining import JobExplainer
+from skyledger.registry.leader.external_inputs import ExternalInputMonitor
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.outcomes import OutcomeRecorder
@@ -41,7 +42,7 @@ class LeaderServices:
         self.recorder = OutcomeRecorder(context, self.dispatcher.get_batch_interval)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context)
-        self.reuser = Reuser(context)
+        self.reuser = Reuser(context, self.dispatcher)
         checkpointer = Checkpointer(context, link, peers, self.dispatcher)
         node_health = NodeHealthMonitor(context, self.monitor)
         self.reporter = Reporter(
@@ -56,7 +57,8 @@ class LeaderServices:
             checkpointer,
             node_health,
         )
-        self.queries = QueryHandler(context, link, self.reporter)
+        external_inputs = ExternalInputMonitor(context, peers)
+        self.queries = QueryHandler(context, link, self.reporter, external_inputs)
         self.publisher = Publisher(context, link, peers, replicator, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)
         self.row_router = RowRouter(context, peers)
@@ -77,6 +79,7 @@ class LeaderServices:
         checkpointer.start()
         self.receiver.start(peers.reports_received)
         self.queries.start()
+        external_inputs.start()
         DocumentFetcher(context, replicator).start()
         node_health.start()
         SchemaProposer(context, link).start()

@@ -121,6 +121,9 @@ class DispatchMachine:
                 return
             offer_count += max(1, len(self._answer_poll(worker, now)))
 
+    def answer_worker(self, name: str, now: float) -> None:
+        self._answer_poll(self.leases.workers[name], now)
+
     def release_worker(self, worker: WorkerState, now: float) -> None:
         """Lease a silent worker's jobs to others, unless it has polled meanwhile."""
         if self._is_known(worker) and worker.late_since is not None:
@@ -233,9 +236,16 @@ class DispatchMachine:
             scheduler.cancel_leases(worker, now),
             scheduler.list_recalled_leases(worker, now),
         )
-        if leases or cancelled_ids or pipeline or recalled_ids:
+        check = self.leases.evidence.get_unsent_check(request)
+        if leases or cancelled_ids or pipeline or recalled_ids or check:
             return PollReply(
-                request.sequence, ledger.spec.plan, leases, cancelled_ids, pipeline, recalled_ids
+                request.sequence,
+                ledger.spec.plan,
+                leases,
+                cancelled_ids,
+                pipeline,
+                recalled_ids,
+                file_check=check,
             )
         if not worker.is_idle and not self._can_lease(worker.resources.can_hold):
             worker.is_idle = True

@@ -13,6 +13,7 @@ from skyledger.protocol.resources import (
     count_concurrent_jobs,
 )
 from skyledger.protocol.work import Backlog, PollRequest
+from skyledger.registry.scheduling.evidence import EvidenceTable
 from skyledger.registry.scheduling.sessions import Session
 
 WorkerCondition = tuple[str | None, str | None]  # Its `problem` and `pipeline_version`.
@@ -87,6 +88,7 @@ class LeaseTable:
         self.job_count = 0  # Of all leases.
         self.unfinished_counts = [0, 0]  # Of the image stage and the patch stage.
         self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # Those that are not late.
+        self.evidence = EvidenceTable()
         self.copies: dict[int, ActiveLease] = {}
         self._leased_jobs: dict[int, BitMap] = {}  # By block: all that were leased since it had no lease.
         self._repeated_leases: dict[int, dict[int, ActiveLease]] = {}  # By block: those of such jobs.
@@ -115,6 +117,7 @@ class LeaseTable:
         worker.pipeline_version, worker.problem = request.pipeline_version, request.problem
         worker.backlog = request.backlog
         worker.late_since, worker.reconnect_timeout_s, worker.is_expired = None, None, False
+        self.evidence.add_worker(request)
         self.live_workers.setdefault((worker.problem, worker.pipeline_version), {})[worker.name] = None
         if worker.slot_count and worker.problem is None:
             self.usable_workers[worker.name] = worker.slot_count
@@ -231,6 +234,7 @@ class LeaseTable:
             if not self.worker_sizes[size]:
                 del self.worker_sizes[size]
         self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
+        self.evidence.remove_worker(worker.name)
         names = self.live_workers.get(condition := (worker.problem, worker.pipeline_version), {})
         names.pop(worker.name, None)
         if not names:

@@ -58,7 +58,7 @@ class ReleaseAuditor:
                 graph
             )
         self.shards = list(filter(graph.is_patch_block, blocks))
-        self._manifest_paths = {
+        self.manifest_paths = {
             block: layout.format_manifest_path(block, graph.is_patch_block(block)) for block in blocks
         }
         self._check_root_paths()
@@ -78,8 +78,8 @@ class ReleaseAuditor:
     def describe_shard(self, shard: int) -> ShardAudit:
         blocks = {}
         for block in (shard, *self._plan.graph.inputs[shard]):
-            accepted, digest = self._assignments[block], self._checksums[self._manifest_paths[block]]
-            readers = filter(self._manifest_paths.__contains__, self._plan.graph.readers[block])
+            accepted, digest = self._assignments[block], self._checksums[self.manifest_paths[block]]
+            readers = filter(self.manifest_paths.__contains__, self._plan.graph.readers[block])
             blocks[block] = ExpectedBlock(
                 accepted.owner, accepted.epoch, digest, next(readers, shard) == shard
             )
@@ -125,7 +125,7 @@ class ReleaseAuditor:
 
     def _check_root_paths(self) -> None:
         stage, release_format = self._plan.pipeline.patch, self._summary.format
-        paths = [*layout.REQUIRED_PATHS, *self._manifest_paths.values()]
+        paths = [*layout.REQUIRED_PATHS, *self.manifest_paths.values()]
         paths += [layout.CANDIDATE_PATH] * self._summary.is_candidate
         if release_format == layout.FORMATS[1]:
             paths += hats.METADATA_PATHS * (CATALOG_OUTPUT in stage.publish)

@@ -1,0 +1,85 @@
+"""Has workers confirm that the external inputs of reusable results are unchanged (R18.3)."""
+
+import asyncio
+import itertools
+from collections.abc import Collection
+
+import msgspec
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.reuse import MatchRequest
+from skyledger.protocol.work import FileCheck, FileCheckState
+from skyledger.registry.leader.context import RETRY_INTERVAL_S
+from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.system.clock import get_time, wait_for_event
+
+MAX_CHECK_FILES = 1 << 15
+CHECK_TIMEOUT_S = 3600.0  # Enough to hash that many raw files of 20 MB.
+MAX_CHECK_MACHINES = 3  # For a file that is unreadable, since a machine may lack its mount.
+
+
+class FileCheckDispatcher:
+    def __init__(self, dispatcher: Dispatcher, term: int) -> None:
+        self._dispatcher = dispatcher
+        self._check_ids = itertools.count(term << 32)
+        self._has_free_worker = asyncio.Event()
+
+    async def confirm_files(self, request: MatchRequest, input_count: int) -> MatchRequest:
+        """Return `request` with each source's `confirmed_jobs`. A job has `input_count` external inputs."""
+        jobs, confirmed = BitMap.deserialize(request.jobs), [BitMap() for _ in request.sources]
+        page_size = max(1, MAX_CHECK_FILES // (input_count * len(request.sources)))
+        for start in range(0, len(jobs), page_size):
+            remaining_jobs, machines = jobs[start : start + page_size], set[str]()
+            while remaining_jobs and len(machines) < MAX_CHECK_MACHINES:
+                if (found := await self._wait_for_worker(request.plan.campaign, machines)) is None:
+                    break
+                state = await self._run_check(found[0], replace(request, jobs=serialize_jobs(remaining_jobs)))
+                for source_jobs, data in zip(confirmed, state.confirmed_jobs, strict=True):
+                    source_jobs |= BitMap.deserialize(data)
+                remaining_jobs = BitMap.deserialize(state.unreadable_jobs)
+                machines.add(found[1])
+        sources = [
+            replace(source, confirmed_jobs=serialize_jobs(source_jobs))
+            for source, source_jobs in zip(request.sources, confirmed, strict=True)
+        ]
+        return replace(request, sources=sources)
+
+    async def _wait_for_worker(
+        self, campaign: str, tried_machines: Collection[str]
+    ) -> tuple[str, str] | None:
+        """Return a worker without a check and its machine, or None if every machine has been tried."""
+        while True:
+            table, has_candidates = self._dispatcher.leases.evidence, False
+            for worker, machine in table.iterate_workers(campaign):
+                if machine not in tried_machines:
+                    has_candidates = True
+                    if worker not in table.checks:
+                        return worker, machine
+            if not has_candidates:
+                if tried_machines:
+                    return None
+                raise RpcError(ErrorCode.UNAVAILABLE, "no worker can check the external inputs")
+            await wait_for_event(self._has_free_worker, RETRY_INTERVAL_S)
+
+    async def _run_check(self, worker: str, request: MatchRequest) -> FileCheckState:
+        table, deadline = self._dispatcher.leases.evidence, get_time() + CHECK_TIMEOUT_S
+        result: asyncio.Future[FileCheckState] = asyncio.get_running_loop().create_future()
+        check = FileCheck(next(self._check_ids), request.plan.campaign, msgspec.msgpack.encode(request))
+        table.checks[worker] = check, result.set_result
+        try:
+            self._dispatcher.answer_worker(worker)
+            # A restart of the scheduler replaces `table`.
+            while table is self._dispatcher.leases.evidence and get_time() < deadline:
+                await asyncio.wait([result], timeout=RETRY_INTERVAL_S)
+                if result.done() or table.get_campaign(worker) != check.campaign:
+                    break
+        finally:
+            if not result.done():
+                del table.checks[worker]
+            self._has_free_worker.set()
+        if error := result.result().error if result.done() else "it did not answer":
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{worker} cannot check the external inputs: {error}")
+        return result.result()

@@ -1,0 +1,59 @@
+"""What workers' polls say about their environments and about external inputs (R18)."""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from skyledger.protocol.work import FileCheck, FileCheckState, PollRequest
+
+
+class _LoadedPipeline(NamedTuple):
+    campaign: str | None
+    version: str | None
+    environments: tuple[str, ...]
+
+
+class EvidenceTable:
+    """Lists the workers that are not late and have no problem."""
+
+    def __init__(self) -> None:
+        # By worker: its one check, and the callback for the result.
+        self.checks: dict[str, tuple[FileCheck, Callable[[FileCheckState], None]]] = {}
+        self._pipelines: dict[str, _LoadedPipeline] = {}  # By worker.
+        self._machines: dict[_LoadedPipeline, dict[str, str]] = {}  # Each value is by worker.
+
+    def get_campaign(self, worker: str) -> str | None:
+        return self._pipelines[worker].campaign if worker in self._pipelines else None
+
+    def add_worker(self, poll: PollRequest) -> None:
+        if poll.problem is None and not poll.is_draining:
+            loaded = _LoadedPipeline(poll.campaign, poll.pipeline_version, poll.environments)
+            self._pipelines[poll.worker] = loaded
+            self._machines.setdefault(loaded, {})[poll.worker] = poll.machine or poll.worker
+        state, assignment = poll.file_check, self.checks.get(poll.worker)
+        if state and state.is_finished and assignment and assignment[0].check_id == state.check_id:
+            self.checks.pop(poll.worker)[1](state)
+
+    def remove_worker(self, worker: str) -> None:
+        if loaded := self._pipelines.pop(worker, None):
+            del self._machines[loaded][worker]
+            if not self._machines[loaded]:
+                del self._machines[loaded]
+
+    def get_unsent_check(self, poll: PollRequest) -> FileCheck | None:
+        """Every reply repeats a check until a poll names it, because replies may be lost."""
+        check, _ = self.checks.get(poll.worker, (None, None))
+        if check is None or check.campaign != poll.campaign:
+            return None
+        return None if poll.file_check and poll.file_check.check_id == check.check_id else check
+
+    def list_environments(self, campaign: str, version: str) -> list[tuple[str, ...]]:
+        return [item.environments for item in self._machines if item[:2] == (campaign, version)]
+
+    def has_loading_workers(self, campaign: str, version: str) -> bool:
+        return any(item[:2] != (campaign, version) for item in self._machines)
+
+    def iterate_workers(self, campaign: str) -> Iterator[tuple[str, str]]:
+        """Yield each worker that has loaded a pipeline of `campaign`, with its machine."""
+        for loaded, machines in self._machines.items():
+            if loaded.campaign == campaign and loaded.version is not None:
+                yield from machines.items()

@@ -1,0 +1,249 @@
+"""The environment digest changes with the software that a stage uses, and with nothing else (R18.1)."""
+
+import base64
+import hashlib
+import os
+import shutil
+import subprocess
+import sys
+import venv
+
+import msgspec
+import pytest
+
+from skyledger.config.pipeline import PipelineConfig, resolve_pipeline
+from skyledger.pipeline.environment.digests import measure_environment
+from skyledger.pipeline.versions import pin_pipeline
+from skyledger.system.errors import InputError
+
+SHELL = "#!/bin/sh\n"
+FUNCTION = {"function": "stage:run"}
+SCRIPT = {"command": ["{python}", "{pipeline}/stage.py"]}
+WRAPPER = {"command": ["./wrapper.sh"]}
+LIBRARY = "lib/gains/values.py"
+COMMON_FILES = {
+    "pipeline/stage.py": "",
+    "pipeline/stacking.py": "import unused",
+    "lib/gains/__init__.py": "",
+    LIBRARY: "GAIN = 1",
+    "lib/gains/data/table.txt": "1",
+    "lib/unused.py": "",
+    "bin/tool": SHELL,
+    "bin/console": f"#!{sys.executable}\nimport gains\n",
+}
+
+
+class Installation:
+    def __init__(self, root, monkeypatch):
+        self.root = root
+        self.write_files(COMMON_FILES)
+        monkeypatch.setenv("PYTHONPATH", str(root / "lib"))
+        monkeypatch.setenv("PATH", f"{root}/bin:{os.path.dirname(sys.executable)}:{os.defpath}")
+        monkeypatch.setattr(sys, "path", [str(root / "lib"), *sys.path, str(root / "pipeline")])
+
+    def write_files(self, files):
+        for name, text in files.items():
+            (path := self.root / name).parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(text.replace("ROOT", str(self.root)))
+            path.chmod(0o755 if text.startswith("#!") else 0o644)
+
+    def edit_file(self, name):
+        with (self.root / name).open("a") as file:
+            file.write("\n# A test of the time and date.\n")
+
+    def install_distribution(self, name, files, metadata=""):
+        rows = []
+        for path, text in files.items():
+            self.write_files({f"lib/{path}": text})
+            checksum = base64.urlsafe_b64encode(hashlib.sha256(text.encode()).digest()).decode().rstrip("=")
+            rows.append(f"{path},sha256={checksum},{len(text)}\n")
+        directory = f"lib/{name}-1.0.dist-info"
+        self.write_files({f"{directory}/METADATA": metadata, f"{directory}/RECORD": "".join(rows)})
+
+    def measure_stage(self, stage, **keys):
+        patch = {"function": "stacking:run", "inputs": ["image"], "outputs": ["coadd"]}
+        config = msgspec.convert(
+            {"image": {"outputs": ["image"], **stage}, "patch": patch, **keys}, PipelineConfig
+        )
+        directory = self.root / "pipeline"
+        return measure_environment(pin_pipeline(resolve_pipeline(config), directory), "image", directory)
+
+    def check_coverage(self, stage, name):
+        environment = self.measure_stage(stage)
+        assert (self.measure_stage(stage).digest, environment.detect_change()) == (environment.digest, False)
+        self.edit_file(name)
+        assert self.measure_stage(stage).digest not in (environment.digest, "")
+        return environment
+
+
+@pytest.fixture
+def installation(tmp_path, monkeypatch):
+    return Installation(tmp_path, monkeypatch)
+
+
+def build_stage_file(text):
+    return {"pipeline/stage.py": text}
+
+
+def build_wrapper_file(text):
+    return {"pipeline/wrapper.sh": SHELL + text}
+
+
+CASES = {
+    "lazy import": (FUNCTION, build_stage_file("def run(job):\n    from gains import values"), LIBRARY),
+    "data file": (FUNCTION, build_stage_file("import gains"), "lib/gains/data/table.txt"),
+    "new file": (FUNCTION, build_stage_file("import gains"), "lib/gains/data/more.txt"),
+    "resource": (
+        FUNCTION,
+        build_stage_file("importlib.resources.files('gains')"),
+        "lib/gains/data/table.txt",
+    ),
+    "indirect import": (
+        FUNCTION,
+        build_stage_file("import outer") | {"lib/outer.py": "import gains"},
+        LIBRARY,
+    ),
+    "computed import": (FUNCTION, build_stage_file("importlib.import_module('ga' + 'ins')"), LIBRARY),
+    "namespace package": (
+        FUNCTION,
+        build_stage_file("from ns import a") | {"lib/ns/a.py": ""},
+        "lib/ns/a.py",
+    ),
+    "module's data file": (
+        FUNCTION,
+        build_stage_file("import one")
+        | {"lib/one.py": "Path(__file__).with_name('one.txt')", "lib/one.txt": ""},
+        "lib/one.txt",
+    ),
+    "own package's data file": (
+        {"function": "own.stage:run"},
+        {"pipeline/own/__init__.py": "", "pipeline/own/stage.py": "", "pipeline/own/gain.txt": ""},
+        "pipeline/own/gain.txt",
+    ),
+    "changed sys.path": (
+        FUNCTION,
+        build_stage_file("sys.path.insert(0, 'ROOT/opt')\nimport extra") | {"opt/extra.py": ""},
+        "opt/extra.py",
+    ),
+    "subprocess": (FUNCTION, build_stage_file("subprocess.run(['tool', '-v'])"), "bin/tool"),
+    "subprocess module": (
+        FUNCTION,
+        build_stage_file("subprocess.run([sys.executable, '-m', 'gains'])"),
+        LIBRARY,
+    ),
+    "script": (SCRIPT, build_stage_file("import helper") | {"pipeline/helper.py": "import gains"}, LIBRARY),
+    "python -m": ({"command": ["{python}", "-m", "gains.values"]}, {}, LIBRARY),
+    "python -c": ({"command": ["python3", "-c", "import sys, gains; print(1)"]}, {}, LIBRARY),
+    "program": ({"command": ["tool"]}, {}, "bin/tool"),
+    "console script": ({"command": ["console"]}, {}, LIBRARY),
+    "sh -c": ({"command": ["sh", "-c", 'nice tool "$1"']}, {}, "bin/tool"),
+    "program in a parameter": (
+        WRAPPER | {"parameters": {"name": "tool"}},
+        build_wrapper_file('"$1"'),
+        "bin/tool",
+    ),
+    "wrapped program": (WRAPPER, build_wrapper_file('exec "${PROGRAM:-tool}" "$@"'), "bin/tool"),
+    "wrapped module": (WRAPPER, build_wrapper_file("python3 -um gains"), LIBRARY),
+    "path in a variable": (
+        WRAPPER,
+        build_wrapper_file("TOP=ROOT/opt\n$TOP/run") | {"opt/run": SHELL},
+        "opt/run",
+    ),
+    "changed PATH": (WRAPPER, build_wrapper_file("PATH=ROOT/opt:$PATH\nrun") | {"opt/run": SHELL}, "opt/run"),
+    "sourced file": (
+        WRAPPER,
+        build_wrapper_file('. "$(dirname "$0")/settings"') | {"pipeline/settings": ""},
+        "pipeline/settings",
+    ),
+    "wrapped script": (
+        WRAPPER,
+        build_wrapper_file('python3 "$(dirname "$0")/stage.py"') | build_stage_file("import stacking"),
+        "pipeline/stacking.py",
+    ),
+}
+
+
+@pytest.mark.parametrize(("stage", "files", "edited_name"), CASES.values(), ids=CASES)
+def test_digest_covers_what_the_stage_uses(installation, stage, files, edited_name):
+    installation.write_files(files)
+    installation.check_coverage(stage, edited_name)
+
+
+@pytest.mark.parametrize("edited_name", ["first/table.txt", "first/added.py", "required.py", "optional.py"])
+def test_installed_distribution_is_edited_without_a_new_version(installation, edited_name):
+    files = {"first/__init__.py": "def load():\n    import optional", "first/table.txt": ""}
+    installation.install_distribution("first", files, "Requires-Dist: Required-Library>=1\n")
+    installation.install_distribution("required_library", {"required.py": ""})
+    installation.install_distribution("optional", {"optional.py": ""})
+    installation.write_files(build_stage_file("import first"))
+    installation.check_coverage(FUNCTION, f"lib/{edited_name}")
+
+
+def test_other_interpreter_locates_its_own_editable_library(installation):
+    venv.create(installation.root / "venv", symlinks=True)
+    (site_directory,) = installation.root.glob("venv/lib/*/site-packages")
+    installation.write_files({site_directory / "editable.pth": "ROOT/checkout", "checkout/editable.py": ""})
+    stage = {"command": [f"{installation.root}/venv/bin/python", "-m", "editable"]}
+    installation.check_coverage(stage, "checkout/editable.py")
+
+
+@pytest.mark.skipif(not shutil.which("ldd"), reason="ldd is not installed")
+def test_digest_covers_the_shared_libraries_of_a_program(installation, monkeypatch):
+    listing = subprocess.check_output(["ldd", shutil.which("cat")], text=True)
+    copy = shutil.copy(listing.partition("=> ")[2].split()[0], installation.root / "lib")
+    monkeypatch.setenv("LD_LIBRARY_PATH", os.path.dirname(copy))
+    installation.check_coverage({"command": ["cat"]}, copy)
+
+
+@pytest.mark.parametrize("stage", [FUNCTION, SCRIPT, WRAPPER])
+def test_digest_ignores_location_times_bytecode_and_what_the_fingerprint_covers(tmp_path, monkeypatch, stage):
+    digests = set()
+    for name in ("first", "second"):
+        with monkeypatch.context() as patches:
+            installation = Installation(tmp_path / name, patches)
+            (tmp_path / name / "bin/python").symlink_to(sys.executable)
+            installation.write_files(
+                build_stage_file("import gains, helper, skyledger")
+                | build_wrapper_file("console >> ROOT/calls.log")
+                | {"bin/console": "#!ROOT/bin/python\nimport gains"}
+                | dict.fromkeys(("calls.log", "pipeline/helper.py", "lib/gains/__pycache__/a.pyc"), name)
+            )
+            if name == "second":
+                for path in ("lib/unused.py", "bin/tool", *(tmp_path / name).glob("pipeline/*")):
+                    installation.edit_file(path)
+            digests.add(installation.measure_stage(stage).digest)
+    assert [len(digest) for digest in digests] == [64]
+
+
+def test_change_is_detected_although_it_was_reverted(installation):
+    environment = installation.measure_stage({"command": ["console"]})
+    installation.write_files({LIBRARY: COMMON_FILES[LIBRARY]})
+    assert environment.detect_change()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "module load swarp",
+        "exec apptainer exec image.sif tool",
+        ". /opt/venv/bin/activate",
+        "python3 -m absent",
+    ],
+)
+def test_software_that_only_running_would_reveal_gives_no_digest(installation, text):
+    installation.write_files(build_wrapper_file(text))
+    assert installation.measure_stage(WRAPPER).digest == ""
+    assert len(installation.measure_stage(WRAPPER, environment="image@sha256:0a").digest) == 64
+
+
+def test_declaration_replaces_inspection(installation):
+    installation.write_files(build_stage_file("import gains") | {"pipeline/conda.lock": "gains=1"})
+    stage = FUNCTION | {"environment": "conda.lock"}
+    digest = installation.measure_stage(stage).digest
+    installation.edit_file(LIBRARY)
+    assert installation.measure_stage(stage, environment="sha256:0a").digest == digest
+    assert installation.check_coverage(stage, "pipeline/conda.lock").detect_change()
+    with pytest.raises(InputError, match="cannot read the lock file"):
+        installation.measure_stage(FUNCTION, environment="absent.lock")
+    with pytest.raises(msgspec.ValidationError, match="a tag may name another image"):
+        installation.measure_stage(FUNCTION, environment="image:latest")
