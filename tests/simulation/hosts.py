@@ -18,11 +18,13 @@ from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.node.store import run_store
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import find_first_error
+from skyledger.testbed.foreign import FOREIGN_TERM
 from skyledger.worker.service import run_worker
 from tests.simulation.capacity import LOG_ENTRY_S, consume_cpu_time
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.invariants.files import get_site
 from tests.simulation.invariants.monitor import Monitor
+from tests.simulation.invariants.violations import check_rule
 from tests.simulation.loop import SimulatedProcess, get_current_process
 from tests.simulation.network import SimulatedFabric, SimulatedNetwork
 from tests.simulation.transport import ObservedNetwork
@@ -197,6 +199,8 @@ class RegistryHost(Host):
             group = (
                 monitor.ledger_group if LEDGER_GROUP in method.name else monitor.registry_groups[self.site]
             )
+            is_isolated = self.has_foreign_disk or message.term < FOREIGN_TERM
+            check_rule("R13", is_isolated, "%s has adopted the term of another cluster", self.name)
             group.check_message(message, self.boot_count)
 
         network.send = send_message

@@ -98,6 +98,10 @@ def _treat_unaccepted_as_revoked(ledger, campaign, block):
     return replace(_describe_retention(ledger, campaign, block), epoch=record.epoch + (record.seal is None))
 
 
+def _ignore_successors(_ledger, campaign, block):
+    return _describe_retention(mock.Mock(campaigns={}), campaign, block)
+
+
 def _take_over_only_when_all_is_sealed(balancer, owner):
     campaign = balancer._campaign
     is_idle = all(map(campaign.get_local_seal, campaign.ledger.list_unaccepted_blocks(campaign.site)))
@@ -141,6 +145,13 @@ MUTATIONS = {
             [], is_permanent=False
         )
     },
+    "no_r13": {"skyledger.net.validation.PeerValidator.find_mismatch": lambda *_: None},
+    "no_r14": {"skyledger.protocol.codec.check_cluster_version": lambda *_: None},
+    "no_r16_probes": {
+        "skyledger.store.site_storage.SiteStorage.has_probe": lambda *_: True,
+        "skyledger.store.site_storage.SiteStorage.has_files": lambda *_: True,
+    },
+    "no_r17_retention": {_DESCRIBE_RETENTION: _ignore_successors},
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
         "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(

@@ -1,14 +1,16 @@
 """Counts after restarts, log growth and throttling. See journal/known-faults.md."""
 
 import asyncio
+from unittest import mock
 
 from skyledger.client import triage
 from skyledger.client.jobs import JobsClient
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.registry.scheduling.queue import RunQueue
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign, wait_until_blocked
-from tests.simulation.settings import LYRA, SITES
+from tests.simulation.settings import LYRA, ONLY_LYRA, SITES
 
 
 @simulate_cluster(
@@ -50,7 +52,16 @@ async def test_a_block_that_is_never_accepted_does_not_prevent_compaction(cluste
     )
 
 
-@simulate_cluster(policy=Policy(max_unaccepted_jobs=1), pipeline={"job_seconds": 0.1})
+@simulate_cluster(policy=Policy(max_unaccepted_jobs=1), shares=ONLY_LYRA, worker_count=1)
 async def test_the_lowest_unaccepted_limit_causes_no_deadlock(cluster: SimulatedCluster) -> None:
-    await cluster.submit_campaign()
-    await cluster.wait_for_acceptance()
+    throttled_sites, update_throttle = set(), RunQueue.update_throttle
+
+    def record_throttle(queue: RunQueue, **options: bool) -> None:
+        update_throttle(queue, **options)
+        if queue.is_throttled and queue._unopened:
+            throttled_sites.add(queue._campaign.site)
+
+    with mock.patch.object(RunQueue, "update_throttle", record_throttle):
+        await cluster.submit_campaign()
+        await cluster.wait_for_acceptance()
+    assert throttled_sites, "no site reached the limit while it had unstarted blocks"

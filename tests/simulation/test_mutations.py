@@ -1,10 +1,21 @@
 """Disabling a rule must fail a scenario that otherwise passes, with a violation of the expected rule."""
 
 from collections.abc import Callable
+from functools import partial
 
 import pytest
 
-from tests.simulation import test_operations, test_outages, test_publication, test_recovery, test_stalls
+from tests.simulation import (
+    test_identity,
+    test_operations,
+    test_outages,
+    test_publication,
+    test_recovery,
+    test_site_storage_views,
+    test_stalls,
+    test_successors,
+    test_upgrade,
+)
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.mutations import apply_mutations
 
@@ -20,6 +31,24 @@ CASES = [
     ("no_r9_epochs", "R9", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("no_r9_stale", "R9", test_outages.test_a_cut_off_site_keeps_working_with_a_frozen_view),
     ("r10_trusts_receipts", "R10", test_publication.test_a_file_at_only_one_site_delays_the_release),
+    ("no_r13", "R13", partial(test_identity.test_foreign_node_that_starts_in_isolation_raises_no_term, 1)),
+    ("no_r14", "R14", test_upgrade.test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced),
+    (
+        "no_r16_probes",
+        "R16",
+        partial(
+            test_site_storage_views.test_host_with_an_old_copy_is_named_and_stores_no_result,
+            [test_site_storage_views.WORKER],
+            store_count=3,
+            copy_age_s=6,
+            restarts=True,
+        ),
+    ),
+    (
+        "no_r17_retention",
+        "R17.8",
+        partial(test_successors.test_veto_and_late_exposure_run_only_their_jobs_and_survive_pruning, ()),
+    ),
     ("no_repair", "liveness", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("drain_moves_started_blocks", "P1", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),
     ("drain_waits_for_nothing", "drain", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),

@@ -1,6 +1,7 @@
 """R14: a rolling upgrade between this build and a simulated one that supports the next cluster version."""
 
 import asyncio
+import contextlib
 import sys
 
 import pytest
@@ -46,20 +47,23 @@ class Builds:
             host.kill()
 
 
-@pytest.fixture
-def builds(monkeypatch):
+@contextlib.contextmanager
+def install_old_builds():
+    """On exit, no host may have exited unless the test has removed it from `exit_errors`."""
     builds, run_process = Builds(), Host._run_process
 
     async def run_process_of_build(host, network, random):
         network.validator.update_hello(max_cluster_version=builds.get_max_version())
         await run_process(host, network, random)
 
-    for name, module in list(sys.modules.items()):
-        if name.startswith("skyledger.") and hasattr(module, "get_max_cluster_version"):
-            monkeypatch.setattr(module, "get_max_cluster_version", builds.get_max_version)
-    monkeypatch.setattr(Host, "_run_process", run_process_of_build)
-    monkeypatch.setattr(Host, "_report_exit", lambda *arguments: builds.record_exit(*arguments))
-    return builds
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        for name, module in list(sys.modules.items()):
+            if name.startswith("skyledger.") and hasattr(module, "get_max_cluster_version"):
+                monkeypatch.setattr(module, "get_max_cluster_version", builds.get_max_version)
+        monkeypatch.setattr(Host, "_run_process", run_process_of_build)
+        monkeypatch.setattr(Host, "_report_exit", lambda *arguments: builds.record_exit(*arguments))
+        yield builds
+    assert builds.exit_errors == {}
 
 
 async def upgrade_cluster(cluster):
@@ -96,7 +100,7 @@ async def check_hosts_refuse_to_run(cluster, builds, hosts):
         assert f"version {NEW_VERSION}, but this build supports versions up to {OLD_VERSION}" in str(error)
 
 
-def test_version_is_committed_only_once_every_registry_node_supports_it(builds):
+def test_version_is_committed_only_once_every_registry_node_supports_it():
     @simulate_cluster(policy=Policy(), pipeline={"job_seconds": 3.0})
     async def run_upgrade(cluster):
         await start_campaign(cluster, done_job_count=1)
@@ -119,11 +123,11 @@ def test_version_is_committed_only_once_every_registry_node_supports_it(builds):
         last_host.start()
         await wait_for_new_version(cluster)
 
-    run_upgrade()
-    assert builds.exit_errors == {}
+    with install_old_builds() as builds:
+        run_upgrade()
 
 
-def test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced(builds):
+def test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced():
     @simulate_cluster(policy=Policy(), pipeline={"job_seconds": 0.5})
     async def run_upgrade(cluster):
         await start_campaign(cluster)
@@ -149,5 +153,5 @@ def test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced(build
         with pytest.raises(RpcError, match=f"the caller's build supports versions up to {OLD_VERSION}"):
             await cluster.operators[LYRA].get_status(timeout_s=1)
 
-    run_upgrade()
-    assert builds.exit_errors == {}
+    with install_old_builds() as builds:
+        run_upgrade()

@@ -255,4 +255,5 @@ class LedgerChecker:
             check_rule("R10", is_at_two_sites(copies), "published %s had only the copies %s", file, copies)
 
     def _check_deletion(self, store: str, file: FileRef) -> None:
-        check_rule("R8", self.is_deletable(file), "%s deleted %s without a ledger fact", store, file)
+        rule = "R17.8" if any(campaign.is_pruned for campaign in self.facts.values()) else "R8"
+        check_rule(rule, self.is_deletable(file), "%s deleted %s without a ledger fact", store, file)

@@ -14,6 +14,7 @@ from skyledger.protocol.records import MoveReason
 from skyledger.protocol.work import REPORT_WORK, CompletionResult, Lease
 from skyledger.registry.entries import ENTRY_CODEC
 from skyledger.registry.machine import RegistryMachine
+from skyledger.system import version
 from tests.simulation.invariants.consensus import GroupChecker
 from tests.simulation.invariants.control import ControlChecker
 from tests.simulation.invariants.files import FileIndex, RegistryDisk, get_site
@@ -23,6 +24,12 @@ from tests.simulation.invariants.view import ViewChecker
 from tests.simulation.invariants.violations import check_rule
 from tests.simulation.loop import START_TIMESTAMP
 from tests.simulation.network import NetworkEvent
+
+
+def _check_version(node: str, cluster_version: int) -> None:
+    """Call this in the process of `node`, because a test may give each process another build."""
+    is_supported = cluster_version <= version.get_max_cluster_version()
+    check_rule("R14", is_supported, "%s applied an entry of the unknown version %d", node, cluster_version)
 
 
 class Monitor:
@@ -49,6 +56,7 @@ class Monitor:
     def observe_ledger_entry(
         self, node: str, machine: LedgerMachine, data: bytes, decision: Decision
     ) -> None:
+        _check_version(node, machine.cluster_version)
         previous, facts = self.ledger.facts, copy_facts(machine.ledger)
         if self.ledger_group.check_entry(node, decision.sequence, data, (facts, machine.ledger.site_modes)):
             self.control.modes = machine.ledger.site_modes
@@ -74,6 +82,7 @@ class Monitor:
         self, node: str, index: int, data: bytes, verdict: CompletionResult | None
     ) -> None:
         machine = self.machines[node]
+        _check_version(node, machine.cluster_version)
         if self.registry_groups[machine.site].check_entry(node, index, data, summarize_registry(machine)):
             self.registry.check_entry(machine, ENTRY_CODEC.decode(data), verdict)
 

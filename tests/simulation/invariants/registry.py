@@ -161,4 +161,5 @@ class RegistryChecker:
 
     def _check_copies(self, site: str, file: FileRef) -> None:
         copy_count = self._files.count_synced_copies(file)[site]
-        check_rule("R2", copy_count >= self._pack_copies, "%s is registered with %d copies", file, copy_count)
+        rule = "R16" if f"{site}-storage" in self._files.disks else "R2"
+        check_rule(rule, copy_count >= self._pack_copies, "%s is registered with %d copies", file, copy_count)
