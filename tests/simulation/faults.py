@@ -14,6 +14,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.hosts import Host
 from tests.simulation.loop import get_current_process
+from tests.simulation.overload import SLOWDOWN_SCALES, Bottleneck, limit_capacity
 from tests.simulation.pipeline import JobKey
 from tests.simulation.settings import SITES
 
@@ -25,6 +26,7 @@ DURATIONS_S = (0.01, 0.3, 1.0, 2.5, 5.0, 8.0)
 LONG_FAULT_PROBABILITY = 0.04  # Of a seed whose faults outlast the timeouts of proposals and transfers.
 LONG_FAULT_SCALE = 7.0
 TRIGGER_TIMEOUT_S = 2.0
+NODE_SLOWDOWNS = (10, 50, 300)
 CRASH_DURATION_SCALE = 3  # A job crashes again only after the leader's timeout for the previous worker.
 MAX_CRASH_COUNT = 4  # Enough for the losses to use one attempt.
 # A fault at the instant of one of these calls hits intervals that a random time almost never does.
@@ -111,6 +113,8 @@ class FaultInjector:
                 self.misread_storage: 3,
                 self.mount_old_storage: 3,
             }
+        if cluster.settings.has_finite_capacity:
+            self._weights |= {self.overload_node: 4, self.overload_site: 8}
 
     async def inject_faults(self, fault_count: int, window_s: float) -> None:
         """Start `fault_count` faults within about `window_s`, and return once all are undone."""
@@ -264,6 +268,21 @@ class FaultInjector:
     async def hang_site_stores(self, host: Host, duration_s: float) -> None:
         hosts = self._cluster.list_hosts(host.site, Role.STORE)
         await asyncio.gather(*(self.hang_disk(target, duration_s) for target in hosts))
+
+    async def overload_node(self, host: Host, duration_s: float) -> None:
+        self._fabric.slowdowns[host.name] = self._random.choice(NODE_SLOWDOWNS)
+        await asyncio.sleep(duration_s)
+        self._fabric.slowdowns.pop(host.name, None)
+
+    async def overload_site(self, host: Host, duration_s: float) -> None:
+        """Shrink one resource until it serves about 0.5 to 5 jobs/s."""
+        disks = Bottleneck.STORAGE if host.site in self._cluster.filesystems else Bottleneck.DISKS
+        bottleneck = self._random.choice((Bottleneck.STORES, Bottleneck.LEADER, disks))
+        slowdown = SLOWDOWN_SCALES[bottleneck] / self._random.choice((2, 6, 20))
+        logger.info("%s slows down by a factor of %.0f", bottleneck, slowdown)
+        limit_capacity(self._cluster, bottleneck, host.site, slowdown)
+        await asyncio.sleep(1.5 * duration_s)
+        limit_capacity(self._cluster, bottleneck, host.site, 1.0)
 
     async def fail_storage(self, host: Host, duration_s: float) -> None:
         """Some or all calls fail, and then the file server loses power."""

@@ -151,7 +151,7 @@ MUTATIONS = {
         "skyledger.store.site_storage.SiteStorage.has_probe": lambda *_: True,
         "skyledger.store.site_storage.SiteStorage.has_files": lambda *_: True,
     },
-    "no_r17_retention": {_DESCRIBE_RETENTION: _ignore_successors},
+    "no_r17_retention": {"skyledger.registry.leader.stores.describe_retention": _ignore_successors},
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
         "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(

@@ -27,7 +27,9 @@ SAMPLE_INTERVAL_S = 5.0
 WARM_UP_S = 20.0
 MEASUREMENT_S = 30.0
 RECOVERY_S = 30.0
+REBOOT_S = 4.0
 MIN_RATE_RATIO = 0.9
+MIN_ACCEPTED_RATIO = 0.85  # Without any lag, the last three shards may be unaccepted.
 MAX_WORK_RATIO = 1.1
 
 
@@ -38,7 +40,16 @@ class Bottleneck(enum.StrEnum):
     LEADER = "leader"
 
 
-# Divided by the worker count, each is the slowdown at which the normal load uses 50 to 70% of the resource.
+class PowerLoss(enum.StrEnum):
+    """The hosts that restart at the peak of the overload."""
+
+    NONE = "none"
+    STORE = "store"
+    LEADER = "leader"
+    SITE = "site"  # Its registry nodes and stores. The fleet keeps running.
+
+
+# Divided by the worker count, each is the slowdown at which the normal load uses about half of the resource.
 SLOWDOWN_SCALES = {
     Bottleneck.STORES: 3000,
     Bottleneck.DISKS: 20_000,
@@ -54,6 +65,7 @@ class Overload:
     worker_count: int = 150  # Each has one slot.
     load_factor: float = 5.0  # The offered load, as a multiple of the normal one.
     duration_s: float = 40.0
+    power_loss: PowerLoss = PowerLoss.NONE
 
     def build_settings(self) -> Settings:
         total_s = WARM_UP_S + 2 * MEASUREMENT_S + RECOVERY_S + self.load_factor * self.duration_s
@@ -143,6 +155,19 @@ def limit_capacity(cluster: SimulatedCluster, bottleneck: Bottleneck, site: str,
             host.disk.device.slowdown = slowdown
 
 
+def _cut_power(cluster: SimulatedCluster, power_loss: PowerLoss) -> None:
+    stores = cluster.list_hosts(LYRA, Role.STORE)
+    hosts = {
+        PowerLoss.NONE: [],
+        PowerLoss.STORE: stores[:1],
+        PowerLoss.LEADER: [cluster.find_leader(LYRA)],
+        PowerLoss.SITE: stores + cluster.list_hosts(LYRA, Role.REGISTRY),
+    }[power_loss]
+    for host in filter(None, hosts):
+        host.lose_power()
+        asyncio.get_running_loop().call_later(REBOOT_S, host.start)
+
+
 async def run_overload(cluster: SimulatedCluster, overload: Overload) -> None:
     await cluster.submit_campaign()
     for _ in range(overload.worker_count):
@@ -156,12 +181,13 @@ async def run_overload(cluster: SimulatedCluster, overload: Overload) -> None:
         before = await meter.measure_period(MEASUREMENT_S)
         cluster.pipeline.job_seconds = NORMAL_JOB_S / overload.load_factor
         onset = await meter.measure_period(NORMAL_JOB_S)
+        _cut_power(cluster, overload.power_loss)
         during = await meter.measure_period(overload.duration_s - NORMAL_JOB_S)
         cluster.pipeline.job_seconds = NORMAL_JOB_S
         recovery = await meter.measure_period(RECOVERY_S)
         after = await meter.measure_period(MEASUREMENT_S)
     finally:
-        logger.critical("%s\n%s", overload, meter.format_samples())
+        logger.info("%s\n%s", overload, meter.format_samples())
     _check_periods(overload, before, during, after, before + onset + during + recovery + after)
 
 
@@ -174,13 +200,18 @@ def _check_periods(
     rates = {  # Each with its expected value.
         "done/s before": (before["done"] / before["time"], normal_rate),
         "done/s after": (after["done"] / after["time"], normal_rate),
-        "done/s during": (during["done"] / during["time"], capacity),
-        "accepted/s during": (during["accepted"] / during["time"], normal_rate),  # It rises in large steps.
+        "started/s after": (after["started"] / after["time"], normal_rate),
     }
+    if overload.power_loss is PowerLoss.NONE:
+        rates["done/s during"] = during["done"] / during["time"], capacity
+        rates["accepted/s during"] = during["accepted"] / during["time"], normal_rate  # It rises in steps.
     summary = [f"{name} {rate:.1f} of {expected:.1f}" for name, (rate, expected) in rates.items()]
-    logger.critical("%s; totals %s", "; ".join(summary), {name: round(total[name]) for name in total})
+    logger.info("%s; totals %s", "; ".join(summary), {name: round(total[name]) for name in total})
     for text, (rate, expected) in zip(summary, rates.values(), strict=True):
         check_rule("R15", rate >= MIN_RATE_RATIO * expected, "%s", text)
+    check_rule("R15", total["accepted"] >= MIN_ACCEPTED_RATIO * total["done"], "acceptance lags: %s", total)
+    if overload.power_loss is not PowerLoss.NONE:
+        return
     check_rule("R15", not total["term"], "the overload caused %d elections", total["term"])
     for attempts, results in (("writes", "copies"), ("started", "done")):
         is_efficient = total[attempts] <= MAX_WORK_RATIO * total[results]
@@ -190,12 +221,13 @@ def _check_periods(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bottleneck", type=Bottleneck, choices=list(Bottleneck))
-    for name in ("seed", "worker_count", "load_factor", "duration_s"):
+    for name in ("seed", "worker_count", "load_factor", "duration_s", "power_loss"):
         default = getattr(Overload, name)
         parser.add_argument(f"--{name.replace('_', '-')}", type=type(default), default=default)
     parser.add_argument("--log-level", default="CRITICAL")
     arguments = vars(parser.parse_args())
     configure_logging(arguments.pop("log_level"))
+    logger.setLevel(logging.INFO)
     gc.set_threshold(50_000)
     overload = Overload(**arguments)
     run_cluster(lambda cluster: run_overload(cluster, overload), overload.build_settings())

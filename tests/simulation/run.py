@@ -31,7 +31,8 @@ def measure_seed(seed: int) -> SeedResult:
         cluster = run_seed(seed)
     except Exception:
         return SeedResult(seed, time.process_time() - start, failure=traceback.format_exc())
-    trace = f"{cluster.trace.hexdigest()[:16]}, release {cluster.campaign.release.root_digest.hex()[:16]}"
+    release = cluster.campaign.release
+    trace = f"{cluster.trace.hexdigest()[:16]}, release {release and release.root_digest.hex()[:16]}"
     return SeedResult(seed, time.process_time() - start, None, trace, tuple(+cluster.monitor.event_counts))
 
 

@@ -11,6 +11,7 @@ from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.invariants.violations import check_rule
 from tests.simulation.operations import RandomOperator
+from tests.simulation.overload import Bottleneck, Overload, PowerLoss, run_overload
 from tests.simulation.pipeline import build_conflicting_columns
 from tests.simulation.settings import SITES, Settings
 from tests.simulation.successors import RandomSuccession
@@ -25,21 +26,39 @@ CANCELLING_SEED, RESTRICTED_SEED = 13, 14
 SCHEMA_CONFLICT_SEEDS = (2, 5, 7, 15)
 SUCCESSOR_SEEDS = (16, 17, 18, 19, 20, 22, 26, 27, 28, 31)  # By `seed % 32`.
 EXCLUDING_SEED_INTERVAL = 5  # Coprime with 16, so that permanent failures meet every other variant.
+FINITE_CAPACITY_INTERVAL = 3
+OVERLOAD_INTERVAL = 61  # A fleet's overload takes as much CPU time as 20 other seeds.
 
 
 class Profile(enum.Enum):
     TRANSIENT = enum.auto()  # Overlapping faults that end, and at most one lost site.
     PERMANENT = enum.auto()  # A minority of each site, and one site or link, never return.
     MINORITY = enum.auto()  # Only minority crashes, which must not revoke anything.
+    OVERLOAD = enum.auto()  # A fleet overloads one site, which must recover. Nothing is published.
 
 
 def get_profile(seed: int) -> Profile:
+    if seed % OVERLOAD_INTERVAL == OVERLOAD_INTERVAL - 1:
+        return Profile.OVERLOAD
     return {8: Profile.PERMANENT, 9: Profile.MINORITY}.get(seed % 16, Profile.TRANSIENT)
+
+
+def draw_overload(seed: int) -> Overload:
+    random = Random(f"overload-{seed}")
+    return Overload(
+        random.choice(list(Bottleneck)),
+        seed,
+        load_factor=random.choice((3.0, 5.0, 8.0)),
+        duration_s=random.choice((40.0, 60.0)),
+        power_loss=random.choice((PowerLoss.NONE, PowerLoss.NONE, *PowerLoss)),
+    )
 
 
 def draw_settings(seed: int) -> Settings:
     random = Random(f"settings-{seed}")
     profile = get_profile(seed)
+    if profile is Profile.OVERLOAD:
+        return draw_overload(seed).build_settings()
     is_excluding = seed % EXCLUDING_SEED_INTERVAL == 4
     return Settings(
         seed=seed,
@@ -69,6 +88,7 @@ def draw_settings(seed: int) -> Settings:
             "is_deterministic": random.random() < 0.15,
             **({"build_columns": build_conflicting_columns} if seed % 16 in SCHEMA_CONFLICT_SEEDS else {}),
         },
+        has_finite_capacity=seed % FINITE_CAPACITY_INTERVAL == 1,
         storage_sites=tuple(Random(f"storage-{seed}").sample(SITES, STORAGE_SITE_COUNTS[seed % 7])),
     )
 
@@ -82,6 +102,9 @@ def run_seed(seed: int) -> SimulatedCluster:
 
 
 async def _run_campaign(cluster: SimulatedCluster) -> None:
+    if get_profile(cluster.settings.seed) is Profile.OVERLOAD:
+        await run_overload(cluster, draw_overload(cluster.settings.seed))
+        return
     random = Random(f"faults-{cluster.settings.seed}")
     if cluster.settings.seed % 16 in SCHEMA_CONFLICT_SEEDS:
         cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)

@@ -11,7 +11,7 @@ import pytest
 from tests.simulation.run import measure_seed
 from tests.simulation.seeds import draw_settings, run_seed
 
-REPLAYED_SEEDS = range(3, 28, 24)
+REPLAYED_SEEDS = range(3, 32, 28)
 
 
 @pytest.mark.parametrize("seed", [*range(1, 11), 13, 14, 16])
@@ -24,6 +24,7 @@ def test_seeds_replay_in_a_copied_tree(tmp_path: Path) -> None:
     """The copy has another path, temporary directory, hash seed and memory allocator."""
     assert all(draw_settings(seed).pipeline["failure_rate"] for seed in REPLAYED_SEEDS)
     assert any(draw_settings(seed).storage_sites for seed in REPLAYED_SEEDS)
+    assert any(draw_settings(seed).has_finite_capacity for seed in REPLAYED_SEEDS)
     checkout = tmp_path / ("checkout" * 20)
     for name in ("src", "tests"):
         shutil.copytree(Path(__file__).parents[2] / name, checkout / name)
