@@ -49,3 +49,5 @@ In `scenarios/flood.toml`, an image is an input of 10.0 patches, while its block
   before the operator's action either; the gain is the run time of one shard's patch jobs after it.
 - R4 binds a result to the sealed manifests that it read. Reading an unsealed block needs a second binding for each job, and a handoff
   of unsealed rows for border blocks.
+
+The majority test for each site was later replaced by [confirmations](machine-health.md).

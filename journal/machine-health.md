@@ -1,0 +1,63 @@
+# Machine health and the evidence for an exclusion
+
+## Problem
+
+With `on_exhausted = "exclude"`, any five failures removed a job from the release. A missing mount removed up to 365 good jobs, one worker
+that lacked a quarter of the raw files 160, and killed workers the job that outlasted them. Three mechanisms each guessed at the cause
+from counts: a worker's failure streak, a majority test for the site, and a count of lost workers. Counts cannot tell bad data from a bad
+machine. So bad jobs also quarantined 38 of 40 good workers, while a broken machine with 64 one-slot workers exhausted good jobs.
+
+## What proves a job's fault
+
+These were compared on paper, except for the last.
+
+| Rule | Fault |
+| --- | --- |
+| It failed on two machines that had succeeded before | A mount that disappears in mid-campaign excludes every remaining job |
+| It failed on two machines that succeeded afterwards | When the mount returns, the first two successes exclude every job that the outage exhausted |
+| Both, within a short time | A short outage passes. The last jobs of a stage are followed by no success at all |
+| Each failure is followed by a run of a known good job | Sound, but at 7% bad jobs it adds at least 14% to the campaign |
+| Two more attempts in turn, each between two successes of its machine. A done job runs again only if no ordinary job follows | Chosen. A bad job costs two more attempts |
+
+The second confirmation starts only after a success has followed the first, so one outage cannot cover both. Eight failures in a row
+start a probe, whose failure discards the machine's pending evidence. A mount that fails and returns as fast as jobs run is a random
+failure, and excludes a job with at most that probability to the power of `max_attempts + 2`.
+
+The evidence could have been in the site's log. That needs each completion's machine and start order, on the hot path and in every snapshot.
+In the leader's memory, a failover costs two attempts for each exhausted job and no format changes. Jobs that an older build exhausted are
+confirmed like any others.
+
+A new leader does not know the machines that are restarting, so it waits a minute before it accepts one machine's evidence alone.
+
+## What a machine is
+
+A host name alone makes every testbed a one-machine site, and a process alone lets two pilots on one broken host exclude a job. It is the
+host name, or the process if the whole cluster is on one host.
+
+## Mistakes
+
+- The first version never raised `last_lease_id`, so any success vouched for a machine, also that of a job from before the outage. All
+  scenarios and 100 seeds passed. It was found by reading, and a unit test now lets such jobs finish during an outage.
+- Probes of done jobs alone would keep a machine suspect for ever where raw files are removed after use. A broken machine therefore alternates them with new jobs.
+- A site whose machines all fail still leases its jobs. Withholding them would save the attempts, but `run` and `publish --wait` would never end.
+
+## Results
+
+| Case | Before | After |
+| --- | --- | --- |
+| A site's mount is missing for 60 s | up to 365 excluded | 0 |
+| One of two workers lacks a quarter of the files | 160 excluded | 0 |
+| 30% bad jobs on 40 workers | 38 workers quarantined | 0 |
+| 18,900 images, every 14th bad, and 26 bad patches | | exactly those 1,376 excluded, with no operator |
+| `flood-tenth.toml`, `max_attempts = 2`, each attempt fails with probability 0.2646 | 79,457 excluded | 4,967, near 0.2646^4 |
+
+## Time limits
+
+Idle workers got work oldest first, which under churn is the pilot nearest to its end: 0 of 8 jobs finished in 100 starts. With the latest
+deadline first, and then the youngest worker, 8 of 8 finished in 18 starts, although those pilots stated no limit.
+
+A duration estimate cannot be a hard requirement, since it may exceed every limit. An interruption can: it becomes part of the job's
+demand, like memory. The existing code then reports a job that fits no worker, and one new rule moves either kind to another site.
+
+Slurm announces a preemption only to a job's steps, and the worker is the batch script. Running it as a step would signal its jobs too,
+so an idle step relays the signal. Against a real Slurm, a pilot without the relay had not drained after 120 s of a one-hour `GraceTime`.
