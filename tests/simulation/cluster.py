@@ -30,7 +30,11 @@ from tests.simulation.hosts import CLUSTER_ID, Host, RegistryHost, StoreHost, Wo
 from tests.simulation.invariants.files import StoreDisk
 from tests.simulation.invariants.ledger import CampaignFacts
 from tests.simulation.invariants.monitor import Monitor
-from tests.simulation.invariants.outcome import check_accepted_manifests, iterate_pending_repairs
+from tests.simulation.invariants.outcome import (
+    check_accepted_manifests,
+    check_exclusions,
+    iterate_pending_repairs,
+)
 from tests.simulation.invariants.replicas import ReplicaChecker
 from tests.simulation.invariants.stalls import StallChecker
 from tests.simulation.invariants.violations import ViolationError
@@ -209,6 +213,7 @@ class SimulatedCluster:
         release = self.campaign.release or await self.publish_release()
         await self.wait_for_repairs()
         check_accepted_manifests(self.monitor.files, self.campaign, self.plan)
+        check_exclusions(self.monitor.files, self.campaign, self.pipeline.is_bad_job)
         return release
 
     async def _retry_command(

@@ -16,6 +16,7 @@ from skyledger.node.formation import Formation
 from skyledger.node.registry import LEDGER_GROUP, RegistryNode, initialize_registry, run_registry
 from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.node.store import run_store
+from skyledger.protocol.resources import NO_RESOURCES
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import find_first_error
 from skyledger.testbed.foreign import FOREIGN_TERM
@@ -132,13 +133,36 @@ class WorkerHost(Host):
     def __init__(self, name: str, fabric: SimulatedFabric, slot_count: int, random: Random) -> None:
         super().__init__(name, fabric, SimulatedDisk(), random)
         self._slot_count = slot_count
+        self.resources = NO_RESOURCES
+        self.drain = asyncio.Event()
+
+    def start(self) -> None:
+        if self.process is None:
+            self.drain = asyncio.Event()
+        super().start()
+
+    def _report_exit(self, process: SimulatedProcess, task: asyncio.Task) -> None:
+        may_exit = self.drain.is_set() or self.resources.time_limit_s
+        if may_exit and process is self.process and not (task.cancelled() or task.exception()):
+            self.kill()
+        else:
+            super()._report_exit(process, task)
 
     def _run_node(self, network: SimulatedNetwork, random: Random) -> Coroutine[Any, Any, None]:
         cluster = self._fabric.cluster
         home_store = random.choice(
             [None, random.choice(cluster.list_nodes(network.identity.site, Role.STORE))]
         )
-        return run_worker(self.name, cluster, network, random, self._slot_count, home_store=home_store)
+        return run_worker(
+            self.name,
+            cluster,
+            network,
+            random,
+            self._slot_count,
+            home_store=home_store,
+            drain=self.drain,
+            resources=self.resources,
+        )
 
 
 class RegistryHost(Host):

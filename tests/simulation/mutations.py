@@ -152,6 +152,9 @@ MUTATIONS = {
         "skyledger.store.site_storage.SiteStorage.has_files": lambda *_: True,
     },
     "no_r17_retention": {"skyledger.registry.leader.stores.describe_retention": _ignore_successors},
+    "no_r20": {
+        "skyledger.registry.scheduling.attribution.FailureAttributor._find_unproven_jobs": lambda *_: BitMap()
+    },
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
         "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(

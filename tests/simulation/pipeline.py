@@ -23,6 +23,7 @@ PIPELINE = PipelineConfig(
     ),
 )
 MAX_FAILING_ATTEMPT = 2  # Below `max_attempts`, so random failures never block the release.
+PERMANENT_FAILURE = "permanent failure"
 
 JobKey = tuple[int, ...]  # (exposure_id, detector) or (patch,)
 
@@ -42,16 +43,24 @@ class PipelineBehavior:
     first_start_delays_s: dict[JobKey, float] = field(default_factory=dict)
     on_start: Callable[[JobKey], None] = lambda key: None
     crash_hooks: list[Callable[[JobKey], None]] = field(default_factory=list)  # Each may kill the worker.
+    machine_checks: list[Callable[[JobKey], None]] = field(default_factory=list)  # Each may fail a good job.
     build_columns: Callable[[PatchJob], dict[str, object]] = lambda job: {}  # Added to each catalog.
     describe_environment: Callable[[str, str], str] = lambda worker, stage_name: "initial"
     start_counts: Counter[JobKey] = field(default_factory=Counter)
     running_job_count: int = 0
+
+    def is_bad_job(self, key: JobKey) -> bool:
+        """Return whether every attempt of the job fails."""
+        rate = self.permanent_failure_rate
+        return key in self.failing_jobs or (rate > 0 and Random(repr(key)).random() < rate)
 
     async def run_attempt(self, key: JobKey, attempt: int) -> bytes:
         """Return 16 bytes that differ between attempts, unless `is_deterministic`."""
         self.start_counts[key] += 1
         for hook in (self.on_start, *self.crash_hooks):
             hook(key)
+        for check_machine in () if self.is_bad_job(key) else self.machine_checks:
+            check_machine(key)
         is_straggler, spread = self.random.random() < self.straggler_rate, self.duration_spread
         slowdown = 12 if is_straggler else self.random.uniform(1 - spread, 1 + spread)
         self.running_job_count += 1
@@ -59,10 +68,8 @@ class PipelineBehavior:
             await asyncio.sleep(self.job_seconds * slowdown + self.first_start_delays_s.pop(key, 0.0))
         finally:
             self.running_job_count -= 1
-        if key in self.failing_jobs:
-            raise RuntimeError(self.failing_jobs[key])
-        if self.permanent_failure_rate and Random(repr(key)).random() < self.permanent_failure_rate:
-            raise RuntimeError("permanent failure")
+        if self.is_bad_job(key):
+            raise RuntimeError(self.failing_jobs.get(key, PERMANENT_FAILURE))
         if attempt <= MAX_FAILING_ATTEMPT and self.random.random() < self.failure_rate:
             raise RuntimeError("transient failure")
         if self.random.random() < self.exclusion_rate:

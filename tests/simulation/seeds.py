@@ -3,13 +3,16 @@
 import asyncio
 import enum
 import itertools
+from collections.abc import Awaitable
 from random import Random
 
 from skyledger.config.campaign import Policy
 from skyledger.protocol.records import MoveReason
+from skyledger.system.concurrency import open_background_tasks
 from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.invariants.violations import check_rule
+from tests.simulation.machine_faults import MachineFaults
 from tests.simulation.operations import RandomOperator
 from tests.simulation.overload import Bottleneck, Overload, PowerLoss, run_overload
 from tests.simulation.pipeline import build_conflicting_columns
@@ -113,12 +116,31 @@ async def _run_campaign(cluster: SimulatedCluster) -> None:
         Profile.PERMANENT: _run_permanent_faults,
         Profile.MINORITY: _run_minority_crashes,
     }[get_profile(cluster.settings.seed)]
-    await run_faults(cluster, FaultInjector(cluster, random), random)
+    injector = FaultInjector(cluster, random)
+    if cluster.settings.policy.on_exhausted == "exclude":
+        await _run_with_machine_faults(cluster, injector, run_faults(cluster, injector, random))
+        return
+    await run_faults(cluster, injector, random)
     await cluster.finish_campaign()
     # No fault of a seed justifies a permanent refusal.
     check_rule(
         "P4", "blocked" not in cluster.monitor.view.states, "a status reported the campaign as blocked"
     )
+
+
+async def _run_with_machine_faults(
+    cluster: SimulatedCluster, injector: FaultInjector, other_faults: Awaitable[None]
+) -> None:
+    """The campaign is rightly blocked while a site's machines fail every job."""
+    machines = MachineFaults(cluster)
+    is_transient = get_profile(cluster.settings.seed) is Profile.TRANSIENT
+    faults = machines.draw_faults() if is_transient else []
+    async with open_background_tasks() as start_task:
+        start_task(machines.run_operator())
+        await asyncio.gather(
+            other_faults, *(injector.inject_fault(fault, CAMPAIGN_WINDOW_S) for fault in faults)
+        )
+        await cluster.finish_campaign()
 
 
 async def _run_minority_crashes(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:

@@ -1,16 +1,21 @@
 """`on_exhausted` and `max_excluded_fraction`."""
 
+import asyncio
+
 import pytest
 from pyroaring import BitMap
 
 from skyledger.client.jobs import JobsClient
 from skyledger.config.campaign import Policy
+from skyledger.ledger.audit_log import build_audit_log
+from skyledger.protocol.control import RaiseExclusionLimit
 from skyledger.registry.failures import ExhaustedState
 from skyledger.release.publish import publish_release
-from skyledger.system.errors import ReleaseRefusedError
+from skyledger.system.errors import InputError, ReleaseRefusedError
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import get_current_process
-from tests.simulation.scripting import simulate_cluster, wait_until_blocked
+from tests.simulation.machine_faults import fail_jobs
+from tests.simulation.scripting import simulate_cluster, start_campaign, wait_until_blocked
 from tests.simulation.settings import LYRA
 
 
@@ -80,3 +85,26 @@ async def test_the_limit_counts_the_exclusions_of_the_pipeline(cluster: Simulate
     with pytest.raises(ReleaseRefusedError, match="of 48 image jobs have no result") as refusal:
         await publish_release(cluster.operators[LYRA], None)
     assert refusal.value.is_permanent
+    operator = cluster.operators[LYRA]
+    with pytest.raises(InputError, match=r"expected 0\.1 to 1"):
+        await operator.commit_action(None, RaiseExclusionLimit(0.05), "clouds")
+    await operator.commit_action(None, RaiseExclusionLimit(0.9), "clouds")
+    await cluster.finish_campaign()
+    entries = build_audit_log(await operator.get_records(None), LYRA)
+    assert [entry.details for entry in entries if entry.reason == "clouds"] == [
+        {"max_excluded_fraction": 0.9}
+    ]
+
+
+@simulate_cluster(policy=create_policy(), pipeline={"job_seconds": 0.5})
+async def test_an_outage_and_a_failover_exclude_only_the_bad_job(cluster: SimulatedCluster) -> None:
+    cluster.pipeline.failing_jobs = {(int(cluster.plan.exposures.ids[0]), 1): "no WCS"}
+    await start_campaign(cluster)
+    with fail_jobs(cluster, lambda *_: True):
+        await asyncio.sleep(5)
+        cluster.find_leader(LYRA).kill()
+        await asyncio.sleep(5)
+    for host in cluster.list_hosts(LYRA):
+        host.start()
+    await cluster.finish_campaign()
+    assert list_exclusion_reasons(cluster) == ["on_exhausted: failed 2 times: RuntimeError: no WCS"]

@@ -3,6 +3,7 @@
 import asyncio
 
 from skyledger.protocol.frontend import RELAY_POLLS
+from skyledger.protocol.resources import Resources
 from skyledger.protocol.store import PUT_PIECES
 from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, POLL_WORK, REPORT_WORK
 from tests.simulation.cluster import SimulatedCluster
@@ -111,3 +112,17 @@ async def test_no_leader_reuses_a_lease_id_that_a_cancellation_could_name(cluste
     leaders, lease_ids = zip(*grants, strict=True)
     assert len(set(leaders)) == 2
     assert len(set(lease_ids)) == len(lease_ids)
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 100})
+async def test_a_worker_exits_at_its_time_limit_and_frees_its_jobs(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    pilot = cluster.add_worker(LYRA, 1)
+    pilot.resources = Resources(time_limit_s=10)
+    await asyncio.sleep(9)
+    assert pilot.process and cluster.pipeline.running_job_count == 1
+    await asyncio.sleep(1.5)
+    assert pilot.process is None
+    cluster.add_worker(LYRA, 1)
+    await asyncio.sleep(2)
+    assert list(cluster.pipeline.start_counts.values()) == [2]

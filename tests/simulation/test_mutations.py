@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from tests.simulation import (
+    test_expected_failures,
     test_identity,
     test_operations,
     test_outages,
@@ -49,6 +50,7 @@ CASES = [
         "R17.8",
         partial(test_successors.test_veto_and_late_exposure_run_only_their_jobs_and_survive_pruning, ()),
     ),
+    ("no_r20", "R20", test_expected_failures.test_an_outage_and_a_failover_exclude_only_the_bad_job),
     ("no_repair", "liveness", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("drain_moves_started_blocks", "P1", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),
     ("drain_waits_for_nothing", "drain", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),

@@ -2,15 +2,17 @@
 
 import hashlib
 import itertools
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 import msgspec
 
 from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileKind, FileRef
+from skyledger.specs.policy import POLICY_REASON_PREFIX
 from tests.simulation.invariants.files import FileIndex, is_at_two_sites
 from tests.simulation.invariants.ledger import CampaignFacts, LedgerChecker
 from tests.simulation.invariants.violations import check_rule
+from tests.simulation.pipeline import JobKey
 from tests.simulation.settings import build_shared_expander
 
 ImageDigest = tuple[int, int, bytes]  # Exposure id, detector and SHA-256.
@@ -34,6 +36,17 @@ def check_accepted_manifests(files: FileIndex, campaign: CampaignFacts, plan: Pl
             planned = (images[shard.block[index]][shard.job[index]] for index in indexes)
             expected = [image for image in planned if image[2] is not None]
             check_rule("P2", inputs == expected, "job %d of block %d read unaccepted bytes", job, block)
+
+
+def check_exclusions(files: FileIndex, campaign: CampaignFacts, is_bad_job: Callable[[JobKey], bool]) -> None:
+    """R20: the policy has excluded only jobs of which every attempt fails."""
+    graph = campaign.spec.graph
+    for block in range(graph.block_count):
+        names = ["patch"] if graph.is_patch_block(block) else ["exposure_id", "detector"]
+        manifest = files.get_manifest(campaign.get_manifest(block))
+        for row in manifest.read_columns([*names, "exclusion_reason"]).to_pylist():
+            if (row["exclusion_reason"] or "").startswith(POLICY_REASON_PREFIX):
+                check_rule("R20", is_bad_job(tuple(map(row.get, names))), "a good job is excluded: %s", row)
 
 
 def _read_coadds(files: FileIndex, manifest: FileRef) -> Iterator[tuple[int, list[ImageDigest]]]:

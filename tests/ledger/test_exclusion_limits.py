@@ -1,0 +1,23 @@
+import pytest
+
+from skyledger.ledger.exclusion_limits import find_excess_failures
+from skyledger.protocol.sites import SiteReport
+from tests.ledger.fixtures import CAMPAIGN, I0, NORTHMOOR, LedgerHarness
+from tests.registry.fixtures import build_strip_graph
+
+
+@pytest.mark.parametrize(
+    ("fraction", "failed_count", "done_count", "is_excess"),
+    [(None, 100, 1, False), (None, 101, 908, True), (None, 101, 909, False), (0.1, 1, 1, True)],
+)
+def test_only_the_default_limit_tolerates_100_jobs(fraction, failed_count, done_count, is_excess):
+    harness = LedgerHarness(
+        graph=build_strip_graph(2, 2000), on_exhausted="exclude", max_excluded_fraction=fraction
+    )
+    report = SiteReport(
+        NORTHMOOR,
+        campaign=CAMPAIGN,
+        done_blocks=((I0, 1, done_count),),
+        exhausted_blocks=((I0, 1, failed_count),),
+    )
+    assert bool(find_excess_failures(harness.machine.ledger.campaigns[CAMPAIGN], [report])) == is_excess
