@@ -215,6 +215,12 @@ def test_digest_ignores_location_times_bytecode_and_what_the_fingerprint_covers(
     assert [len(digest) for digest in digests] == [64]
 
 
+def test_new_program_earlier_on_the_path_is_a_change(installation):
+    environment = installation.measure_stage({"command": ["cat"]})
+    installation.write_files({"bin/cat": SHELL})
+    assert environment.detect_change()
+
+
 def test_change_is_detected_although_it_was_reverted(installation):
     environment = installation.measure_stage({"command": ["console"]})
     installation.write_files({LIBRARY: COMMON_FILES[LIBRARY]})
@@ -244,6 +250,8 @@ def test_declaration_replaces_inspection(installation):
     assert installation.measure_stage(stage, environment="sha256:0a").digest == digest
     assert installation.check_coverage(stage, "pipeline/conda.lock").detect_change()
     with pytest.raises(InputError, match="cannot read the lock file"):
+        installation.measure_stage(FUNCTION, environment=f"{installation.root}/absent.lock")
+    with pytest.raises(InputError, match=r"cannot read the pipeline's file .*absent\.lock"):
         installation.measure_stage(FUNCTION, environment="absent.lock")
     with pytest.raises(msgspec.ValidationError, match="a tag may name another image"):
         installation.measure_stage(FUNCTION, environment="image:latest")

@@ -47,6 +47,8 @@ def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
         stages[key] = replace(stage, code_digest=_hash_files(code), files_digest=_hash_files(declared_files))
         modules.update(stage_modules)
         files += scripts
+        if stage.environment and not (stage.environment.startswith("/") or ":" in stage.environment):
+            files.append(stage.environment)  # Workers must have the operator's copy of this lock file.
     return replace(
         spec,
         **stages,

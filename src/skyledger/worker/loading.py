@@ -28,7 +28,13 @@ class CampaignLoader:
         self, spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None
     ) -> Pipeline:
         async with self._lock:
-            if self._pipeline is None or self._pipeline.spec != spec:
+            # PATH may now resolve a command to another program.
+            if (
+                self._pipeline is None
+                or self._pipeline.spec != spec
+                or spec.image.command
+                or spec.patch.command
+            ):
                 self._pipeline = await asyncio.to_thread(load_pipeline, spec, allowed, directory)
             return self._pipeline
 

@@ -70,7 +70,7 @@ def measure_environment(spec: PipelineSpec, stage_name: str, directory: Path | N
         finder = SoftwareFinder(spec, stage_name, directory)
         finder.find_software()
         environment = Environment(finder.labels, finder.groups.values())
-    except (OpaqueEnvironmentError, OSError) as error:
+    except (OpaqueEnvironmentError, InputError, OSError, RecursionError, ValueError) as error:
         logger.warning("no %s result is reusable without the key `environment`: %s", stage_name, error)
         return Environment()
     covered = ", ".join(sorted([*finder.labels, *finder.groups]))

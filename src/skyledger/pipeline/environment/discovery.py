@@ -140,6 +140,8 @@ class SoftwareFinder:
                     path := shutil.which(name, path=directory)
                 ):
                     self._add_program(Path(path).absolute())
+                    # A new file in an earlier directory of PATH would replace the program.
+                    self.groups[name] = [SoftwareFile("", f"{item}/{name}") for item in os.get_exec_path()]
 
     def _add_program(self, path: Path) -> None:
         if not self._mark_visited("program", path):
