@@ -31,6 +31,7 @@ async def exchange_bytes(harness, data, context=None):
     """Send `data` to the test's server over TLS, and return the first frames of the response, if any."""
     node = harness.cluster.nodes[SERVER]
     context = context or Credentials(harness.cluster, harness.directory, WORKER).client_context
+    context.set_alpn_protocols([])  # Otherwise the listener sends `liveness.BUSY` before TLS.
     hostname = format_dns_name(Identity(node.site, node.role))
     try:
         reader, writer = await asyncio.open_connection(

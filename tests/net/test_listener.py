@@ -11,8 +11,9 @@ STORE = "a-store-0"
 async def test_a_full_handshake_queue_refuses_only_workers(harness, monkeypatch):
     worker, peer, _ = await harness.start_processes("a-worker", "b-store-0", STORE)
     monkeypatch.setattr(listener, "MAX_QUEUED_HANDSHAKES", 0)
-    with expect_error(ErrorCode.UNREACHABLE):
+    with expect_error(ErrorCode.OVERLOADED, "handshakes"):
         await worker.start_call(STORE)
+    assert not worker.network.health["a"].outages
     await peer.check_echo(STORE)
 
 

@@ -1,11 +1,17 @@
 import asyncio
+import contextlib
+import socket
+import threading
 import time
 
 import pytest
+import uvloop
 
+from skyledger.config.cluster import Role
 from skyledger.net.liveness import CONGESTION_FACTOR, DECAY_TICKS, SILENCE_TICKS, TICK_S, PathHealth
-from skyledger.net.rpc import ErrorCode
-from tests.net.harness import NOTIFY, SILENCE_TIMEOUT_S, WAIT, expect_error, run_on_loop, wait_until
+from skyledger.net.rpc import ErrorCode, Identity
+from skyledger.net.transport import open_network
+from tests.net.harness import ECHO, NOTIFY, SILENCE_TIMEOUT_S, WAIT, expect_error, run_on_loop, wait_until
 
 
 @pytest.mark.parametrize("direction", [("a", "b"), ("b", "a")])
@@ -44,6 +50,61 @@ async def test_slow_handler_and_stalled_loop_are_not_timeouts(harness, short_tim
     assert not call.done()
     server.may_finish.set()
     await call
+
+
+@pytest.mark.parametrize("client_name", ["a-worker", "b-store-0"])
+@pytest.mark.parametrize(("callback_count", "is_busy"), [(300, True), (1, False)])
+@run_on_loop
+async def test_busy_loop_keeps_its_connections_and_hung_loop_loses_them(
+    harness, short_timeouts, client_name, callback_count, is_busy
+):
+    def occupy_loop():
+        time.sleep(3 * SILENCE_TIMEOUT_S / callback_count)
+
+    async def echo_late(_caller, request):
+        for _ in range(callback_count):
+            asyncio.get_running_loop().call_soon(occupy_loop)
+        await asyncio.sleep(0)
+        return request
+
+    async def serve_calls():
+        async with open_network(
+            harness.cluster, harness.directory, Identity("a", Role.STORE), "a-store-0"
+        ) as network:
+            network.register_handler(ECHO, echo_late)
+            is_listening.set()
+            await asyncio.to_thread(is_finished.wait)
+
+    is_listening, is_finished = threading.Event(), threading.Event()
+    server = asyncio.create_task(asyncio.to_thread(uvloop.run, serve_calls()))
+    try:
+        client = await harness.start_process(client_name)
+        await wait_until(is_listening.is_set)
+        with (
+            contextlib.nullcontext() if is_busy else expect_error(ErrorCode.UNREACHABLE, "no bytes received")
+        ):
+            await client.check_echo("a-store-0")
+    finally:
+        is_finished.set()
+        await server
+
+
+@run_on_loop
+async def test_worker_leaves_a_paused_store_after_one_silence_timeout(harness, short_timeouts):
+    worker, store = await harness.start_process("a-worker"), harness.cluster.nodes["a-store-0"]
+    with socket.create_server((store.host, store.port)), expect_error(ErrorCode.UNREACHABLE):
+        await asyncio.wait_for(worker.start_call(store.name), 4 * SILENCE_TIMEOUT_S)
+
+
+@run_on_loop
+async def test_timeout_during_a_local_stall_is_not_the_targets_failure(harness, short_timeouts):
+    client, _ = await harness.start_processes("a-worker", "a-store-0")
+    await client.check_echo("a-store-0")
+    call = client.start_call("a-store-0", WAIT, timeout_s=0.1)
+    await asyncio.sleep(0)
+    time.sleep(SILENCE_TIMEOUT_S)
+    with expect_error(ErrorCode.EXPIRED):
+        await call
 
 
 @run_on_loop

@@ -80,10 +80,13 @@ class Socket(asyncio.Transport):
     def setsockopt(self, *_arguments: object) -> None:
         """`abort` always discards the unsent bytes."""
 
-    def recv(self, size: int, _peek_flag: int) -> bytes:
+    def recv(self, size: int, _peek_flag: int = 0) -> bytes:
         if not self.is_readable:
             raise BlockingIOError
         return bytes(self._received[:size])
+
+    def send(self, data: bytes) -> None:
+        self.write(data)
 
     def get_extra_info(self, name: str, default: object = None) -> object:
         return {"socket": self, "peername": (self.peer.endpoint.name, 1)}.get(name, default)

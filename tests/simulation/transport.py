@@ -11,14 +11,15 @@ from random import Random
 from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Node
+from skyledger.net.listener import Listener
 from skyledger.net.rpc import Identity, Method, Network, RpcError
 from skyledger.net.sockets import Connector
-from skyledger.net.transport import TlsNetwork
+from skyledger.net.transport import TlsNetwork, bind_listener
 from skyledger.net.validation import PeerValidator
 from skyledger.system.errors import SkyledgerError
 from tests.simulation.capacity import SYSTEM_CALL_S, consume_cpu_time, current_run_queue
 from tests.simulation.links import Route
-from tests.simulation.loop import SimulatedProcess, get_current_process, raise_if_killed
+from tests.simulation.loop import SimulatedLoop, SimulatedProcess, get_current_process, raise_if_killed
 from tests.simulation.network import NetworkEvent, SimulatedFabric
 from tests.simulation.tcp import Endpoint, ListeningSocket, Socket
 from tests.simulation.tls import NamedIdentity, SimulatedCredentials
@@ -47,8 +48,8 @@ class SimulatedLoopThread:
         self._context = get_current_process().create_loop_context()
         self._resource = self._context.run(create_resource)
 
-    def submit_call(self, function: Callable[[object], None]) -> None:
-        self._loop.call_soon(function, self._resource, context=self._context)
+    def submit_call(self, function: Callable, *arguments: object) -> None:
+        self._loop.call_soon(function, self._resource, *arguments, context=self._context)
 
     async def close(self) -> None:
         await asyncio.create_task(self._resource.close(), context=self._context.copy())
@@ -81,6 +82,7 @@ class SocketFabric(SimulatedFabric):
         """Map the dotted names of the operating system's interfaces to those of this fabric."""
         return {
             "socket.create_server": self._create_server,
+            f"{_LOOP}.call_soon_threadsafe": SimulatedLoop.call_soon,
             f"{_LOOP}.getaddrinfo": self._resolve_address,
             f"{_LOOP}.add_reader": self._add_reader,
             f"{_LOOP}.remove_reader": self._remove_reader,
@@ -99,7 +101,7 @@ class SocketFabric(SimulatedFabric):
         process.state_listeners.append(self.update_connections)
         network = process.context.run(ObservedNetwork, self, name, identity)
         if node := self.cluster.nodes.get(name):
-            process.create_task(network.listener.listen(node.host, node.port))
+            process.create_task(bind_listener(network.listener, node))
         return network
 
     def find_route(self, source: Endpoint, target: Endpoint) -> Route | None:
@@ -182,7 +184,7 @@ class ObservedNetwork(TlsNetwork):
         named_identity = NamedIdentity(identity.site, identity.role, name)
         credentials = SimulatedCredentials(named_identity, fabric.handshake_counts)
         super().__init__(fabric.cluster, credentials, PeerValidator(identity.site, identity.role), name)
-        self.listener = self.create_listener()
+        self.listener = self.create_listener() if name in fabric.cluster.nodes else None
         self._fabric = fabric
 
     async def fork_front_end(self, run_front_end: Callable[[Network], Coroutine]) -> None:
@@ -190,9 +192,8 @@ class ObservedNetwork(TlsNetwork):
         context = get_current_process().create_loop_context()
         child = context.run(ObservedNetwork, self._fabric, self.name, self.identity)
         child.validator.hello = self.validator.hello
-        self.listener.pass_to_front_end = partial(
-            self._loop.call_soon, child.listener.admit_client, context=context
-        )
+        pass_client = partial(child.listener.submit_call, Listener.classify_client)
+        self.listener.submit_call(Listener.set_front_end, pass_client)
         await asyncio.create_task(run_front_end(child), context=context.copy())
 
     def register_handler(self, method: Method, handler: Callable) -> None:

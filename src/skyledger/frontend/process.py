@@ -17,6 +17,7 @@ import msgspec
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.frontend.server import run_front_end
+from skyledger.net.listener import Listener
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials
 from skyledger.net.transport import TlsNetwork
@@ -67,20 +68,20 @@ async def serve_passed_connections(
     identity = Identity(cluster.nodes[name].site, Role.STORE)
     validator = PeerValidator(identity.site, identity.role)
     network = TlsNetwork(cluster, Credentials(cluster, directory, identity), validator, name)
-    listener, is_readable = network.create_listener(), asyncio.Event()
-    channel.setblocking(False)
-    asyncio.get_running_loop().add_reader(channel.fileno(), is_readable.set)
-    async with open_background_tasks() as start_task:
+    loop, is_closed = asyncio.get_running_loop(), asyncio.Event()
+
+    def receive_client(channel: socket.socket) -> socket.socket:
+        message, descriptors, _, _ = socket.recv_fds(channel, MAX_HELLO_BYTES, 1)
+        if not message:
+            loop.call_soon_threadsafe(is_closed.set)
+        if not descriptors:
+            raise BlockingIOError
+        if validator.hello.cluster_id is None:
+            validator.hello = msgspec.msgpack.decode(message, type=Hello)
+        return socket.socket(fileno=descriptors[0])
+
+    async with open_background_tasks() as start_task, contextlib.AsyncExitStack() as stack:
         start_task(run_front_end(name, cluster, network, Random()))
-        while await is_readable.wait():
-            try:
-                message, descriptors, _, _ = socket.recv_fds(channel, MAX_HELLO_BYTES, 1)
-            except BlockingIOError:
-                is_readable.clear()
-                continue
-            if not message:
-                return
-            if validator.hello.cluster_id is None:
-                validator.hello = msgspec.msgpack.decode(message, type=Hello)
-            for descriptor in descriptors:
-                listener.admit_client(socket.socket(fileno=descriptor))
+        stack.push_async_callback((listener := network.create_listener()).close)
+        listener.submit_call(Listener.watch_server, channel.dup(), receive_client)
+        await is_closed.wait()

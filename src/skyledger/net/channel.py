@@ -9,7 +9,9 @@ from collections import deque
 from skyledger.config.cluster import Node
 from skyledger.net import liveness
 from skyledger.net.dialer import Dialer
+from skyledger.net.limiter import MAX_RETRY_AFTER_S
 from skyledger.net.outbound import MAX_QUEUED_BYTES, OutboundConnection, build_unreachable_error
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.net.sockets import DialError
 from skyledger.net.tasks import TaskSet
 from skyledger.system.clock import get_time
@@ -57,7 +59,7 @@ class Channel:
         self._dial_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._backlog = MessageBacklog()
         self._failure_reason = ""
-        self._retry_at = -math.inf
+        self._retry_at = self._overloaded_until = -math.inf
         self._open_connections: list[OutboundConnection] = []  # Includes replaced ones that are draining.
         self._waiting_call_count = 0  # In `acquire_connection`.
         self.connection: OutboundConnection | None = None
@@ -71,6 +73,7 @@ class Channel:
     async def acquire_connection(self, timeout_s: float) -> OutboundConnection:
         """Return an open connection whose queue is not full, or raise `RpcError`."""
         self._waiting_call_count += 1
+        started_at = get_time()
         try:
             async with asyncio.timeout(timeout_s):
                 await asyncio.sleep(0)  # A caller that retries during the back-off must not block the loop.
@@ -79,10 +82,15 @@ class Channel:
                 while self.connection is not None and self.connection.is_queue_full:
                     await self.connection.wait_for_capacity()
         except TimeoutError:
-            reason = "no connection" if self.connection is None else "send queue still full"
-            raise build_unreachable_error(self._target, f"{reason} after {timeout_s:.3g} s") from None
+            reason = f"no {'free send queue' if self.connection else 'connection'} after {timeout_s:.3g} s"
+            if self.connection or self._health.busy_at >= started_at:
+                raise RpcError(ErrorCode.EXPIRED, f"{self._target.name} is busy: {reason}") from None
+            raise build_unreachable_error(self._target, reason) from None
         finally:
             self._waiting_call_count -= 1
+        if self.connection is None and (retry_after_s := self._overloaded_until - get_time()) > 0:
+            message = f"{self._target.name} is overloaded with handshakes"
+            raise RpcError(ErrorCode.OVERLOADED, message, retry_after_s=retry_after_s)
         if self.connection is None:
             raise build_unreachable_error(self._target, self._failure_reason)
         return self.connection
@@ -111,11 +119,11 @@ class Channel:
 
     async def _wait_for_dial(self) -> None:
         """The dial outlives a caller's timeout, so even a very slow one serves a later call."""
-        timeout_ticks = max(self._health.get_timeout_ticks(get_time()), self._health.min_dial_ticks)
+        timeout_ticks = self._health.get_timeout_ticks(get_time())
         if self._fallback_site:
             timeout_ticks += RELAY_DELAY_TICKS
-        dial_ended = self._dial_ended
-        for _ in range(timeout_ticks):
+        dial_ended, silence = self._dial_ended, liveness.SilenceCounter(get_time())
+        while silence.count_tick(get_time(), self._health.busy_at) <= timeout_ticks:
             self.used_at = get_time()
             await asyncio.wait([dial_ended], timeout=liveness.TICK_S)
             if dial_ended.done():
@@ -131,6 +139,9 @@ class Channel:
                 is_idle = get_time() - self.used_at > DIAL_IDLE_TIMEOUT_S
                 if self.connection is None and (error.is_refusal or is_idle or self._fallback_site is None):
                     self._record_failure(str(error), backoff_s=random.uniform(*BACKOFF_RANGE_S))
+                    if error.is_overload:
+                        self._retry_at += random.uniform(0, MAX_RETRY_AFTER_S)
+                        self._overloaded_until = self._retry_at
                     return
                 self._failure_reason = str(error)
                 await asyncio.sleep(liveness.TICK_S)

@@ -1,16 +1,19 @@
 """Opens authenticated connections, directly or through a relay at another site."""
 
 import asyncio
+import contextlib
 import random
-from collections import defaultdict
+from functools import partial
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
-from skyledger.net.liveness import WORKER_DIAL_TICKS, PathHealth
+from skyledger.net.liveness import BUSY, PROBE, PROBE_TIMEOUT_S, PathHealth
 from skyledger.net.outbound import OutboundConnection
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.net.sockets import Connector, DialError
+from skyledger.net.tasks import TaskSet
 from skyledger.net.tls import Credentials
 from skyledger.net.validation import PeerValidator
+from skyledger.system.clock import get_time
 
 CONNECT_TIMEOUT_S = 10.0
 RELAY_CONNECT_TIMEOUT_S = 1.5
@@ -19,20 +22,40 @@ MAX_RELAY_ATTEMPTS = 5  # For one dial. The next dial continues with the remaini
 
 class Dialer:
     def __init__(
-        self, cluster: ClusterConfig, credentials: Credentials, validator: PeerValidator, connector: Connector
+        self,
+        cluster: ClusterConfig,
+        credentials: Credentials,
+        validator: PeerValidator,
+        connector: Connector,
+        tasks: TaskSet,
+        protocol: str = "",
     ) -> None:
+        """`protocol` makes the target's listener pass probes to the process that has the connections."""
+        self._probe_request = PROBE + protocol.encode()
+        self._tasks = tasks
         self._validator = validator
         self._cluster = cluster
         self._credentials = credentials
         self._connector = connector
-        dial_ticks = WORKER_DIAL_TICKS if credentials.identity.role == Role.WORKER else 0
-        self._health: defaultdict[tuple[str, str | None], PathHealth] = defaultdict(
-            lambda: PathHealth(dial_ticks)
-        )
+        self._health: dict[tuple[str, str | None], PathHealth] = {}
         self._relays: dict[tuple[str, Role], list[str]] = {}
 
     def get_health(self, target: Node, via_site: str | None = None) -> PathHealth:
-        return self._health[target.name, via_site]
+        if (key := (target.name, via_site)) not in self._health:
+            self._health[key] = PathHealth() if via_site else PathHealth(partial(self._start_probe, target))
+        return self._health[key]
+
+    def _start_probe(self, target: Node) -> None:
+        async def probe_target() -> None:
+            with contextlib.suppress(DialError, TimeoutError):
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    if await self._connector.exchange_bytes(target, self._probe_request) == BUSY:
+                        health.busy_at = get_time()
+            health.is_probing = False
+
+        if not (health := self.get_health(target)).is_probing:
+            health.is_probing = True
+            self._tasks.start_task(probe_target())
 
     def find_relay_site(self, target: Node) -> str | None:
         endpoints = (self._credentials.identity.site, target.site)

@@ -71,7 +71,7 @@ class Endpoint(abc.ABC):
         except RpcError as error:
             if is_store and error.code is ErrorCode.UNREACHABLE:
                 self.health[node.site].record_failure(target, sent_at, str(error))
-            elif is_store:
+            elif is_store and error.code is not ErrorCode.EXPIRED:
                 self.health[node.site].record_reply(target)
             raise
         if is_store:

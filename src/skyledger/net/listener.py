@@ -1,17 +1,21 @@
-"""Accepts connections, with admission control for workers, whose handshakes cost 1 to 4 ms each (R15).
+"""Accepts connections in its own thread, which tells clients that a silent event loop is only busy (R15).
 
-The event loop's own server accepts one connection per iteration. Under load, the kernel's backlog then
-delays every caller beyond its timeout, and each handshake is computed for a client that has left.
+Workers' handshakes, which cost 1 to 4 ms each, wait in a bounded queue. In the kernel's backlog they would
+delay every caller beyond its timeout, and each would be computed for a client that has left.
 """
 
 import asyncio
 import contextlib
+import contextvars
 import logging
 import socket
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 
+from skyledger.net.keepalive import CHECK_INTERVAL_S, LoopProbe
 from skyledger.net.limited_log import RateLimitedLog
+from skyledger.net.liveness import BUSY, PROBE, PROBE_TIMEOUT_S, REFUSED
 from skyledger.net.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -23,14 +27,14 @@ LISTEN_BACKLOG = 4096
 HANDSHAKE_TIMEOUT_S = 30.0
 CLIENT_HELLO_BYTES = 4096
 ACCEPT_RETRY_DELAY_S = 0.1
-# Limits for one iteration of the event loop, so that established connections are served in between.
-ACCEPTS_PER_ITERATION = 512
-HANDSHAKES_PER_ITERATION = 16
-MAX_QUEUE_DELAY_S = 10.0  # Below `liveness.WORKER_DIAL_TICKS`.
+HANDSHAKES_PER_ITERATION = 16  # Established connections are served in between.
+MAX_QUEUE_DELAY_S = 10.0  # Below `liveness.MAX_BUSY_TICKS`.
 MAX_QUEUED_HANDSHAKES = 2048
 
 
-class Listener:
+class HandshakeQueue:
+    """Starts handshakes in the event loop that created it."""
+
     def __init__(
         self,
         tasks: TaskSet,
@@ -41,96 +45,142 @@ class Listener:
         self._tasks = tasks
         self._create_protocol = create_protocol
         self._can_admit_worker = can_admit_worker
-        self._servers: list[socket.socket] = []
-        self._silent_clients: dict[socket.socket, asyncio.TimerHandle] = {}
         self._workers: deque[tuple[float, socket.socket]] = deque()  # With their deadlines.
         self._log = RateLimitedLog(logger)
-        self.pass_to_front_end: Callable[[socket.socket], None] | None = None
-
-    async def listen(self, host: str, port: int) -> None:
-        """Listen on every address of `host`, or raise `OSError`."""
-        addresses = await self._loop.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
-        for family, address in dict.fromkeys((item[0], item[4]) for item in addresses):
-            self._servers.append(
-                server := socket.create_server(address, family=family, backlog=LISTEN_BACKLOG)
-            )
-            server.setblocking(False)
-            self._watch_server(server)
-
-    def admit_client(self, client: socket.socket) -> None:
-        client.setblocking(False)
-        self._classify_client(client)
+        self.submit_call = partial(self._loop.call_soon_threadsafe, context=contextvars.copy_context())
 
     def close(self) -> None:
-        while self._servers:
-            self._loop.remove_reader(self._servers[-1].fileno())
-            self._servers.pop().close()
-        for client in list(self._silent_clients):
-            self._drop_silent_client(client)
         while self._workers:
             self._workers.pop()[1].close()
 
-    def _watch_server(self, server: socket.socket) -> None:
-        if server in self._servers:
-            self._loop.add_reader(server.fileno(), self._accept_clients, server)
+    def start_handshake(self, client: socket.socket) -> None:
+        async def connect_socket() -> None:
+            with contextlib.suppress(OSError):
+                await self._loop.connect_accepted_socket(self._create_protocol, client)
 
-    def _accept_clients(self, server: socket.socket) -> None:
-        for _ in range(ACCEPTS_PER_ITERATION):
-            try:
-                client, _ = server.accept()
-            except (BlockingIOError, ConnectionError):
-                return
-            except OSError as error:  # Out of descriptors or memory. The socket stays readable.
-                self._log.log_warning("cannot accept a connection: %s", error)
-                self._loop.remove_reader(server.fileno())
-                self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._watch_server, server)
-                return
-            self.admit_client(client)
+        self._tasks.start_task(connect_socket())
 
-    def _classify_client(self, client: socket.socket) -> None:
-        self._unwatch_client(client)
-        try:
-            client_hello = client.recv(CLIENT_HELLO_BYTES, socket.MSG_PEEK)
-        except BlockingIOError:
-            self._silent_clients[client] = self._loop.call_later(
-                HANDSHAKE_TIMEOUT_S, self._drop_silent_client, client
-            )
-            self._loop.add_reader(client.fileno(), self._classify_client, client)
+    def add_worker(self, client: socket.socket) -> None:
+        if len(self._workers) >= MAX_QUEUED_HANDSHAKES:
+            self._refuse_worker(client, REFUSED)
             return
-        except OSError:
-            client_hello = b""
-        if not client_hello:
-            client.close()
-        elif WORKER_PROTOCOL.encode() not in client_hello:
-            self._tasks.start_task(self._start_handshake(client))
-        elif self.pass_to_front_end and FRONT_END_PROTOCOL.encode() in client_hello:
-            self.pass_to_front_end(client)
-        elif len(self._workers) >= MAX_QUEUED_HANDSHAKES:
-            self._refuse_worker(client)
-        else:
-            if not self._workers:
-                self._loop.call_soon(self._admit_workers)
-            self._workers.append((self._loop.time() + MAX_QUEUE_DELAY_S, client))
+        if not self._workers:
+            self._loop.call_soon(self._admit_workers)
+        self._workers.append((self._loop.time() + MAX_QUEUE_DELAY_S, client))
 
     def _admit_workers(self) -> None:
         workers, admitted_count = self._workers, 0
         while workers and admitted_count < HANDSHAKES_PER_ITERATION:
             deadline, client = workers.popleft()
-            if deadline < self._loop.time() or not self._can_admit_worker():
-                self._refuse_worker(client)
+            if deadline < self._loop.time():
+                self._refuse_worker(client, REFUSED)
+            elif not self._can_admit_worker():
+                self._refuse_worker(client, b"")  # Waiting frees no descriptor, so it must use another node.
             else:
-                self._tasks.start_task(self._start_handshake(client))
+                self.start_handshake(client)
                 admitted_count += 1
         if workers:
             self._loop.call_soon(self._admit_workers)
 
-    async def _start_handshake(self, client: socket.socket) -> None:
-        with contextlib.suppress(OSError):
-            await self._loop.connect_accepted_socket(self._create_protocol, client)
-
-    def _refuse_worker(self, client: socket.socket) -> None:
+    def _refuse_worker(self, client: socket.socket, notice: bytes) -> None:
         self._log.log_warning("refusing a worker, which will retry: %d handshakes wait", len(self._workers))
-        client.close()
+        _send_and_close(client, notice)
+
+
+class Listener:
+    """Runs in a `LoopThread`."""
+
+    def __init__(self, handshakes: HandshakeQueue, loop_probe: LoopProbe) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._handshakes = handshakes
+        self._loop_probe = loop_probe
+        self._servers: list[socket.socket] = []
+        self._silent_clients: dict[socket.socket, asyncio.TimerHandle] = {}
+        self._probing_clients: deque[tuple[float, socket.socket]] = deque()  # With their deadlines.
+        self._log = RateLimitedLog(logger)
+        self._pass_to_front_end: Callable[[socket.socket], None] | None = None
+
+    def set_front_end(self, pass_client: Callable[[socket.socket], None]) -> None:
+        self._pass_to_front_end = pass_client
+
+    def watch_server(
+        self,
+        server: socket.socket,
+        accept: Callable[[socket.socket], socket.socket] = lambda server: server.accept()[0],
+    ) -> None:
+        """Take ownership of `server`. `accept` raises `BlockingIOError` if it has no further client."""
+        server.setblocking(False)
+        self._servers.append(server)
+        self._loop.add_reader(server.fileno(), self._accept_clients, server, accept)
+
+    async def close(self) -> None:
+        for server in self._servers:
+            self._loop.remove_reader(server.fileno())
+            server.close()
+        for client in list(self._silent_clients):
+            self._drop_silent_client(client)
+        while self._probing_clients:
+            self._probing_clients.pop()[1].close()
+        self._handshakes.submit_call(self._handshakes.close)
+
+    def _accept_clients(
+        self, server: socket.socket, accept: Callable[[socket.socket], socket.socket]
+    ) -> None:
+        for _ in range(HANDSHAKES_PER_ITERATION):
+            try:
+                client = accept(server)
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError as error:  # Out of descriptors or memory. The socket stays readable.
+                self._log.log_warning("cannot accept a connection: %s", error)
+                self._loop.remove_reader(server.fileno())
+                watch = partial(self._loop.add_reader, server.fileno(), self._accept_clients, server, accept)
+                self._loop.call_later(ACCEPT_RETRY_DELAY_S, watch)
+                return
+            client.setblocking(False)
+            self.classify_client(client)
+
+    def classify_client(self, client: socket.socket) -> None:
+        self._unwatch_client(client)
+        try:
+            first_bytes = client.recv(CLIENT_HELLO_BYTES, socket.MSG_PEEK)
+        except BlockingIOError:
+            self._silent_clients[client] = self._loop.call_later(
+                HANDSHAKE_TIMEOUT_S, self._drop_silent_client, client
+            )
+            self._loop.add_reader(client.fileno(), self.classify_client, client)
+            return
+        except OSError:
+            first_bytes = b""
+        if not first_bytes:
+            client.close()
+        elif self._pass_to_front_end and FRONT_END_PROTOCOL.encode() in first_bytes:
+            self._pass_to_front_end(client)
+        elif first_bytes.startswith(PROBE):
+            if not self._probing_clients:
+                self._observe_loop()
+            self._probing_clients.append((self._loop.time() + PROBE_TIMEOUT_S, client))
+        elif WORKER_PROTOCOL.encode() in first_bytes:
+            with contextlib.suppress(OSError):
+                client.send(BUSY)
+            self._handshakes.submit_call(self._handshakes.add_worker, client)
+        else:
+            self._handshakes.submit_call(self._handshakes.start_handshake, client)
+
+    def _observe_loop(self) -> None:
+        """A busy loop runs older callbacks, but not a new one. A prompt loop explains no silence."""
+
+        def answer_probes() -> None:
+            clients, is_busy = self._probing_clients, not markers and self._loop_probe.take_sample() != sample
+            while clients and (is_busy or clients[0][0] < self._loop.time()):
+                _send_and_close(clients.popleft()[1], BUSY if is_busy else b"")
+            if clients:
+                self._observe_loop()
+
+        markers: list[None] = []
+        sample = self._loop_probe.take_sample()
+        self._handshakes.submit_call(markers.append, None)
+        self._loop.call_later(CHECK_INTERVAL_S, answer_probes)
 
     def _drop_silent_client(self, client: socket.socket) -> None:
         self._unwatch_client(client)
@@ -140,3 +190,9 @@ class Listener:
         if timer := self._silent_clients.pop(client, None):
             timer.cancel()
             self._loop.remove_reader(client.fileno())
+
+
+def _send_and_close(client: socket.socket, notice: bytes) -> None:
+    with contextlib.closing(client), contextlib.suppress(OSError):
+        client.recv(CLIENT_HELLO_BYTES)  # Unread bytes would turn the close into a reset.
+        client.send(notice)

@@ -1,10 +1,11 @@
 """Decides how long a target may be silent before its connection counts as dead.
 
 Silence is counted in timer ticks, not read from the clock: a stall of the local event loop counts as one
-tick, and ticks lengthen when the machine is short of CPU.
+tick, and ticks lengthen when the machine is short of CPU. A silent target is asked whether it is busy.
 """
 
 import math
+from collections.abc import Callable
 
 TICK_S = 0.25
 PING_TICKS = 2
@@ -12,14 +13,36 @@ SILENCE_TICKS = 8
 MAX_DOUBLINGS = 3
 DECAY_TICKS = 120  # Each period of this length without a false timeout undoes one doubling.
 CONGESTION_FACTOR = 4
-WORKER_DIAL_TICKS = 60  # A worker's handshake may wait in the server's queue.
+MAX_BUSY_TICKS = SILENCE_TICKS << MAX_DOUBLINGS  # A busy target's connection may be broken too.
+PROBE_TIMEOUT_S = SILENCE_TICKS * TICK_S
+
+# These precede TLS. A forged one can only delay a failure, which dropping packets can too.
+PROBE = b"?"  # Asks whether the server's event loop is busy.
+BUSY = b"+"  # Answers a probe, or tells a worker that its handshake is queued.
+REFUSED = b"!"  # The handshake queue is full.
+
+
+class SilenceCounter:
+    """Counts ticks without input. A report that the target is busy restarts the count, up to a limit."""
+
+    def __init__(self, now: float) -> None:
+        self.tick_count = self.total_tick_count = 0
+        self._counted_at = now
+
+    def count_tick(self, now: float, busy_at: float) -> int:
+        self.total_tick_count += 1
+        is_busy = busy_at >= self._counted_at and self.total_tick_count < MAX_BUSY_TICKS
+        self.tick_count, self._counted_at = 0 if is_busy else self.tick_count + 1, now
+        return self.tick_count
 
 
 class PathHealth:
     """Timeout state shared by all connections that take one route to one target."""
 
-    def __init__(self, min_dial_ticks: int = 0) -> None:
-        self.min_dial_ticks = min_dial_ticks
+    def __init__(self, start_probe: Callable[[], None] = lambda: None) -> None:
+        self.start_probe = start_probe
+        self.is_probing = False
+        self.busy_at = -math.inf  # When the target last reported that it is busy.
         self.received_at = -math.inf
         self._timed_out_at: float | None = None
         self._doubling_count = 0
@@ -37,9 +60,7 @@ class PathHealth:
     def has_timed_out(self, now: float, silent_ticks: int, *, is_handshake: bool) -> bool:
         timeout_ticks = self.get_timeout_ticks(now)
         if is_handshake:
-            timeout_ticks = max(
-                timeout_ticks, self.min_dial_ticks, SILENCE_TICKS << self._handshake_doubling_count
-            )
+            timeout_ticks = max(timeout_ticks, SILENCE_TICKS << self._handshake_doubling_count)
         if now - self.received_at < timeout_ticks * TICK_S / 2:
             # Another connection still receives bytes, so this one is probably losing packets to it.
             timeout_ticks *= CONGESTION_FACTOR

@@ -24,9 +24,9 @@ class LoopThread(Generic[ResourceT]):
         self._thread = threading.Thread(target=self._loop.run_forever, name=name, daemon=True)
         self._thread.start()
 
-    def submit_call(self, function: Callable[[ResourceT], None]) -> None:
-        """Call `function` in the thread, after those submitted earlier. It must not block."""
-        self._loop.call_soon_threadsafe(lambda: function(self._resource))
+    def submit_call(self, function: Callable[..., None], *arguments: object) -> None:
+        """Call `function(resource, *arguments)` in the thread, after earlier calls. It must not block."""
+        self._loop.call_soon_threadsafe(lambda: function(self._resource, *arguments))
 
     async def close(self) -> None:
         try:

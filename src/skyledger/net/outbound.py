@@ -39,7 +39,8 @@ class OutboundConnection(FrameStream):
         self._handshake_ended = asyncio.Event()
         self._queue_drained = asyncio.Event()
         self._tick_timer: asyncio.TimerHandle | None = None
-        self._silent_ticks = 0
+        self._silence: liveness.SilenceCounter | None = None  # None until the first tick after any input.
+        self._notice: bytes | None = b""  # The listener's last byte before TLS. None once TLS has begun.
         self._has_timed_out = False
         self._has_unconfirmed_message = False  # No byte has arrived since the last one-way message.
         self._is_opening_tunnel = False
@@ -68,7 +69,19 @@ class OutboundConnection(FrameStream):
             self.close("dial cancelled")
             raise
         if self.close_reason is not None:
-            raise DialError(f"TLS handshake failed: {self.close_reason}", is_refusal=not self._has_timed_out)
+            raise DialError(
+                f"TLS handshake failed: {self.close_reason}",
+                is_refusal=not self._has_timed_out,
+                is_overload=self._notice == liveness.REFUSED,
+            )
+
+    def data_received(self, data: bytes) -> None:
+        if self._notice is not None:
+            self._notice = data[-1:]
+            if not (data := data.lstrip(liveness.BUSY + liveness.REFUSED)):
+                return
+            self._notice = None
+        super().data_received(data)
 
     async def request_tunnel(self, node: str) -> asyncio.Transport:
         """Return the socket, spliced by the server to `node`. On failure the connection is closed."""
@@ -134,7 +147,7 @@ class OutboundConnection(FrameStream):
         self._start_ticks()
 
     def _handle_input(self, frames: list[Frame]) -> None:
-        self._silent_ticks = 0
+        self._silence = None
         self._has_unconfirmed_message = False
         self._health.received_at = self._loop.time()
         if self.peer is not None and not self._handshake_ended.is_set():
@@ -178,7 +191,11 @@ class OutboundConnection(FrameStream):
     def _expire_call(self, call_id: int, name: str, sent_at: float) -> None:
         reply, now = self._calls[call_id], self._loop.time()
         reason = f"no reply to {name} within {now - sent_at:.3g} s"
-        if self._health.received_at <= max(sent_at, now - liveness.SILENCE_TICKS * liveness.TICK_S):
+        silent_since = max(sent_at, now - liveness.SILENCE_TICKS * liveness.TICK_S)
+        # Ticks cover less time if this process's own loop was busy, and has not read its socket yet.
+        observed_s = ((self._silence.tick_count if self._silence else 0) + 1) * liveness.TICK_S
+        is_silent = max(self._health.received_at, self._health.busy_at) <= silent_since
+        if is_silent and 2 * observed_s >= now - silent_since:
             self._fail_call(reply, reason)
         elif not reply.done():
             reply.set_exception(RpcError(ErrorCode.EXPIRED, f"{self._target.name} is busy: {reason}"))
@@ -192,7 +209,7 @@ class OutboundConnection(FrameStream):
 
     def _start_ticks(self) -> None:
         if self._tick_timer is None:
-            self._silent_ticks = 0
+            self._silence = None
             self._tick_timer = self._loop.call_later(liveness.TICK_S, self._check_liveness)
 
     def _check_liveness(self) -> None:
@@ -204,15 +221,20 @@ class OutboundConnection(FrameStream):
             if self._is_draining:
                 self.transport.close()
             return
-        self._silent_ticks += 1
-        if self._health.has_timed_out(now, self._silent_ticks, is_handshake=is_handshake):
+        if self._notice == liveness.BUSY:
+            self._health.busy_at = now
+        self._silence = self._silence or liveness.SilenceCounter(now)
+        silent_ticks = self._silence.count_tick(now, self._health.busy_at)
+        if self._health.has_timed_out(now, silent_ticks, is_handshake=is_handshake):
             self._health.record_timeout(now, is_handshake=is_handshake)
             self._has_timed_out = True
             self._discard_socket_buffer()
-            self.close(f"no bytes received for {self._silent_ticks * liveness.TICK_S:g} s")
+            self.close(f"no bytes received for {silent_ticks * liveness.TICK_S:g} s")
             return
-        if self._silent_ticks == liveness.PING_TICKS and not is_handshake and not self._is_opening_tunnel:
+        if silent_ticks == liveness.PING_TICKS and not is_handshake and not self._is_opening_tunnel:
             self.write_frame(FrameKind.PING)
+        elif silent_ticks > liveness.PING_TICKS and now - self._health.received_at > liveness.TICK_S:
+            self._health.start_probe()
         self._tick_timer = self._loop.call_later(liveness.TICK_S, self._check_liveness)
 
     def _discard_socket_buffer(self) -> None:

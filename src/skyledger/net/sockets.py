@@ -16,8 +16,9 @@ _STATUS_LINE = re.compile(rb"HTTP/1\.[01] (\d{3})\b")
 class DialError(Exception):
     """`is_refusal` means that the target itself rejected the connection, so no other route can help."""
 
-    def __init__(self, message: str, *, is_refusal: bool = False) -> None:
+    def __init__(self, message: str, *, is_refusal: bool = False, is_overload: bool = False) -> None:
         super().__init__(message)
+        self.is_overload = is_overload
         self.is_refusal = is_refusal
 
 
@@ -50,6 +51,18 @@ class Connector:
             for attempt in attempts:
                 _cancel_attempt(attempt)
 
+    async def exchange_bytes(self, target: Node, request: bytes) -> bytes:
+        """Return what `target` sends, without TLS, before it closes a new connection."""
+        transport, response = await self._connect_once(target), _Response()
+        try:
+            if not transport.is_closing():
+                transport.set_protocol(response)
+                transport.write(request)
+                await response.ended.wait()
+            return response.data
+        finally:
+            transport.abort()
+
     async def _connect_once(self, target: Node) -> asyncio.Transport:
         target = self._cluster.nodes[target.name]  # `cluster replace-node` may have changed its address.
         if proxy := self._cluster.find_proxy(self._site, target.site):
@@ -64,7 +77,7 @@ class Connector:
     async def _connect_through_proxy(self, target: Node, proxy_address: str) -> asyncio.Transport:
         loop = asyncio.get_running_loop()
         try:
-            transport, response = await loop.create_connection(_ProxyResponse, *split_address(proxy_address))
+            transport, response = await loop.create_connection(_Response, *split_address(proxy_address))
         except (OSError, UnicodeError) as error:
             raise DialError(f"proxy {proxy_address}: {error}") from error
         request = f"CONNECT {target.address} HTTP/1.1\r\nHost: {target.address}\r\nFrom: {self._name}\r\n\r\n"
@@ -82,8 +95,8 @@ class Connector:
         return transport
 
 
-class _ProxyResponse(asyncio.Protocol):
-    """Reads the response to CONNECT. Nothing follows it, because a TLS server never sends first."""
+class _Response(asyncio.Protocol):
+    """Reads the response to CONNECT or to a probe. Nothing follows it, because a server never sends first."""
 
     def __init__(self) -> None:
         self.data = b""

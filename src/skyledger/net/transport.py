@@ -18,7 +18,7 @@ from skyledger.net.dialer import Dialer
 from skyledger.net.endpoint import Endpoint
 from skyledger.net.inbound import InboundConnection, ServerState
 from skyledger.net.keepalive import Keepalives, KeepaliveSender, LoopProbe
-from skyledger.net.listener import Listener
+from skyledger.net.listener import FRONT_END_PROTOCOL, LISTEN_BACKLOG, HandshakeQueue, Listener
 from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import (
@@ -62,11 +62,27 @@ async def open_network(
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(network.close)
         if name in cluster.nodes:
-            listener = await network.start_listener(cluster.nodes[name])
-            stack.callback(listener.close)
+            listener = network.create_listener()
+            stack.push_async_callback(listener.close)
             if pass_to_front_end:
-                listener.pass_to_front_end = lambda client: pass_to_front_end(client, validator.hello)
+                listener.submit_call(
+                    Listener.set_front_end, lambda client: pass_to_front_end(client, validator.hello)
+                )
+            await bind_listener(listener, cluster.nodes[name])
         yield network
+
+
+async def bind_listener(listener: LoopThread[Listener], node: Node) -> None:
+    """Listen on every address of the node's host."""
+    try:
+        addresses = await asyncio.get_running_loop().getaddrinfo(
+            node.host, node.port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
+        )
+        for family, address in dict.fromkeys((item[0], item[4]) for item in addresses):
+            server = socket.create_server(address, family=family, backlog=LISTEN_BACKLOG)
+            listener.submit_call(Listener.watch_server, server)
+    except OSError as error:
+        raise SkyledgerError(f"{node.name} cannot listen on {node.address}: {error}") from error
 
 
 class TlsNetwork(Endpoint):
@@ -77,8 +93,10 @@ class TlsNetwork(Endpoint):
         self.expiry_tracker = credentials.expiry_tracker
         self._loop = asyncio.get_running_loop()
         connector = Connector(cluster, self.identity.site, name)
-        self._dialer = Dialer(cluster, credentials, validator, connector)
-        self._front_end_dialer = Dialer(cluster, credentials.for_front_ends, validator, connector)
+        self._dialer = Dialer(cluster, credentials, validator, connector, self._tasks)
+        self._front_end_dialer = Dialer(
+            cluster, credentials.for_front_ends, validator, connector, self._tasks, FRONT_END_PROTOCOL
+        )
         relay = Relay(cluster, self, connector)
         self._server = ServerState(credentials, validator, self._dispatcher, relay, self._tasks)
         self._channels: dict[tuple[str, int], Channel] = {}
@@ -130,17 +148,10 @@ class TlsNetwork(Endpoint):
             create_sender = partial(KeepaliveSender, self._create_sender, LoopProbe(), self._keepalives)
             self._keepalive_thread = LoopThread("keepalive", create_sender)
 
-    def create_listener(self) -> Listener:
-        return Listener(self._tasks, partial(InboundConnection, self._server), self._server.can_admit_worker)
-
-    async def start_listener(self, node: Node) -> Listener:
-        listener = self.create_listener()
-        try:
-            await listener.listen(node.host, node.port)
-            return listener
-        except OSError as error:
-            listener.close()
-            raise SkyledgerError(f"{node.name} cannot listen on {node.address}: {error}") from error
+    def create_listener(self) -> LoopThread[Listener]:
+        create_protocol = partial(InboundConnection, self._server)
+        handshakes = HandshakeQueue(self._tasks, create_protocol, self._server.can_admit_worker)
+        return LoopThread("listener", partial(Listener, handshakes, LoopProbe()))
 
     async def close(self) -> None:
         self._is_closed = True

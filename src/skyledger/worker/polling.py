@@ -8,7 +8,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from skyledger.net.leader import RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
-from skyledger.net.liveness import TICK_S, WORKER_DIAL_TICKS
+from skyledger.net.liveness import MAX_BUSY_TICKS, TICK_S
 from skyledger.net.rpc import FRONT_END_LANE, RpcError
 from skyledger.protocol.work import (
     MIN_HOLD_S,
@@ -120,7 +120,7 @@ class Poller:
     def _start_call(self, request: PollRequest) -> asyncio.Task[FrontEndReply]:
         timeout_s = self.hold_s + max(MIN_REPLY_TIMEOUT_S, self.hold_s)
         if self._responding_target != self._target:  # The handshake may wait in a queue.
-            timeout_s += WORKER_DIAL_TICKS * TICK_S
+            timeout_s += MAX_BUSY_TICKS * TICK_S
         request = replace(request, hold_s=self.hold_s)
         call = asyncio.create_task(
             self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s, lane=FRONT_END_LANE)
