@@ -1,6 +1,7 @@
 """Looks for files beyond their likely stores."""
 
 from dataclasses import dataclass
+from itertools import product
 from typing import NamedTuple
 
 from skyledger.protocol.files import FileRef
@@ -41,17 +42,20 @@ async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> lis
     placement = peers.placements[site]
     answers: dict[FileRef, _Answers] = {file: {} for file in files}
     unresolved = list(answers)
-    for start in range(0, len(placement.stores), SEARCH_BATCH_SIZE):
+    health = peers.health[site]
+    down_stores = set(filter(health.is_store_down, health.outages))  # Asked only if no other has the file.
+    for is_down, start in product((False, True), range(0, len(placement.stores), SEARCH_BATCH_SIZE)):
         by_store: dict[str, list[FileRef]] = {}
         for file in unresolved:
             for store in placement.rank_stores(get_file_key(file))[start : start + SEARCH_BATCH_SIZE]:
-                by_store.setdefault(store, []).append(file)
+                if (store in down_stores) == is_down:
+                    by_store.setdefault(store, []).append(file)
         await _ask_stores(peers, by_store, answers)
         unresolved = [
             file
             for file in unresolved
             if not _ends_search(answers[file], placement)
-            and (answers[file] or site == peers.site)  # Otherwise that site is cut off.
+            and (answers[file] or site == peers.site or not by_store)  # Otherwise that site is cut off.
         ]
     return [_summarize_answers(answers[file], placement) for file in files]
 
