@@ -158,27 +158,13 @@ def test_transient_failures_do_not_displace_the_report_of_an_exhausted_job():
     assert (group.cause, group.examples, group.retrying) == ("OSError: bad", ["job 0"], [])
 
 
-def test_every_third_loss_of_an_isolated_worker_uses_one_attempt():
+def test_the_fourth_and_each_third_later_loss_use_one_attempt():
     site, attempts = SiteHarness(LedgerHarness(max_attempts=2)), []
     for index in range(7):
         (lease,) = site.poll_work(f"worker-{index}", 1)
-        assert lease.loss_count == index
         attempts.append(site.lose_worker(f"worker-{index}"))
     assert attempts == [[], [], [], [1], [], [], [2]]
     assert site.campaign.progress[lease.block].exhausted == decode_jobs(lease)
-
-
-def test_jobs_with_different_loss_counts_get_separate_leases():
-    site = SiteHarness()
-    for name, slot_count in (("a", 1), ("b", 2)):
-        site.poll_work(name, slot_count)
-        site.lose_worker(name)
-    leases = site.poll_work("c", 3)
-    assert [(list(decode_jobs(lease)), lease.loss_count) for lease in leases] == [
-        ([0], 2),
-        ([1], 1),
-        ([2], 0),
-    ]
 
 
 def test_worker_that_returns_after_each_timeout_uses_no_attempt():

@@ -27,9 +27,6 @@ MIN_WORKER_TIMEOUT_S = 5.0
 MAX_RELAYED_ROW_BYTES = 32 << 10
 # Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
 REPORT_TIMEOUT_S = 300.0
-# Thresholds of `Lease.loss_count`. One loss is usually a preemption, which says nothing about the jobs.
-LOSSES_TO_ISOLATE_LEASE = 2  # Its async jobs run in a child too, where a crash fails only one of them.
-LOSSES_TO_ISOLATE_WORKER = 3  # So do the worker's other jobs, since one of those may have caused the loss.
 
 
 class Lease(Message, frozen=True):
@@ -41,7 +38,6 @@ class Lease(Message, frozen=True):
     inputs: list[FileRef]  # Manifests of `graph.inputs[block]`, in that order (R4).
     is_urgent: bool  # Start it before other queued leases.
     exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
-    loss_count: int = 0  # The most workers that were lost while holding one of these jobs.
     resources: Resources = NO_RESOURCES  # Of each job.
     is_probe: bool = False  # The job is already done, and tests the machine. Only a sample reports it (R20).
 

@@ -116,6 +116,8 @@ class JobExplainer:
             failed = jobs & progress.find_failed_jobs()
             if retrying := failed - exhausted:
                 state, detail = self._describe_wait(scheduler, block, retrying.min())
+                if state == "queued" and len(self.dispatcher.leases.machines) > 1:
+                    detail += ", preferring a machine that it has not tried"
                 message = find_failure_message(campaign, block, retrying.min())
                 yield _Part(retrying, state, f"{detail}; it failed with {message}", quotes_failure=True)
             jobs = jobs - failed

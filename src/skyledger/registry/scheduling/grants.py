@@ -17,7 +17,6 @@ from skyledger.protocol.work import Lease
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.attribution import FailureAttributor
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
-from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.sizing import WorkerBudget
 from skyledger.registry.scheduling.stragglers import DurationEstimator
@@ -32,11 +31,10 @@ class _Jobs(NamedTuple):
     block: int
     jobs: BitMap
     attempt: int = 1
-    loss_count: int = 0
     resources: Resources = NO_RESOURCES
 
     def select_first(self, job_count: int) -> "_Jobs":
-        return _Jobs(self.block, self.jobs[:job_count], self.attempt, self.loss_count, self.resources)
+        return _Jobs(self.block, self.jobs[:job_count], self.attempt, self.resources)
 
 
 @dataclass(slots=True)
@@ -46,7 +44,6 @@ class GrantBuilder:
     table: LeaseTable
     lease_ids: Iterator[int]
     attributor: FailureAttributor
-    losses: LossCounter
     estimate_duration: DurationEstimator
     worker: WorkerState
     budget: WorkerBudget
@@ -84,8 +81,7 @@ class GrantBuilder:
                     continue
                 if not (job_count := self.budget.size_lease(block, demand, len(jobs))):
                     break
-                loss_count, _ = self.losses.select_most_lost_jobs(block, jobs)
-                copy = _Jobs(block, jobs, max(attempt, straggler.attempt + 1), loss_count, demand)
+                copy = _Jobs(block, jobs, max(attempt, straggler.attempt + 1), demand)
                 self._add_lease(copy.select_first(job_count), straggler.generation + 1)
                 if job_count < len(jobs):
                     break
@@ -175,8 +171,7 @@ class GrantBuilder:
         for demand, jobs in self.queue.demands.split_jobs(block, candidates):
             if self._accepts_demand(demand) and (jobs := self._select_suitable_jobs(block, jobs, demand)):
                 attempt, jobs = self.campaign.select_next_attempt(block, jobs)
-                loss_count, jobs = self.losses.select_most_lost_jobs(block, jobs)
-                return _Jobs(block, jobs, attempt, loss_count, demand)
+                return _Jobs(block, jobs, attempt, demand)
         return _Jobs(block, BitMap())
 
     def _find_next_block(self, stage: str) -> int | None:
@@ -218,7 +213,7 @@ class GrantBuilder:
         exclusion_reason: str | None = None,
         is_probe: bool = False,
     ) -> ActiveLease:
-        block, jobs, attempt, loss_count, resources = selected
+        block, jobs, attempt, resources = selected
         lease_id, epoch = next(self.lease_ids), self.campaign.ledger.records[block].epoch
         lease = ActiveLease(lease_id, self.worker.name, block, epoch, jobs, jobs, self.now, attempt)
         lease.is_exclusion, lease.resources = exclusion_reason is not None, resources
@@ -238,7 +233,6 @@ class GrantBuilder:
                 inputs=self.campaign.get_inputs(block) or [],
                 is_urgent=attempt > 1 or is_probe,
                 exclusion_reason=exclusion_reason,
-                loss_count=loss_count,
                 resources=resources,
                 is_probe=is_probe,
             )

@@ -3,30 +3,25 @@
 from pyroaring import BitMap
 
 from skyledger.protocol.codec import serialize_jobs
-from skyledger.protocol.work import LOSSES_TO_ISOLATE_WORKER, Failure
+from skyledger.protocol.work import Failure
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import LOSS_MESSAGE, MAX_EXAMPLES
 from skyledger.registry.scheduling.leases import ActiveLease, WorkerState
 from skyledger.registry.scheduling.silence import SILENCE_GRACE_PERIOD_S
 
-# Bounds the retries of a job that ends its worker even from a child process. The first loss after
-# LOSSES_TO_ISOLATE_WORKER uses an attempt, but not each later one, because most are preemptions.
+# These bound the retries of a job that ends its worker, as by exhausting the machine's memory. The first loss
+# after FREE_LOSS_COUNT uses an attempt, but not each later one, because most are preemptions.
+FREE_LOSS_COUNT = 3
 LOSSES_PER_ATTEMPT = 3
 
 
 class LossCounter:
     def __init__(self, campaign: SiteCampaign) -> None:
         self._campaign = campaign
-        self._jobs: dict[tuple[int, int], dict[int, BitMap]] = {}  # By block and epoch, then by loss count.
+        self._jobs: dict[
+            tuple[int, int], list[BitMap]
+        ] = {}  # Item `n` has the jobs with more than `n` losses.
         self._lost_at: dict[tuple[int, int], float] = {}
-
-    def select_most_lost_jobs(self, block: int, jobs: BitMap) -> tuple[int, BitMap]:
-        """Return the highest loss count among `jobs`, and the jobs that have it."""
-        jobs_by_count = self._jobs.get((block, self._campaign.ledger.records[block].epoch), {})
-        for loss_count in sorted(jobs_by_count, reverse=True):
-            if selected := jobs & jobs_by_count[loss_count]:
-                return loss_count, selected
-        return 0, jobs
 
     def may_be_running(self, block: int, now: float) -> bool:
         """Return whether a worker that timed out with a lease of `block` may still report its jobs.
@@ -48,30 +43,26 @@ class LossCounter:
         return failures
 
     def record_return(self, lease: ActiveLease) -> None:
-        """The worker was only late. Its jobs stay isolated, but their next loss uses no attempt."""
-        jobs_by_count = self._jobs.get((lease.block, lease.epoch), {})
-        for loss_count in [count for count in jobs_by_count if count >= LOSSES_TO_ISOLATE_WORKER]:
-            jobs = jobs_by_count[loss_count] & lease.jobs
-            jobs_by_count[loss_count] -= jobs
-            jobs_by_count.setdefault(LOSSES_TO_ISOLATE_WORKER - 1, BitMap()).update(jobs)
+        """The worker was only late, so its jobs did not end it."""
+        for jobs in self._jobs.get((lease.block, lease.epoch), ()):
+            jobs.difference_update(lease.jobs)
 
     def remove_unassigned_blocks(self) -> None:
-        for key in [key for key in self._jobs if not self._campaign.is_assigned(*key)]:
-            del self._jobs[key], self._lost_at[key]
+        for key in [key for key in self._lost_at if not self._campaign.is_assigned(*key)]:
+            del self._lost_at[key]
+            self._jobs.pop(key, None)
 
     def _count_loss(self, lease: ActiveLease) -> BitMap:
         """Add a loss to each unfinished job, and return those for which it uses an attempt."""
-        jobs_by_count = self._jobs.setdefault((lease.block, lease.epoch), {})
+        levels = self._jobs.setdefault((lease.block, lease.epoch), [])
+        if not levels or levels[-1]:
+            levels.append(BitMap())
         remaining, failed = lease.unfinished, BitMap()
-        while remaining:
-            previous_count, jobs = self.select_most_lost_jobs(lease.block, remaining)
-            remaining = remaining - jobs
-            if unaffected := jobs_by_count.pop(previous_count, jobs) - jobs:
-                jobs_by_count[previous_count] = unaffected
-            jobs_by_count.setdefault(previous_count + 1, BitMap()).update(jobs)
-            excess_count = previous_count - LOSSES_TO_ISOLATE_WORKER
+        for excess_count, level in enumerate(levels, -FREE_LOSS_COUNT):
+            added, remaining = remaining - level, remaining & level
+            level.update(added)
             if excess_count >= 0 and excess_count % LOSSES_PER_ATTEMPT == 0:
-                failed |= jobs
+                failed |= added
         return failed
 
     def _build_failures(self, lease: ActiveLease, jobs: BitMap) -> list[Failure]:

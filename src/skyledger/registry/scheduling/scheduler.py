@@ -240,7 +240,6 @@ class Scheduler:
             table=self.leases,
             lease_ids=self._lease_ids,
             attributor=self.attributor,
-            losses=self.losses,
             estimate_duration=self.estimate_duration,
             worker=worker,
             budget=self.compute_budget(worker, now),
