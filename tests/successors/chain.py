@@ -28,7 +28,7 @@ CAMPAIGN_TIMEOUT_S = 120
 
 
 @contextlib.contextmanager
-def start_cluster(root: Path):
+def start_cluster(root: Path, worker_sites):
     """Its workers keep running through all edits."""
     for name in ("pipeline", "libraries", "bin"):
         (root / name).mkdir()
@@ -44,7 +44,7 @@ def start_cluster(root: Path):
             name: {
                 "registry": [stack.enter_context(reserve_address()) for _ in range(3)],
                 "stores": [stack.enter_context(reserve_address()) for _ in range(2)],
-                "workers": [{"hosts": "localhost", "processes": 1, "slots": 2}],
+                "workers": [{"hosts": "localhost", "processes": 1, "slots": 2}] * (name in worker_sites),
                 "pipeline_path": "pipeline",
                 "allowed_pipelines": list_allowed_pipelines(),
             }
@@ -101,6 +101,10 @@ class Chain:
         self.counts = Counter()
 
     def run_chain(self, successor_count: int):
+        with start_cluster(self._root, self._shares):
+            self._run_campaigns(successor_count)
+
+    def _run_campaigns(self, successor_count):
         random = self._random
         self._run_campaign(None, [])
         for _ in range(successor_count):

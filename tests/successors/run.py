@@ -11,15 +11,14 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from tests.successors.chain import Chain, start_cluster
+from tests.successors.chain import Chain
 
 
 def run_seed(seed: int, successor_count: int) -> Counter:
     root = Path(tempfile.mkdtemp(prefix=f"successors-{seed}-"))
     chain = Chain(root, seed)
     try:
-        with start_cluster(root):
-            chain.run_chain(successor_count)
+        chain.run_chain(successor_count)
     except Exception:
         print(f"seed {seed} failed in {root}", *chain.log, traceback.format_exc(), sep="\n  ", flush=True)
         return chain.counts + Counter({"failed seeds": 1})
