@@ -11,10 +11,13 @@ import pytest
 from tests.simulation.run import measure_seed
 from tests.simulation.seeds import draw_settings, run_seed
 
+SLOW_SEEDS = (*range(4, 11), 13, 14, 16)
 REPLAYED_SEEDS = range(3, 32, 28)
 
 
-@pytest.mark.parametrize("seed", [*range(1, 11), 13, 14, 16])
+@pytest.mark.parametrize(
+    "seed", [1, 2, 3, *(pytest.param(seed, marks=pytest.mark.slow) for seed in SLOW_SEEDS)]
+)
 def test_seed_keeps_every_invariant_and_publishes(seed: int) -> None:
     assert run_seed(seed).campaign.release is not None
 

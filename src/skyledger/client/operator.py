@@ -244,16 +244,18 @@ class OperatorClient:
     async def _describe_awaited_nodes(self, replies: dict[str, NodeStatus | None]) -> list[str]:
         statuses = [status for status in replies.values() if status]
         if not statuses:
-            problems = await asyncio.gather(*map(self._get_startup_problem, replies))
-            return [next(filter(None, problems), f"none of {', '.join(replies)} answers")]
+            return [await self._explain_silence(list(replies))]
         return [problem.cause for problem in find_quorum_problems(self.site, replies)]
 
-    async def _get_startup_problem(self, node: str) -> str | None:
-        try:
-            description = await self._network.call(node, DESCRIBE_NODE, None, timeout_s=NODE_TIMEOUT_S)
-        except RpcError:
-            return None
-        return description.problem and f"{node} is {description.problem}"
+    async def _explain_silence(self, nodes: list[str]) -> str:
+        calls = (self._network.call(node, DESCRIBE_NODE, None, timeout_s=NODE_TIMEOUT_S) for node in nodes)
+        cause = ""
+        for node, result in zip(nodes, await asyncio.gather(*calls, return_exceptions=True), strict=True):
+            if isinstance(result, BaseException):
+                cause = cause or f": {result}"
+            elif result.problem:
+                return f"{node} is {result.problem}"
+        return f"none of {', '.join(nodes)} answers{cause}"
 
     async def request_publication(self, campaign: str, *, is_check_only: bool) -> operator.PublishReply:
         """After an `RpcError` the result is unknown."""

@@ -1,8 +1,8 @@
 """Asks the ledger's leader to commit this build's cluster version (R14)."""
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.net.leader import LeaderClient
-from skyledger.net.rpc import Network
+from skyledger.net.leader import RETRYABLE_CODES, LeaderClient
+from skyledger.net.rpc import Network, RpcError
 from skyledger.protocol.upgrade import UPGRADE_CLUSTER
 from skyledger.system.errors import SkyledgerError
 from skyledger.system.version import get_max_cluster_version
@@ -17,9 +17,15 @@ async def commit_cluster_version(network: Network, cluster: ClusterConfig) -> in
     ledger = LeaderClient(
         network, [node for site in sites for node in cluster.list_nodes(site, Role.REGISTRY)]
     )
-    result = await ledger.call(
-        UPGRADE_CLUSTER, version, timeout_s=UPGRADE_TIMEOUT_S, call_timeout_s=UPGRADE_TIMEOUT_S
-    )
+    try:
+        result = await ledger.call(
+            UPGRADE_CLUSTER, version, timeout_s=UPGRADE_TIMEOUT_S, call_timeout_s=UPGRADE_TIMEOUT_S
+        )
+    except RpcError as error:
+        if error.code not in RETRYABLE_CODES:
+            raise
+        message = f"no ledger leader answers ({error}). Start this build at two sites; see `cluster check`"
+        raise RpcError(error.code, message) from error
     if result.blockers:
         raise SkyledgerError(
             f"the cluster keeps version {result.cluster_version} instead of {version}: "

@@ -87,7 +87,9 @@ def _decode_header(data: bytes, offset: int) -> tuple[FrameKind, int, int, int]:
     if magic != MAGIC:
         raise FrameError(f"frame has magic {magic!r}, expected {MAGIC!r}")
     if version != VERSION:
-        raise FrameError(f"frame has wire format version {version}, expected {VERSION}")
+        raise FrameError(
+            f"frame has wire format version {version}, expected {VERSION}: the peer runs another release"
+        )
     if kind not in _KINDS:
         raise FrameError(f"frame has unknown kind {kind}")
     if body_size > MAX_MESSAGE_BYTES:
