@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import json
 import subprocess
 from pathlib import Path
@@ -80,6 +81,7 @@ def test_stopped_cluster_upgrades_and_loses_nothing(directory, run_json):
         check_successor_reuses_the_release(directory, run_json)
     else:
         check_successor_keeps_its_provenance(directory, run_json)
+        check_new_successor_outlives_its_sources(directory, run_json)
 
 
 def check_release_is_unchanged(directory, run_json):
@@ -107,7 +109,8 @@ def check_release_is_served(export):
 def check_failed_jobs_can_be_excluded(run_json):
     (cause,) = run_json("jobs", "failed")["causes"]
     assert cause["cause"] == "ValueError: truncated raw file"
-    run_json("jobs", "exclude", "--detector=11", "--reason=truncated")
+    exposures = [f"--exposure={each}" for each in range(4, 8)]
+    run_json("jobs", "exclude", *exposures, "--detector=11", "--reason=truncated")
 
 
 def check_campaign_keeps_its_done_jobs(directory, run_json):
@@ -126,20 +129,36 @@ def check_campaign_keeps_its_done_jobs(directory, run_json):
 
 def check_successor_keeps_its_provenance(directory, run_json):
     """dr1 reran exposure 2 and carried an exclusion over. dr2 added exposures 5 to 7."""
-    rows = [row for block in read_manifest_rows(directory / "dr2").values() for row in block]
-    images = [row for row in rows if "detector" in row]
-    origins = {(row["exposure_id"], row["reused_from"]) for row in images if row["outcome"] == "succeeded"}
-    assert origins == {(1, "dr0"), (2, "dr1"), (3, "dr0"), (4, "dr0"), (5, None), (6, None), (7, None)}
-    excluded = {(row["exposure_id"], row["detector"]) for row in images if row["outcome"] != "succeeded"}
+    earlier, images = (
+        read_image_origins(directory / "export", "dr1"),
+        read_image_origins(directory / "dr2", "dr2"),
+    )
+    assert {campaign for campaign, _ in earlier.values()} == {"dr0", "dr1"}
+    assert {key: origin for key, origin in images.items() if origin[0] != "dr2"} == earlier
+    excluded = set(itertools.product(range(1, 8), range(189))) - images.keys()
     assert excluded == {(each, 7) for each in range(1, 8)} | {(each, 11) for each in range(3, 8)}
     assert (directory / "dr2/exclusions.jsonl").read_text().count("bad readout") == 1
     flat_digest = hashlib.sha256((directory / "function_flat.txt").read_bytes()).hexdigest()
     for exposure_id in (1, 7):
         trace = run_json("trace", "--release=dr2", f"--exposure={exposure_id}", "--detector=0")
         assert flat_digest in json.dumps(trace["images"])
-    for campaign in ("dr0", "dr1"):
+
+
+def check_new_successor_outlives_its_sources(directory, run_json):
+    (directory / "dr3.toml").write_text(
+        (directory / "dr2.toml")
+        .read_text()
+        .replace('"dr2"', '"dr3"')
+        .replace('"dr1"', '"dr2"')
+        .replace("[pipeline.image]", '[pipeline]\nreuse_environments = ["unrecorded"]\n[pipeline.image]')
+    )
+    run_json("submit", "dr3.toml")
+    run_json("release", "publish", "--wait", "--timeout=120")
+    run_json("release", "export", "--output=dr3")
+    assert read_image_origins(directory / "dr3", "dr3") == read_image_origins(directory / "dr2", "dr2")
+    for campaign in ("dr0", "dr1", "dr2"):
         run_json("campaign", "prune", campaign)
-    for campaign in ("dr1", "dr2"):
+    for campaign in ("dr1", "dr2", "dr3"):
         run_json("release", "verify", f"--campaign={campaign}")
 
 
@@ -155,6 +174,7 @@ def check_successor_reuses_the_release(directory, run_json):
         (directory / "dr1.toml")
         .read_text()
         .replace('name = "dr1"', 'name = "dr3"\nreuse_from = "dr1"')
+        .replace("[pipeline.image]", '[pipeline]\nreuse_environments = ["unrecorded"]\n[pipeline.image]')
         .replace("[pipeline.patch]", '[pipeline.patch]\nreuse_versions = ["1"]')
         .replace(
             'camera.name = "lsstcam"',
@@ -183,6 +203,16 @@ def check_successor_reuses_the_release(directory, run_json):
 def read_manifest_rows(export):
     paths = export.glob("provenance/*/*.parquet")
     return {int(path.stem.removeprefix("block-")): pq.read_table(path).to_pylist() for path in paths}
+
+
+def read_image_origins(export, campaign):
+    """Map each image job that succeeded to the campaign that ran it and the time at which it finished."""
+    return {
+        (row["exposure_id"], row["detector"]): (row["reused_from"] or campaign, row["finished_at"])
+        for rows in read_manifest_rows(export).values()
+        for row in rows
+        if "detector" in row and row["outcome"] == "succeeded"
+    }
 
 
 def read_files(directory):

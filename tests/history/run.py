@@ -29,6 +29,7 @@ from tests.history.checker.release import load_release
 from tests.history.command import REPOSITORY_DIRECTORY
 from tests.history.mark import Phase, mark_fault
 from tests.history.observer import Observer, build_pinned_plan, open_observer
+from tests.history.overload import OverloadFault, get_flag_directory, inject_overload
 from tests.history.storage import StorageFault, inject_storage_fault, serve_s3
 from tests.history.succession import ReuseRun, SuccessionRun
 from tests.history.workload import LINK_CAP_MBIT_S, Workload
@@ -52,6 +53,7 @@ def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: W
         with (
             mock.patch("skyledger.testbed.faults.FaultAction", _create_action_class(history_directory)),
             mock.patch("skyledger.testbed.cluster.NodeCommand", _create_node_command),
+            mock.patch("skyledger.testbed.cluster.PYTHON_MODULE_COMMAND", _build_launcher(history_directory)),
             mock.patch("skyledger.testbed.cluster.write_cluster", partial(_write_capped_cluster, workload)),
             mock.patch("skyledger.testbed.publication.FINAL_STATES", _list_final_states(scenario, workload)),
         ):
@@ -61,6 +63,12 @@ def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: W
     history, release = History(load_events(history_directory)), load_release(release_directory)
     errors = [f"verify: {problem}" for problem in verify_release(release_directory, process_count=1).problems]
     return RunResult(errors + find_violations(history, release), measure_coverage(history, release))
+
+
+def _build_launcher(history_directory: Path) -> tuple[str, ...]:
+    """Return a command to which the testbed appends a module and its arguments."""
+    overload_arguments = "tests.history.overload", str(get_flag_directory(history_directory))
+    return "env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *PYTHON_MODULE_COMMAND, *overload_arguments
 
 
 def _list_final_states(scenario: Scenario, workload: Workload) -> list[str]:
@@ -103,7 +111,7 @@ def _create_action_class(history_directory: Path) -> type[FaultAction]:
 async def _record_scenario(
     scenario: Scenario, output_directory: Path, history_directory: Path, workload: Workload
 ) -> None:
-    launcher = ("env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *PYTHON_MODULE_COMMAND)
+    launcher = _build_launcher(history_directory)
     options = TestbedOptions(
         keep_data=True,
         restart_workers="crash_log" in scenario.campaign.pipeline.parameters,
@@ -137,13 +145,15 @@ async def _record_scenario(
                 for site in scenario.sites
             ]
 
-            async def inject_after_submission(fault: StorageFault) -> None:
+            async def inject_after_submission(fault: StorageFault | OverloadFault) -> None:
                 await run.monitor.wait_until(lambda: run.monitor.has_campaign)
-                await inject_storage_fault(testbed, gateway, history_directory, fault)
+                if isinstance(fault, OverloadFault):
+                    await inject_overload(history_directory, fault)
+                else:
+                    await inject_storage_fault(testbed, gateway, history_directory, fault)
 
-            await gather_results(
-                [run.execute_phases(), *map(inject_after_submission, workload.storage_faults)]
-            )
+            faults = (*workload.storage_faults, *workload.overloads)
+            await gather_results([run.execute_phases(), *map(inject_after_submission, faults)])
             await _wait_for_reader(observers)
 
 

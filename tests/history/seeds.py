@@ -16,7 +16,7 @@ import typer
 from tests.history.run import RunResult, run_checked_scenario
 from tests.history.schedule import draw_scenario
 from tests.history.storage import draw_storage
-from tests.history.workload import CRASH_LOG, draw_workload
+from tests.history.workload import CRASH_LOG, draw_overloads, draw_workload
 
 
 def run_seed(seed: int, parent_directory: Path, keep: bool, mixes_storage: bool) -> RunResult:
@@ -27,6 +27,7 @@ def run_seed(seed: int, parent_directory: Path, keep: bool, mixes_storage: bool)
     if mixes_storage:
         scenario, storage_faults = draw_storage(seed, scenario)
         workload = workload._replace(storage_faults=storage_faults)
+    workload = workload._replace(overloads=draw_overloads(seed, scenario))
     (directory / "scenario.json").write_bytes(msgspec.json.encode([scenario, workload._asdict()]))
     try:
         result = run_checked_scenario(scenario, directory, workload)

@@ -15,7 +15,9 @@ from skyledger.config.reuse import RerunConfig
 from skyledger.config.scenario import Action, Fault, Scenario
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.synthetic import generate_exposures
+from tests.history.overload import SERVICE_TIMES_S, STORAGE, OverloadFault
 from tests.history.pipeline import FAILING_MAX_ATTEMPTS
+from tests.history.schedule import LAST_TRIGGER_S
 from tests.history.storage import StorageFault
 
 FAULTS_ONLY_PERIOD = 5  # Every fifth seed has no commands, which could mask a stall or justify a revocation.
@@ -27,6 +29,7 @@ LINK_CAP_MBIT_S = 2.0
 SUPERSEDED_CAMPAIGN = "superseded"
 SUPERSESSION_RATE = 0.7  # Among the runs with a cancellation.
 SUPERSEDE_AFTER_S = 22.0
+OVERLOAD_DURATIONS_S = (8, 25)
 CRASH_LOG = "crashes.log"  # One line for each crash of a function.
 
 
@@ -35,6 +38,7 @@ class Workload(NamedTuple):
     cancel_after_s: float | None = None  # Another campaign runs first, and is cancelled after this time.
     capped_site: str | None = None  # Both of its links have the cap LINK_CAP_MBIT_S.
     storage_faults: tuple[StorageFault, ...] = ()
+    overloads: tuple[OverloadFault, ...] = ()
 
 
 def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scenario, Workload]:
@@ -66,6 +70,23 @@ def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scena
             *_postpone_faults(faults[1:], SUPERSEDE_AFTER_S / 2),
         )
     return replace(scenario, campaign=campaign, faults=faults), workload
+
+
+def draw_overloads(seed: int, scenario: Scenario) -> tuple[OverloadFault, ...]:
+    random = Random(f"overload-{seed}")
+    shared_sites = [site for site, storage in scenario.testbed.storage.items() if storage == "shared"]
+    return tuple(
+        OverloadFault(
+            random.choice(sites),
+            resource,
+            service_time_s=round(random.uniform(*service_times_s), 3),
+            at_s=round(random.uniform(0, LAST_TRIGGER_S), 1),
+            duration_s=random.randint(*OVERLOAD_DURATIONS_S),
+        )
+        for resource, service_times_s in SERVICE_TIMES_S.items()
+        if (sites := shared_sites if resource == STORAGE else scenario.sites)
+        and random.random() < FEATURE_RATE
+    )
 
 
 def add_failing_jobs(campaign: CampaignConfig) -> CampaignConfig:
