@@ -117,6 +117,7 @@ class LoadMeter:
         cluster = self._cluster
         disks = [disk for name, disk in cluster.monitor.files.disks.items() if name.startswith(LYRA)]
         stores = cluster.config.list_nodes(LYRA, Role.STORE)
+        registry_hosts = cluster.list_hosts(LYRA, Role.REGISTRY)
         return Counter(
             time=get_time(),
             started=cluster.pipeline.start_counts.total(),
@@ -127,7 +128,7 @@ class LoadMeter:
             copies=sum(len(disk.paths) for disk in disks),
             handshakes=sum(cluster.fabric.handshake_counts[store] for store in stores),
             busy=self._get_busy_time(),
-            term=max(host.node.registry_group.term for host in cluster.list_hosts(LYRA, Role.REGISTRY)),
+            term=max(host.node.registry_group.term if host.node else 0 for host in registry_hosts),
         )
 
     def _get_busy_time(self) -> float:
@@ -137,7 +138,8 @@ class LoadMeter:
         if self._bottleneck is Bottleneck.DISKS:
             return max(host.disk.device.busy_s for host in cluster.list_hosts(LYRA, Role.STORE))
         role = Role.REGISTRY if self._bottleneck is Bottleneck.LEADER else Role.STORE
-        return max(host.process.run_queues[0].busy_s for host in cluster.list_hosts(LYRA, role))
+        processes = filter(None, (host.process for host in cluster.list_hosts(LYRA, role)))
+        return max((process.run_queues[0].busy_s for process in processes), default=0.0)
 
     def _count_puts(self, event: NetworkEvent) -> None:
         self._put_count += event.method is PUT_PIECES and event.kind == "request"
