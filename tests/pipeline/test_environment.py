@@ -125,6 +125,7 @@ CASES = {
         build_stage_file("sys.path.insert(0, 'ROOT/opt')\nimport extra") | {"opt/extra.py": ""},
         "opt/extra.py",
     ),
+    "run_path": (FUNCTION, build_stage_file("runpy.run_path('ROOT/lib/unused.py')"), "lib/unused.py"),
     "subprocess": (FUNCTION, build_stage_file("subprocess.run(['tool', '-v'])"), "bin/tool"),
     "subprocess module": (
         FUNCTION,

@@ -123,7 +123,7 @@ class SoftwareFinder:
         if any(found.changes_search_path for _, found in sources):
             for directory, found in sources:
                 self._search_directories.update(filter(os.path.isdir, _list_paths(found.words, directory)))
-        if not any(found.starts_processes for _, found in sources):
+        if not any(found.executes_files for _, found in sources):
             return
         for directory, found in sources:
             for path in filter(os.path.isfile, _list_paths(found.sourced_words, directory)):

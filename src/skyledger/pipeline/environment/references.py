@@ -24,7 +24,9 @@ _LAUNCHER = re.compile(
     r"(?:apptainer|conda|docker|(?:micro)?mamba|module|pixi|podman|poetry|setup|shifter|singularity|spack|uvx?)\s",
     re.MULTILINE,
 )
-_STARTS_PROCESS = re.compile(r"subprocess|ctypes|\b(?:system|popen|exec[lv]p?e?|posix_spawnp?)\(")
+_EXECUTES_FILES = re.compile(
+    r"subprocess|ctypes|runpy|from_file_location|\b(?:system|popen|exec(?:[lv]p?e?)?|posix_spawnp?)\("
+)
 _LITERAL_PROGRAM = re.compile(r"""subprocess\.\w+\(\s*[\[(]?\s*["']([\w./+-]+)""")
 _COMPUTED_IMPORT = re.compile(
     r"""\b(?:import_module|__import__)\((?!\s*["'][\w.]+["']\s*[,)])|entry_points\("""
@@ -40,7 +42,7 @@ class References:
     required_modules: set[str] = field(default_factory=set)  # If one is not found, inspection has failed.
     words: set[str] = field(default_factory=set)  # Each may name a program, a file or a directory.
     sourced_words: set[str] = field(default_factory=set)  # Each may name a file that a shell executes.
-    starts_processes: bool = False
+    executes_files: bool = False  # The code may start a program, or load code by its path.
     computes_imports: bool = False
     changes_search_path: bool = False
     uses_own_path: bool = False
@@ -56,14 +58,13 @@ def parse_shell_text(text: str) -> References:
     text = os.path.expandvars(re.sub(r"(?m)(?:^|\s)#(?!!).*", "", text))
     for name, value in _ASSIGNMENT.findall(text):
         text = value.join(re.split(rf"\${name}\b|\$\{{{name}\}}", text))
-    if launcher := _LAUNCHER.search(text):
-        raise OpaqueEnvironmentError(f"the stage selects its software with {launcher[0].strip()!r}")
+    _check_launchers(text)
     return References(
         modules={*_find_imports(_INLINE_IMPORT, text), *_MODULE_OPTION.findall(text)},
         required_modules=set(re.findall(rf"python[\d.]*\s+{_MODULE_OPTION.pattern}", text)),
         words=list_words(text),
         sourced_words=list_words(" ".join(_SOURCED_FILE.findall(text))),
-        starts_processes=True,
+        executes_files=True,
         computes_imports=bool(re.search(r"""python.*\s-m\s*\S*[${]""", text)),
         changes_search_path="PATH=" in text or bool(re.search(r"\bcd\s", text)),
     )
@@ -73,6 +74,7 @@ def parse_python_file(path: Path, package: str) -> References:
     source = path.read_bytes()
     nodes, text = parse_nodes(source), source.decode(errors="replace")
     imports = set(filter(None, parse_imports(path, package)))
+    _check_launchers("".join(f"{program}\n" for program in _LITERAL_PROGRAM.findall(text)))
     docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
     constants = [node.value for node in nodes if isinstance(node, ast.Constant) and node not in docstrings]
     # A string may name the environment variable that holds a path.
@@ -85,9 +87,9 @@ def parse_python_file(path: Path, package: str) -> References:
         },
         required_modules=imports if "sys.path" in text else set(),
         words=list_words(strings if nodes else text),
-        starts_processes=bool(_STARTS_PROCESS.search(text)),
+        executes_files=bool(_EXECUTES_FILES.search(text)),
         computes_imports=bool(_COMPUTED_IMPORT.search(text)),
-        changes_search_path="sys.path" in text,
+        changes_search_path="sys.path" in text or "addsitedir" in text,
         uses_own_path="__file__" in text,
     )
 
@@ -96,6 +98,11 @@ def parse_installed_file(path: str) -> References:
     """A regular expression takes a small fraction of the time of parsing a library as large as astropy."""
     text = "\n" + Path(path).read_text(errors="replace")
     return References(_find_imports(_IMPORT_LINE, text), set(_LITERAL_PROGRAM.findall(text)))
+
+
+def _check_launchers(commands: str) -> None:
+    if launcher := _LAUNCHER.search(commands):
+        raise OpaqueEnvironmentError(f"the stage selects its software with {launcher[0].strip()!r}")
 
 
 def _is_printable_text(value: object) -> TypeGuard[str]:
