@@ -109,7 +109,9 @@ class RecordingNetwork:
         match reply:
             case work.PollReply():
                 leases = [
-                    _select_fields(lease, "lease_id", "block", "epoch", "attempt", "exclusion_reason")
+                    _select_fields(
+                        lease, "lease_id", "block", "epoch", "attempt", "exclusion_reason", "is_probe"
+                    )
                     | {"jobs": list(BitMap.deserialize(lease.jobs))}
                     for lease in reply.leases
                 ]

@@ -167,3 +167,10 @@ def test_the_loss_of_a_draining_worker_uses_no_attempt():
     for _ in range(10):
         site.poll_work("a", 0, site.poll_work("a", 1), is_draining=True)
         assert site.lose_worker("a") == []
+
+
+def test_bad_jobs_at_the_start_get_no_extra_attempt_and_idle_no_machine():
+    site = RunningSite("block")
+    site.run_rounds(["a", "b", "c"], lambda _, job: job[0] == I1 and job[1] < 50)
+    assert (site.failure_counts.total(), site.count_done_jobs()) == (2 * 50, IMAGE_JOB_COUNT - 50)
+    assert site.scheduler.list_refused_workers() == ()

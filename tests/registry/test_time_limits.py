@@ -69,3 +69,13 @@ def test_a_released_job_goes_to_the_youngest_idle_worker():
     leader.machine.scheduler.queue.withhold_blocks(frozenset())
     leader.machine.offer_work(0.0)
     assert list(leader.send_batch()) == ["young"]
+
+
+def test_a_retry_does_not_wait_for_a_machine_whose_time_limit_is_too_short():
+    site = SiteHarness()
+    leave_one_job(site)
+    site.observe_duration(I1, 300)
+    assert site.poll_work("permanent", 1)
+    site.fail_jobs(I1, [0], 1, worker="permanent")
+    assert not poll_pilot(site, "short-lived", 200, limit_s=200)
+    assert [lease.attempt for lease in site.poll_work("permanent", 1)] == [2]

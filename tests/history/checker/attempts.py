@@ -124,8 +124,12 @@ class AttemptTable:
 
 
 def check_exhausted_leases(history: History, release: Release) -> Iterator[str]:
-    table = AttemptTable(history, release)
-    for call, lease in history.list_job_leases():
+    """A failed probe is never reported, and gives its site's exhausted jobs another attempt (R20)."""
+    table, leases = AttemptTable(history, release), history.list_job_leases()
+    probes = [call.request for call, lease in leases if lease.get("is_probe")]
+    for call, lease in leases:
+        if any(probe.site == call.request.site and not call.reply.precedes(probe) for probe in probes):
+            continue
         for index in lease["jobs"]:
             if table.is_exhausted(
                 job := SiteJob(call.request.site, lease["block"], index), lease["epoch"], call

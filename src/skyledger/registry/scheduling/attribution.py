@@ -12,6 +12,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.protocol.resources import Resources
@@ -22,7 +23,7 @@ from skyledger.registry.scheduling.demands import JobDemands
 from skyledger.registry.scheduling.failure_history import FailureHistory
 from skyledger.registry.scheduling.health import BlockEpoch, MachineHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
-from skyledger.registry.scheduling.machines import MachineTable
+from skyledger.registry.scheduling.machines import FittingMachines, MachineTable
 from skyledger.registry.scheduling.probes import ProbeSelector
 from skyledger.registry.scheduling.stragglers import DurationEstimator
 
@@ -78,7 +79,8 @@ class FailureAttributor:
 
     def record_lease_end(self, worker: WorkerState, lease: ActiveLease, now: float) -> None:
         if (health := self.get_health(worker, lease.block)).probe_lease_id == lease.lease_id:
-            self._attribute_to_machine(worker, lease.block, health.record_failed_probe(now))
+            jobs = health.record_failed_probe(now, is_new_job=not lease.is_probe)
+            self._attribute_to_machine(worker, lease.block, jobs)
 
     def record_local_fault(self, worker: WorkerState, lease: ActiveLease, jobs: BitMap, now: float) -> None:
         """`worker` gave `jobs` back because of its `problem`."""
@@ -118,12 +120,11 @@ class FailureAttributor:
         self, machine: str, block: int, jobs: BitMap, demand: Resources, now: float
     ) -> BitMap:
         """Return those of `jobs` that should not wait for a machine other than `machine`."""
-        stage = self._campaign.get_stage_name(block)
-        if self.machines.is_avoided(machine, stage, demand):
+        if self.machines.is_avoided(machine, self._campaign.get_stage_name(block), demand):
             return BitMap()
         if (history := self._histories.get(self._get_key(block))) is None:
             return jobs
-        healthy_machines = self.machines.find_machines(stage, demand).healthy
+        healthy_machines = self._find_machines(block, demand).healthy
         return history.select_preferred_jobs(
             jobs, machine, healthy_machines, is_overdue=self._is_overdue(block, now)
         )
@@ -157,7 +158,7 @@ class FailureAttributor:
             leased = filter(None, (lease.confirmation_jobs for lease in self._leases.list_leases(*key)))
             unproven -= BitMap.union(health.get_unattributed_jobs(key), *history.pending.values(), *leased)
             for demand, jobs in self._demands.split_jobs(block, unproven):
-                if self._is_excluding and not self.machines.find_machines(stage, demand).only_machine:
+                if self._is_excluding and not self._find_machines(block, demand).only_machine:
                     jobs = jobs - history.confirmed.get(machine, BitMap())
                 if not self._is_overdue(block, now):
                     jobs = self.select_preferred_jobs(machine, block, jobs, demand, now)
@@ -187,7 +188,7 @@ class FailureAttributor:
             yield ExhaustedState.NO_SUCCESS, unproven
             return
         for demand, jobs in self._demands.split_jobs(block, unproven):
-            machines = self.machines.find_machines(stage, demand)
+            machines = self._find_machines(block, demand)
             confirmed = history.confirmed if self._is_excluding and not machines.only_machine else {}
             waiting = BitMap.intersection(jobs, *(confirmed.get(name, BitMap()) for name in machines.working))
             yield ExhaustedState.CONFIRMING, jobs - waiting
@@ -213,11 +214,17 @@ class FailureAttributor:
         if self._is_excluding:
             unproven -= history.confirmed_on_two_machines
             for demand, jobs in self._demands.split_jobs(block, unproven & history.confirmed_twice):
-                if machine := self.machines.find_machines(
-                    self._campaign.get_stage_name(block), demand
-                ).only_machine:
+                if machine := self._find_machines(block, demand).only_machine:
                     unproven -= jobs & history.confirmed.get(machine, BitMap())
         return unproven
+
+    def _find_machines(self, block: int, demand: Resources) -> FittingMachines:
+        """Omit the machines whose time limits are too short for the block's jobs, unless all are."""
+        estimate = self._estimate_duration(block)
+        time_limit_s = max(demand.time_limit_s, math.ceil(estimate.p90_s) if estimate else 0)
+        if self.machines.has_fitting_worker(timed_demand := replace(demand, time_limit_s=time_limit_s)):
+            demand = timed_demand
+        return self.machines.find_machines(self._campaign.get_stage_name(block), demand)
 
     def _is_overdue(self, block: int, now: float) -> bool:
         """Return whether a busy machine should have freed a slot since the block's latest failure."""
@@ -229,6 +236,8 @@ class FailureAttributor:
         self.machines.track_suspect(worker.machine, self._campaign.get_stage_name(block))
         for key in jobs.keys() & self._histories.keys():
             self._histories[key].attribute_to_machine(worker.machine, jobs[key])
+            if self.get_health(worker, block).has_failed_probe:
+                self._histories[key].refunded |= jobs[key]
 
     def _get_key(self, block: int) -> BlockEpoch:
         return block, self._campaign.ledger.records[block].epoch

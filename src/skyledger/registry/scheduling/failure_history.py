@@ -16,8 +16,8 @@ class FailureHistory:
     confirmed: dict[str, BitMap] = field(default_factory=dict)  # Failed confirmations attributed to the job.
     confirmed_twice: BitMap = field(default_factory=BitMap)
     confirmed_on_two_machines: BitMap = field(default_factory=BitMap)
-    refunded: BitMap = field(default_factory=BitMap)  # A machine's fault has used one of their attempts.
-    # The message of their latest confirmation names a fault of the infrastructure.
+    refunded: BitMap = field(default_factory=BitMap)  # Jobs that failed on a machine that failed a probe.
+    # The jobs whose latest confirmation failed with a message that names a fault of the infrastructure.
     unconfirmable: BitMap = field(default_factory=BitMap)
 
     def select_preferred_jobs(
@@ -60,7 +60,6 @@ class FailureHistory:
             confirmed_here.update(confirmed)
 
     def attribute_to_machine(self, machine: str, jobs: BitMap) -> None:
-        self.refunded |= jobs
         self.unconfirmable -= jobs
         self._take_pending_jobs(machine, jobs)
 

@@ -91,11 +91,10 @@ class GrantBuilder:
         for block, jobs, demand in self.attributor.iterate_confirmations(
             self.worker.machine, stage, self.now
         ):
-            if self._accepts_demand(demand) and self._has_time(block, demand) and self.queue.can_start(block):
+            if self._can_take_job(block, demand):
                 attempt, jobs = self.campaign.progress[block].select_next_attempt(jobs)
-                if job_count := self.budget.size_lease(block, demand, len(jobs)):
-                    lease = self._add_lease(_Jobs(block, jobs[:job_count], attempt, resources=demand))
-                    lease.confirmation_jobs = lease.jobs
+                jobs = jobs[: self.budget.size_lease(block, demand, len(jobs))]
+                self._add_lease(_Jobs(block, jobs, attempt, demand)).confirmation_jobs = jobs
 
     def add_urgent_probe(self, stage: str) -> None:
         """Probe first if the machine is suspect, or the next queued job cannot attribute its failure."""
@@ -183,25 +182,30 @@ class GrantBuilder:
         """An avoided machine must be able to recover even if no done job can run again."""
         machines, machine = self.attributor.machines, self.worker.machine
         health = machines.get_health(machine, stage)
-        if not health.can_probe(self.now) or (block := self._find_next_block(stage)) is None:
+        if not health.can_probe(self.now, is_new_job=True) or (block := self._find_next_block(stage)) is None:
             return
         jobs, progress = self.queue.unleased[block], self.campaign.progress.get(block)
         groups = self.queue.demands.split_jobs(
             block, jobs - progress.find_failed_jobs() if progress else jobs
         )
         for demand, new_jobs in groups[-1:]:
-            if machines.is_avoided(machine, stage, demand) and self._has_room(block, demand):
+            if machines.is_avoided(machine, stage, demand) and self._can_take_job(block, demand):
                 health.probe_lease_id = self._add_lease(_Jobs(block, new_jobs[:1], resources=demand)).lease_id
 
-    def _has_room(self, block: int, demand: Resources) -> bool:
-        return self._accepts_demand(demand) and self.budget.size_lease(block, demand, 1) > 0
+    def _can_take_job(self, block: int, demand: Resources) -> bool:
+        return (
+            self._accepts_demand(demand)
+            and self._has_time(block, demand)
+            and self.queue.can_start(block)
+            and self.budget.size_lease(block, demand, 1) > 0
+        )
 
     def _add_probe(self, stage: str) -> None:
         health = self.attributor.machines.get_health(self.worker.machine, stage)
         if health.can_probe(self.now) and (probe := self.attributor.probes.select_probe(stage)):
             block, job = probe
             ((demand, _),) = self.queue.demands.split_jobs(block, job)
-            if self.queue.can_start(block) and self._has_room(block, demand):
+            if self._can_take_job(block, demand):
                 # The job may have succeeded only at its last attempt.
                 jobs = _Jobs(block, job, self.campaign.policy.max_attempts, resources=demand)
                 health.probe_lease_id = self._add_lease(jobs, is_probe=True).lease_id

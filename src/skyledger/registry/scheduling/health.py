@@ -33,6 +33,7 @@ class MachineHealth:
     _succeeded_lease_id: int = -1  # The highest lease with a success.
     _failure_count: int = 0  # The failed jobs since the latest success.
     _failed_probe_count: int = 0  # The failed probes since the latest success.
+    _has_tried_new_job: bool = False  # The latest probe was a job that had never run.
     _probe_delay_s: float = 0.0
     _next_probe_at: float = 0.0
     _unattributed: dict[BlockEpoch, _Failures] = field(default_factory=dict)  # By rising `last_lease_id`.
@@ -57,10 +58,11 @@ class MachineHealth:
     @property
     def should_try_new_job(self) -> bool:
         """Every second probe of a broken machine is a new job, since done jobs' raw files may be gone."""
-        return self.is_broken and self._failed_probe_count % 2 == 1
+        return self.is_broken and not self._has_tried_new_job
 
-    def can_probe(self, now: float) -> bool:
-        return self.probe_lease_id is None and now >= self._next_probe_at
+    def can_probe(self, now: float, *, is_new_job: bool = False) -> bool:
+        is_first = not (is_new_job or self.has_failed_probe)
+        return self.probe_lease_id is None and (is_first or now >= self._next_probe_at)
 
     def list_unattributed_blocks(self) -> list[BlockEpoch]:
         return list(self._unattributed)
@@ -91,12 +93,14 @@ class MachineHealth:
             del self._unattributed[key]
         return attributed
 
-    def record_failed_probe(self, now: float) -> dict[BlockEpoch, BitMap]:
+    def record_failed_probe(self, now: float, *, is_new_job: bool = False) -> dict[BlockEpoch, BitMap]:
         """The probe ended without a success. Return the jobs whose failures are the machine's fault."""
-        self.probe_lease_id = None
-        self._failed_probe_count += 1
+        self.probe_lease_id, self._has_tried_new_job = None, is_new_job
         self._probe_delay_s = min(2 * self._probe_delay_s or MIN_PROBE_DELAY_S, MAX_PROBE_DELAY_S)
         self._next_probe_at = now + self._probe_delay_s
+        if is_new_job:  # The job itself may be bad.
+            return {}
+        self._failed_probe_count += 1
         return self.record_fault()
 
     def record_fault(self) -> dict[BlockEpoch, BitMap]:
