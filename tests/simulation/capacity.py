@@ -34,10 +34,14 @@ class RunQueue:
         self._busy_until = 0.0
         self._handles: deque[Any] = deque()
 
+    def time(self) -> float:
+        """Unlike the loop's clock, `time.monotonic` also advances during a callback."""
+        return max(self._busy_until, self._loop.time())
+
     def consume_time(self, duration_s: float) -> None:
         duration_s *= self.get_slowdown()
         self.busy_s += duration_s
-        self._busy_until = max(self._busy_until, self._loop.time()) + duration_s
+        self._busy_until = self.time() + duration_s
 
     def submit_handle(self, handle: Any) -> None:
         self._handles.append(handle)

@@ -191,8 +191,8 @@ class RegistryHost(Host):
 
         def apply_registry_entry(index: int, data: bytes) -> object:
             verdict = apply_registry(index, data)
-            if get_current_process().run_queues:  # A callback for each entry makes the loop busy, not hung.
-                asyncio.get_running_loop().call_soon(consume_cpu_time, LOG_ENTRY_S * self.entry_slowdown)
+            if get_current_process().run_queues:
+                consume_cpu_time(LOG_ENTRY_S * self.entry_slowdown)
             monitor.observe_registry_entry(self.name, index, data, verdict)
             return verdict
 

@@ -333,7 +333,7 @@ def run_simulation(
     loop, draw_bytes = SimulatedLoop(seed, timeout_s), Random(f"urandom-{seed}").randbytes
     with (
         mock.patch("time.time", lambda: START_TIMESTAMP + loop.time()),
-        mock.patch("time.monotonic", loop.time),
+        mock.patch("time.monotonic", lambda: (current_run_queue.get(None) or loop).time()),
         mock.patch("os.urandom", draw_bytes),
         mock.patch("random._urandom", draw_bytes),  # The source of `secrets`.
         mock.patch("traceback.StackSummary.format_frame_summary", _format_frame),

@@ -1,7 +1,6 @@
 """Workers whose results wait take no more jobs, and their finished jobs never run again (R15)."""
 
 import asyncio
-import contextlib
 
 import pytest
 
@@ -9,6 +8,7 @@ from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.problems import ProblemKind
+from skyledger.protocol.store import PUT_PIECES
 from skyledger.protocol.work import REPORT_WORK
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
@@ -41,8 +41,8 @@ async def check_recovery(cluster: SimulatedCluster) -> None:
 
 @pytest.mark.parametrize(
     ("method", "expected_cause"),
-    [(REPORT_WORK, "the registry leader")],
-    ids=["leader"],
+    [(PUT_PIECES, "the stores of lyra are overloaded"), (REPORT_WORK, "the registry leader")],
+    ids=["stores", "leader"],
 )
 def test_overload_withholds_leases_and_status_names_the_component(method, expected_cause: str) -> None:
     @simulate_cluster(**SETTINGS)
@@ -59,11 +59,12 @@ def test_overload_withholds_leases_and_status_names_the_component(method, expect
 
 
 @simulate_cluster(**SETTINGS)
-async def test_an_outage_of_all_stores_repeats_no_finished_job(cluster: SimulatedCluster) -> None:
+async def test_full_stores_repeat_no_finished_job(cluster: SimulatedCluster) -> None:
     await start_jobs(cluster)
-    with contextlib.ExitStack() as stack:
-        for host in cluster.list_hosts(LYRA, Role.STORE):
-            stack.enter_context(host.hang_disk())
-        await asyncio.sleep(60)
-        assert await list_overload_causes(cluster) == []
+    for host in cluster.list_hosts(LYRA, Role.STORE):
+        host.disk.set_full()
+    await asyncio.sleep(60)
+    assert await list_overload_causes(cluster) == []
+    for host in cluster.list_hosts(LYRA, Role.STORE):
+        host.disk.set_full(False)
     await check_recovery(cluster)

@@ -42,7 +42,7 @@ class ReportRelay:
 
     async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
         if len(self._queue) >= MAX_QUEUED_REPORTS or self._queued_bytes >= MAX_QUEUED_BYTES:
-            raise RpcError(ErrorCode.UNAVAILABLE, f"{len(self._queue)} reports wait for the registry leader")
+            raise RpcError(ErrorCode.OVERLOADED, f"{len(self._queue)} reports wait for the registry leader")
         future: asyncio.Future[ReportResult] = asyncio.get_running_loop().create_future()
         self._queue.append(report := _QueuedReport(request, request.size, get_time(), future))
         self._queued_bytes += report.size
@@ -87,7 +87,8 @@ class ReportRelay:
             while self._queue and not self._has_leader:  # Their workers may succeed at another front end.
                 batch += self._take_batch()
             self._has_leader = False
-            results = [ReportResult(None, (ErrorCode.UNAVAILABLE, str(error)))] * len(batch)
+            code = error.code if error.is_overload else ErrorCode.UNAVAILABLE
+            results = [ReportResult(None, (code, str(error)))] * len(batch)
         for report, result in zip(batch, results, strict=True):
             if not report.result.done():
                 report.result.set_result(result)

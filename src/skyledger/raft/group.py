@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Mapping, Sequence
 from random import Random
 from typing import Generic, Protocol, TypeVar
@@ -10,7 +11,7 @@ from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Network, RpcError
 from skyledger.raft.driver import Driver
 from skyledger.raft.errors import RestartRequiredError
 from skyledger.raft.leader import Leader
-from skyledger.raft.log import Log, Payload
+from skyledger.raft.log import Entry, Log, Payload
 from skyledger.raft.quorum import Membership, Status
 from skyledger.raft.settings import Limits, Timing
 from skyledger.raft.storage import initialize_group
@@ -21,8 +22,10 @@ __all__ = ["Limits", "RaftGroup", "RestartRequiredError", "StateMachine", "Timin
 logger = logging.getLogger(__name__)
 
 MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES // 2
-APPLY_BATCH_ENTRIES = 64  # The event loop runs between batches.
+APPLY_SLICE_S = 0.01  # The event loop runs between slices, and between batches.
+APPLY_BATCH_ENTRIES = 256
 APPLY_BATCH_BYTES = 8 << 20
+MAX_APPLY_BACKLOG_S = 0.25
 DEFAULT_LIMITS = Limits()
 
 ResultT = TypeVar("ResultT")
@@ -60,6 +63,7 @@ class RaftGroup(Generic[ResultT]):
         self._node = node
         self._state_machine = state_machine
         self._limits = limits
+        self._mean_apply_s = 0.0
         self._driver = Driver(
             name, node, Membership(sites), timing, limits, network, disk, runtime_disk, random, incarnation
         )
@@ -126,6 +130,15 @@ class RaftGroup(Generic[ResultT]):
 
     async def wait_until_applied(self, index: int) -> None:
         await self._driver.wait_until(lambda: self.applied_index >= index)
+
+    async def wait_for_short_backlog(self) -> None:
+        """Bulk proposers wait here, so that no other entry waits long behind theirs in the log (R15)."""
+        await self._driver.wait_until(
+            lambda: (
+                (self._log.last_index - self.applied_index) * self._mean_apply_s < MAX_APPLY_BACKLOG_S
+                or not self.is_leader
+            )
+        )
 
     def propose(self, data: bytes) -> asyncio.Future[ResultT]:
         """Append `data` now, and return the future result of applying it.
@@ -245,10 +258,21 @@ class RaftGroup(Generic[ResultT]):
         loaded = await self._driver.load_payloads(payloads, self._log.snapshot.index)
         if loaded is None:
             return
+        slice_s = 0.0
         for entry, data in zip(entries, loaded, strict=True):
-            self.applied_index += 1
-            if entry.nonces is None:
-                result = self._state_machine.apply(self.applied_index, data)
-                future = self._proposals.pop((entry.term, self.applied_index), None)
-                if future is not None and not future.done():
-                    future.set_result(result)
+            if slice_s > APPLY_SLICE_S:
+                slice_s = 0.0
+                self._driver.notify_change()
+                await asyncio.sleep(0)
+            started_at = time.monotonic()
+            self._apply_entry(entry, data)
+            slice_s += (duration_s := time.monotonic() - started_at)
+            self._mean_apply_s += (duration_s - self._mean_apply_s) / APPLY_BATCH_ENTRIES
+
+    def _apply_entry(self, entry: Entry, data: bytes) -> None:
+        self.applied_index += 1
+        if entry.nonces is None:
+            result = self._state_machine.apply(self.applied_index, data)
+            future = self._proposals.pop((entry.term, self.applied_index), None)
+            if future is not None and not future.done():
+                future.set_result(result)

@@ -9,6 +9,7 @@ from typing import TypeVar, TypeVarTuple
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.protocol.frontend import MAX_BATCH_SIZE
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.work import CompletionResult
 from skyledger.raft.group import RaftGroup
@@ -28,7 +29,6 @@ ResultT = TypeVar("ResultT")
 Step = Callable[[], Awaitable[float | None]]
 
 RETRY_INTERVAL_S = 0.5
-MAX_UNQUEUED_BATCH_SIZE = 8
 
 
 @dataclass
@@ -47,6 +47,7 @@ class LeaderContext:
 
     def __post_init__(self) -> None:
         self._batch_lock = asyncio.Lock()
+        self._turn_item_count = 0
         self.errors = ErrorReporter(self.node)
         self.problem_sources.append(self.errors.find_problems)
 
@@ -64,12 +65,14 @@ class LeaderContext:
         return self.group.propose(ENTRY_CODEC.encode(entry, version or self.machine.cluster_version))
 
     async def wait_for_batch_turn(self, item_count: int) -> None:
-        """Admit one large batch of a front end per iteration of the event loop.
+        """Admit about MAX_BATCH_SIZE polls or reports per iteration of the event loop.
 
-        Raft's messages and operators' calls then wait for one batch, whatever the load (R15).
+        Raft, seals, checkpoints and operators then wait for one batch, whatever the load (R15).
         """
-        if item_count > MAX_UNQUEUED_BATCH_SIZE:
-            async with self._batch_lock:
+        async with self._batch_lock:
+            self._turn_item_count += item_count
+            if self._turn_item_count >= MAX_BATCH_SIZE:
+                self._turn_item_count = 0
                 await asyncio.sleep(0)
         self._check_term()
 

@@ -2,12 +2,12 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import nullcontext
 
 from skyledger.net.rpc import Identity, RpcError
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, ReportResult
-from skyledger.protocol.work import ReportReply, ReportRequest
+from skyledger.protocol.work import CompletionResult, ReportReply, ReportRequest
 from skyledger.registry.entries import Entry, SlotsUsed
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.validation import validate_outcome
@@ -41,8 +41,7 @@ class OutcomeRecorder:
         ):
             # All front ends' batches then share one write, one fsync and one message to each follower.
             await asyncio.sleep(-get_time() % (interval_s / GROUPS_PER_BATCH_INTERVAL))
-        else:
-            await self._context.wait_for_batch_turn(len(requests))
+        await self._context.wait_for_batch_turn(len(requests))
         reports, refusals = [], {}
         for index, request in enumerate(requests):
             try:
@@ -54,7 +53,11 @@ class OutcomeRecorder:
 
     async def _commit_reports(self, reports: list[list[Entry]], size: int) -> list[ReportReply]:
         async with self._large_reports if size > LARGE_REPORT_BYTES else nullcontext():
-            results = iter(await asyncio.gather(*map(self._context.commit_entry, itertools.chain(*reports))))
+            commits: list[Awaitable[CompletionResult | None]] = []
+            for entries in reports:
+                await self._context.group.wait_for_short_backlog()  # Seals and checkpoints come first.
+                commits += map(self._context.commit_entry, entries)
+            results = iter(await asyncio.gather(*commits))
         return [
             ReportReply(list(filter(None, itertools.islice(results, len(entries))))) for entries in reports
         ]
