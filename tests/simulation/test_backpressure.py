@@ -6,6 +6,7 @@ import pytest
 
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.net.limiter import Limiter
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.store import PUT_PIECES
@@ -40,11 +41,19 @@ async def check_recovery(cluster: SimulatedCluster) -> None:
 
 
 @pytest.mark.parametrize(
-    ("method", "expected_cause"),
-    [(PUT_PIECES, "the stores of lyra are overloaded"), (REPORT_WORK, "the registry leader")],
-    ids=["stores", "leader"],
+    ("method", "has_store_queue", "expected_cause"),
+    [
+        (PUT_PIECES, True, "the stores lyra-store-0, lyra-store-1, lyra-store-2 are overloaded"),
+        (PUT_PIECES, False, "uploads at lyra are slow, although no store has a queue"),
+        (REPORT_WORK, False, "the registry leader"),
+    ],
+    ids=["stores", "workers", "leader"],
 )
-def test_overload_withholds_leases_and_status_names_the_component(method, expected_cause: str) -> None:
+def test_overload_withholds_leases_and_status_names_the_component(
+    monkeypatch, method, has_store_queue, expected_cause
+) -> None:
+    monkeypatch.setattr(Limiter, "is_overloaded", has_store_queue)
+
     @simulate_cluster(**SETTINGS)
     async def run_script(cluster: SimulatedCluster) -> None:
         await start_jobs(cluster)

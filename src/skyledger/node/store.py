@@ -10,7 +10,7 @@ from skyledger.handoff.link import start_links
 from skyledger.handoff.replicator import Replicator
 from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
-from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.net.rpc import ErrorCode, Network, RpcError, TrafficClass
 from skyledger.protocol.storage import (
     SEND_HEARTBEAT,
     RetentionUpdate,
@@ -106,6 +106,7 @@ async def run_store(
         leader = LeaderClient(network, registry_nodes)
         interval_s = compute_heartbeat_interval(len(cluster.sites[network.identity.site].stores))
         incarnation = cluster.get_incarnation(name)
+        upload_queue = network.limiter.get_queue(TrafficClass.UPLOAD)
 
         def build_heartbeat() -> StoreHeartbeat:
             storage = site_storage.get_status() if site_storage else None
@@ -124,6 +125,7 @@ async def run_store(
                 disk_failure=monitors.failure,
                 unreadable_file_count=len(inventory.unreadable_files),
                 storage=storage,
+                has_queue=network.limiter.is_overloaded or upload_queue.estimate_delay() > 0,
             )
 
         while True:

@@ -118,6 +118,7 @@ class StoreHeartbeat(Message, frozen=True):
     storage: StorageStatus | None = None
     # The part of `links` that came through the third site, by source site.
     relayed_bytes: dict[str, int] = msgspec.field(default_factory=dict)
+    has_queue: bool = False  # Uploads wait at this store, or it refuses calls.
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.

@@ -202,14 +202,10 @@ class Dispatcher:
         context, leases = self._context, self.leases
         shares = {step: leases.backlog_slot_counts[step] / max(1, leases.slot_count) for step in Backlog}
         if shares[Backlog.UPLOADS] > OVERLOAD_SLOT_SHARE and self._has_stores:
-            url = context.machine.storage.url
-            yield Problem(
-                ProblemKind.OVERLOAD,
-                (f"the storage {url} is" if url else f"the stores of {context.site} are")
-                + f" overloaded: {shares[Backlog.UPLOADS]:.0%} of the slots wait to upload their results",
-                f"{'raise its limits' if url else 'add stores'}, or run fewer workers with more slots each",
+            yield self._stores.explain_slow_uploads(
+                f"{shares[Backlog.UPLOADS]:.0%} of the slots wait for uploads"
             )
-        delay_s = max((item.queue_delay_s for item in self._machine.sessions.sessions.values()), default=0.0)
+        delay_s = self._machine.sessions.max_queue_delay_s
         if delay_s > OVERLOAD_DELAY_S or shares[Backlog.REPORTS] > OVERLOAD_SLOT_SHARE:
             yield Problem(
                 ProblemKind.OVERLOAD,

@@ -121,6 +121,17 @@ class StoreMonitor:
     def can_store_packs(self) -> bool:
         return self.count_writable_stores() >= self._context.cluster.get_pack_copies(self._context.site)
 
+    def explain_slow_uploads(self, effect: str) -> Problem:
+        if url := self._context.machine.storage.url:
+            cause, remedy = f"the storage {url} is overloaded", "run fewer workers, or raise its capacity"
+        elif stores := [store for store, heartbeat in self._heartbeats.items() if heartbeat.has_queue]:
+            cause = f"the stores {format_stores(stores)} are overloaded"
+            remedy = "add stores, or run fewer workers with more slots each"
+        else:
+            cause = f"uploads at {self._context.site} are slow, although no store has a queue"
+            remedy = "check the workers' cores and network, and the stores' disks"
+        return Problem(ProblemKind.OVERLOAD, f"{cause}: {effect}", remedy)
+
     def _find_disk_problems(self) -> Iterator[Problem]:
         stores_by_problem: defaultdict[Problem, list[str]] = defaultdict(list)
         for store, heartbeat in self._heartbeats.items():

@@ -97,7 +97,8 @@ class DispatchMachine:
         if self.scheduler:
             self.scheduler.queue.update_throttle(can_checkpoint=can_checkpoint)
             self.scheduler.attributor.handle_tick(now)
-            self.scheduler.detect_stragglers(workers, now)
+            # A job is not late while the news of its end may wait at a front end.
+            self.scheduler.detect_stragglers(workers, now - self.sessions.max_queue_delay_s)
         for worker in workers:
             if worker.session and worker.session.is_expired:
                 self._record_silence(worker, now)

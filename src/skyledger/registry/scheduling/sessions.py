@@ -37,6 +37,10 @@ class SessionTable:
         self._first_batch_at = math.inf
         self._await_timeout_s = compute_worker_timeout(MIN_HOLD_S)
 
+    @property
+    def max_queue_delay_s(self) -> float:
+        return max((session.queue_delay_s for session in self.sessions.values()), default=0.0)
+
     def record_batch(self, batch: PollBatch, now: float) -> Session:
         """Raise an error that makes the front end send all its workers, unless its session is known."""
         session = self.sessions.get(batch.front_end)
