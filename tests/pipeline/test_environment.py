@@ -134,6 +134,11 @@ CASES = {
     ),
     "script": (SCRIPT, build_stage_file("import helper") | {"pipeline/helper.py": "import gains"}, LIBRARY),
     "python -m": ({"command": ["{python}", "-m", "gains.values"]}, {}, LIBRARY),
+    "python -m with files": (
+        {"command": ["env", "PYTHONPATH={pipeline}", "{python}", "-m", "own"], "files": ["own"]},
+        {"pipeline/own/__init__.py": "", "pipeline/own/__main__.py": "import gains"},
+        LIBRARY,
+    ),
     "python -c": ({"command": ["python3", "-c", "import sys, gains; print(1)"]}, {}, LIBRARY),
     "program": ({"command": ["tool"]}, {}, "bin/tool"),
     "console script": ({"command": ["console"]}, {}, LIBRARY),

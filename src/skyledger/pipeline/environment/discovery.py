@@ -182,22 +182,19 @@ class SoftwareFinder:
                         self._add_module(name, location, is_optional=is_optional)
 
     def _add_module(self, module_name: str, location: Path, *, is_optional: bool) -> None:
-        root, names = location.parent, module_name.split(".")
-        own_paths = {
-            path
-            for count in range(1, len(names) + 1)
-            if (path := find_module_file(".".join(names[:count]), root))
-            and os.path.realpath(path) in self._code_paths
-        }
+        root, names = location.parent, [*module_name.split("."), "__main__"]
+        candidates = (find_module_file(".".join(names[: index + 1]), root) for index in range(len(names)))
+        paths = list(filter(None, candidates))
+        own_paths = [path for path in paths if os.path.realpath(path) in self._code_paths]
         for path in own_paths:
             self._add_source_file(path, ".".join(path.parent.relative_to(root).parts))
         if (library := libraries.select_library(location, module_name)) is None:
             return
-        name, is_own = os.path.relpath(library, root), bool(own_paths) and not is_optional
+        name, is_own = os.path.relpath(library, root), bool(paths) and own_paths == paths and not is_optional
         owners = [] if is_own else self._open_site_directory(root).find_owners(name)
         for distribution in owners:
             self._add_distribution(distribution, is_optional=is_optional)
-        if (owners and is_optional) or not self._mark_visited("library", library, is_own):
+        if (owners and is_optional) or not self._mark_visited("library", library, is_own, is_optional):
             return
         files = list(libraries.list_library_files(library, name))
         if owners:  # Only the files that were added after the installation are not yet covered.
