@@ -18,7 +18,7 @@ from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.pipeline.environment.digests import Environment
 from skyledger.plan.expansion import PlanExpander
-from skyledger.protocol.operator import GET_STATUS
+from skyledger.protocol.operator import GET_STATUS, Status
 from skyledger.protocol.records import MoveReason, Release
 from skyledger.protocol.work import Lease
 from skyledger.registry.scheduling.dispatch import DispatchMachine
@@ -90,6 +90,7 @@ class SimulatedCluster:
         self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
         self.trace = hashlib.sha256()  # Of the time, endpoints and method of every call.
         self._replica_checker = ReplicaChecker(self.monitor.ledger, self._list_serving_disks)
+        self._latest_statuses: dict[str, Status] = {}  # By observer.
         self._stalls = StallChecker(self.fabric, self.list_hosts)
         self._random = Random(f"hosts-{settings.seed}")
         self._event_waiters: dict[asyncio.Future[NetworkEvent], Callable[[NetworkEvent], object]] = {}
@@ -173,7 +174,10 @@ class SimulatedCluster:
         deadline = get_time() + self.settings.liveness_timeout_s
         while not predicate():
             if get_time() > deadline:
-                raise ViolationError("liveness", f"timeout at {deadline:.1f} s waiting until {description}")
+                error = ViolationError("liveness", f"timeout at {deadline:.1f} s waiting until {description}")
+                for site, status in self._latest_statuses.items():
+                    error.add_note(f"{site}: {status.state}, {status.problems}, {status.sites.get(site)}")
+                raise error
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def wait_for_event(self, predicate: Callable[[NetworkEvent], object]) -> NetworkEvent:
@@ -246,6 +250,7 @@ class SimulatedCluster:
             self.trace.update(f"{get_time()} {event.source} {event.target} {event.method.name}".encode())
             self.monitor.observe_network_event(event)
             if event.method is GET_STATUS and event.reply:
+                self._latest_statuses[event.reply.observer] = event.reply
                 self._stalls.check_status(event.reply, self.hosts[event.target].node.registry_group.term)
             for future, predicate in self._event_waiters.items():
                 if not future.done() and predicate(event):
