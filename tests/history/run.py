@@ -68,7 +68,8 @@ def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: W
 def _build_launcher(history_directory: Path) -> tuple[str, ...]:
     """Return a command to which the testbed appends a module and its arguments."""
     overload_arguments = "tests.history.overload", str(get_flag_directory(history_directory))
-    return "env", f"PYTHONPATH={REPOSITORY_DIRECTORY}", *PYTHON_MODULE_COMMAND, *overload_arguments
+    python_path = f"{REPOSITORY_DIRECTORY}:{REPOSITORY_DIRECTORY / 'src'}"
+    return "env", f"PYTHONPATH={python_path}", *PYTHON_MODULE_COMMAND, *overload_arguments
 
 
 def _list_final_states(scenario: Scenario, workload: Workload) -> list[str]:

@@ -15,11 +15,11 @@ from tests.history.recorder import RecordingNetwork, create_site_recorder
 def run_recorded_command(history_directory: Path, arguments: list[str]) -> None:
     @contextlib.asynccontextmanager
     async def open_recording_network(
-        cluster: ClusterConfig, directory: Path, identity: Identity, name: str
+        cluster: ClusterConfig, directory: Path, identity: Identity, *options: object
     ) -> AsyncIterator[RecordingNetwork]:
         recorder = create_site_recorder(history_directory, cluster, identity.site, identity.role)
         with contextlib.closing(recorder):
-            async with recorder.open_network(cluster, directory, identity, name) as network:
+            async with recorder.open_network(cluster, directory, identity, *options) as network:
                 yield network
 
     with mock.patch("skyledger.cli.node.open_network", open_recording_network):
