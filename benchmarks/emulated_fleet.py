@@ -34,7 +34,7 @@ class EmulatedWorker:
     def __init__(self, name: str, front_end: DirectNetwork, duration_path: str, tasks: asyncio.TaskGroup):
         self._front_end, self._duration_path, self._tasks = front_end, duration_path, tasks
         self._poller = Poller(front_end)
-        self._state = work.PollRequest(name, 0, 1, None, [], [], [], machine=name[:-2])
+        self._state = work.PollRequest(name, 0, 1, None, (), (), (), machine=name[:-2])
         self._held: dict[int, work.HeldLease] = {}
         self._finish_times: dict[int, float] = {}  # By lease, until its report is answered.
         self._samples: list[work.DurationSample] = []
@@ -44,7 +44,9 @@ class EmulatedWorker:
         samples, self._samples = self._samples, []
         has_backlog = any(get_time() - time >= MAX_DELIVERY_DELAY_S for time in self._finish_times.values())
         backlog = work.Backlog.REPORTS if has_backlog else None
-        return replace(self._state, leases=list(self._held.values()), samples=samples, backlog=backlog)
+        return replace(
+            self._state, leases=tuple(self._held.values()), samples=tuple(samples), backlog=backlog
+        )
 
     def _apply_reply(self, reply: work.PollReply) -> None:
         if reply.pipeline:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import faulthandler
+import gc
 import logging
 import os
 import signal
@@ -292,6 +293,7 @@ def _serve_node(
             await _run_with_maintenance(cluster, cluster_path, partial(run_node, network))
 
     configure_logging(name, identity.site)
+    gc.freeze()  # A collection stops every thread, so it should not also visit the imported modules.
     with contextlib.suppress(KeyboardInterrupt):
         run_coroutine(serve_forever())
 

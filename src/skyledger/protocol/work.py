@@ -109,9 +109,9 @@ class PollRequest(Message, frozen=True):
     sequence: int  # Rises with every revision, so that a delayed one is ignored.
     slot_count: int  # 0 asks for no more work.
     campaign: str | None  # The campaign that it has loaded. Leases are granted only for that one.
-    leases: list[HeldLease]
-    samples: list[DurationSample]  # Since the last poll.
-    unreadable_blocks: list[int]  # Inputs that could not be read. Their readers' leases were dropped.
+    leases: tuple[HeldLease, ...]  # Unlike lists, these tuples are not tracked by the garbage collector.
+    samples: tuple[DurationSample, ...]  # Since the last poll.
+    unreadable_blocks: tuple[int, ...]  # Inputs that could not be read. Their readers' leases were dropped.
     pipeline_version: str | None = None  # The version that it has loaded.
     problem: str | None = None  # A local fault, or why it cannot load the current version.
     announced: tuple[str, str] | None = None  # The campaign and pipeline version that it was told to load.
@@ -134,7 +134,7 @@ class PollRequest(Message, frozen=True):
 
     def remove_events(self) -> "PollRequest":
         return (
-            replace(self, samples=[], unreadable_blocks=[], memory_requests=()) if self.has_events else self
+            replace(self, samples=(), unreadable_blocks=(), memory_requests=()) if self.has_events else self
         )
 
     def merge_events(self, earlier: "PollRequest") -> "PollRequest":
@@ -144,7 +144,7 @@ class PollRequest(Message, frozen=True):
         return replace(
             self,
             samples=(earlier.samples + self.samples)[-MAX_MERGED_EVENTS:],
-            unreadable_blocks=sorted({*earlier.unreadable_blocks, *self.unreadable_blocks}),
+            unreadable_blocks=tuple(sorted({*earlier.unreadable_blocks, *self.unreadable_blocks})),
             memory_requests=(earlier.memory_requests + self.memory_requests)[-MAX_MERGED_EVENTS:],
         )
 

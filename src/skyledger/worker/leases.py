@@ -109,13 +109,15 @@ class LeaseTable:
     def has_unfinished_jobs(self, block: int) -> bool:
         return block in self._unfinished_counts
 
-    def describe_leases(self, now: float, *, with_unreported: bool, is_worker_full: bool) -> list[HeldLease]:
+    def describe_leases(
+        self, now: float, *, with_unreported: bool, is_worker_full: bool
+    ) -> tuple[HeldLease, ...]:
         """Unless `with_unreported`, the leader leases the finished jobs again. The first report wins (R3)."""
-        return [
+        return tuple(
             lease.describe_jobs(now, with_unreported=with_unreported, is_worker_full=is_worker_full)
             for lease in self.leases.values()
             if with_unreported or lease.unfinished_count
-        ]
+        )
 
     def add_lease(self, grant: Lease, pipeline: PipelineSpec, now: float) -> LeaseState:
         lease = self.leases[grant.lease_id] = LeaseState(grant, pipeline, now)

@@ -142,5 +142,5 @@ class Poller:
 
 
 def _remove_times(request: PollRequest) -> PollRequest:
-    leases = [replace(lease, age_s=0.0) for lease in request.leases]
+    leases = tuple(replace(lease, age_s=0.0) for lease in request.leases)
     return replace(request, sequence=0, first_sequence=0, leases=leases, remaining_s=None)

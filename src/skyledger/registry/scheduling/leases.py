@@ -3,8 +3,8 @@
 import math
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 
+from msgspec import Struct, field
 from pyroaring import BitMap
 
 from skyledger.protocol.resources import (
@@ -19,8 +19,11 @@ from skyledger.registry.scheduling.sessions import Session
 WorkerCondition = tuple[str | None, str | None]  # Its `problem` and `pipeline_version`.
 
 
-@dataclass(slots=True, eq=False)
-class ActiveLease:
+class _Untracked(Struct, eq=False, gc=False):
+    """Must be in no reference cycle. Collecting a fleet's objects would stop Raft's heartbeats (R15)."""
+
+
+class ActiveLease(_Untracked):
     lease_id: int
     worker: str
     block: int
@@ -43,8 +46,7 @@ class ActiveLease:
     last_start_s: float = 0.0  # After `granted_at`, of the youngest running job.
 
 
-@dataclass(slots=True, eq=False)
-class WorkerState:
+class WorkerState(_Untracked):
     name: str
     machine: str
     join_index: int  # It rises with each worker that joins.
