@@ -130,3 +130,24 @@ async def test_storage_that_is_restored_from_a_backup_is_used_and_repaired(clust
     disk.restore(backup)
     assert packs and not any(map(disk.has_intact_copy, packs))
     await cluster.wait_until(lambda: all(map(disk.has_intact_copy, packs)), "the packs are restored")
+
+
+@pytest.mark.parametrize("store_count", [2, 3])
+def test_stores_that_all_disagree_stay_out_of_service_until_they_agree(store_count: int) -> None:
+    @simulate_cluster(**AT_LYRA, store_count=store_count, worker_count=0)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        filesystem, operator = cluster.filesystems[LYRA], cluster.operators[LYRA]
+        await asyncio.sleep(5)
+        for host in cluster.list_hosts(LYRA, Role.STORE):
+            filesystem.old_copies[host.name] = filesystem.disk.copy()
+            host.kill()
+            host.start()
+        await asyncio.sleep(4)
+        for _ in range(8):
+            assert (await operator.get_status()).sites[LYRA].store_count == 0
+            await asyncio.sleep(0.7)
+        filesystem.old_copies.clear()
+        await asyncio.sleep(9)
+        assert (await operator.get_status()).sites[LYRA].store_count == store_count
+
+    run_script()

@@ -34,7 +34,10 @@ class MountReport(Message, frozen=True):
 
 
 LOCATE_STORAGE = Method("store.locate_storage", type(None), StorageAddress, (Role.WORKER,))
-DESCRIBE_MOUNT = Method("store.describe_mount", type(None), MountReport, (Role.STORE,))
+# A store that is out of service answers too, or stores that all reject each other would never recover.
+DESCRIBE_MOUNT = Method(
+    "store.describe_mount", StorageAddress, MountReport, (Role.STORE,), is_diagnostic=True
+)
 # Grants or renews the permit to write the files. The caller writes only if it reads the reply on the storage.
 BEGIN_WRITE = Method("store.begin_write", list[FileRef], Probe, (Role.WORKER,))
 # Ends any such permit. The reply is whether the store sees all of the files that R8 does not refuse.

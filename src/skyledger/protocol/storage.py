@@ -95,7 +95,6 @@ class StorageStatus(Message, frozen=True):
     failure: str | None
     write_failure: str | None
     versioning_failure: str | None  # Old versions of objects cannot be deleted.
-    is_overloaded: bool  # The store refuses workers' writes, because the storage is too slow for them.
 
     @property
     def is_writable(self) -> bool:

@@ -71,14 +71,14 @@ class SiteInventory(Inventory):
             MAX_FAULTY_FILES, CROSS_CHECK_LIFETIME_S, get_time
         )
         self._permanent_file_counts: dict[BlockKey, int] = {}
-        self._was_unavailable = False
+        self._audited_outage_count = 0
         monitor.listeners.append(self._handle_availability_change)
 
     def _handle_availability_change(self) -> None:
         self._missing_since.clear()
-        if self._was_unavailable and self._monitor.has_marker:  # An outage may have destroyed files.
-            self.request_repair()
-        self._was_unavailable = not self._monitor.has_marker
+        if self._monitor.has_marker and self._monitor.outage_count > self._audited_outage_count:
+            self._audited_outage_count = self._monitor.outage_count
+            self.request_repair()  # The outage may have destroyed files.
 
     async def commit_files(self, staged: Sequence[tuple[FileRef, str]]) -> list[FileState]:
         await self._verifier.check_mount()

@@ -21,6 +21,7 @@ class StorageMonitor(CallMonitor):
         self.witnesses = witnesses
         self.may_create_marker = False
         self.has_marker = False
+        self.outage_count = 0  # How often the marker became unreadable.
         self.mount_failure: str | None = None  # Set while the witnesses use another copy of the storage.
         self._failed_check_count = 0
 
@@ -36,6 +37,7 @@ class StorageMonitor(CallMonitor):
             self._failed_check_count += 1
             limit = MAX_THROTTLED_CHECKS if isinstance(error, ThrottledError) else MAX_FAILED_CHECKS
             if isinstance(error, FileNotFoundError) or self._failed_check_count >= limit:
+                self.outage_count += self.has_marker
                 self.has_marker = False
             if not self.has_marker:
                 return f"{self.storage.address.url} is unavailable: {error.strerror}"

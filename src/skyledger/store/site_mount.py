@@ -14,7 +14,14 @@ from msgspec.structs import replace
 from skyledger.blobs.interface import ThrottledError
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.site_storage import CONFIRM_WRITE, DESCRIBE_MOUNT, MountReport, MountState, Probe
+from skyledger.protocol.site_storage import (
+    CONFIRM_WRITE,
+    DESCRIBE_MOUNT,
+    MountReport,
+    MountState,
+    Probe,
+    StorageAddress,
+)
 from skyledger.store.placement import Placement
 from skyledger.store.site_monitor import StorageMonitor
 from skyledger.system.clock import get_time
@@ -84,11 +91,12 @@ class MountVerifier:
 
     async def _compare_probes(self) -> None:
         witnesses, name = self._monitor.witnesses[:MAX_WITNESSES], self._monitor.store
+        address = self._storage.address
         votes: dict[bool, dict[str, MountState]] = {True: {}, False: {}}  # By the visibility of the probe.
 
         async def collect_vote(store: str) -> None:
             with suppress(RpcError, OSError):
-                report = await self._network.call(store, DESCRIBE_MOUNT, None, timeout_s=WITNESS_TIMEOUT_S)
+                report = await self._network.call(store, DESCRIBE_MOUNT, address, timeout_s=WITNESS_TIMEOUT_S)
                 votes[await self._has_probe(report.probe)][store] = report.state
 
         await gather_results(map(collect_vote, witnesses))
@@ -113,8 +121,11 @@ class MountVerifier:
         states_by_mount = {self._placement.get_mount(store): state for store, state in states.items()}
         return sorted(states_by_mount.values(), reverse=True)
 
-    async def describe_mount(self, _caller: Identity, _request: None) -> MountReport:
-        """Answer also while the mount is rejected, or stores that all reject each other would stay so."""
+    async def describe_mount(self, _caller: Identity, address: StorageAddress) -> MountReport:
+        if address != self._storage.address:
+            raise RpcError(
+                ErrorCode.UNAVAILABLE, f"{self._probe.store} has another cluster id or storage URL"
+            )
         if not (self._monitor.has_marker and self._probe.sequence) or self.write_failure:
             raise RpcError(ErrorCode.UNAVAILABLE, f"{self._probe.store} has no recent probe")
         return MountReport(self._probe, self._state)
@@ -131,6 +142,7 @@ class MountVerifier:
 
     async def confirm_files(self, files: Sequence[FileRef]) -> None:
         """Raise unless another host sees the `files` that this store wrote, or no witness is in service."""
+        await self.check_mount()
         failure = None
         for store in self._agreeing_stores:
             try:

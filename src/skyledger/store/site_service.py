@@ -35,11 +35,10 @@ class SiteStorageService:
         self._verifier = MountVerifier(self.monitor, placement, network, random)
         self.inventory = SiteInventory(placement, self.monitor, self._verifier, disk, random)
         self._writes = WriteCoordinator(storage, self._verifier, self.inventory.retention)
-        network.register_handler(DESCRIBE_MOUNT, self._verifier.describe_mount)
 
-    def start(self, tasks: asyncio.TaskGroup, store_network: Network, client: StoreClient) -> None:
-        """`store_network` refuses calls while the store is out of service."""
-        self._writes.register_handlers(store_network)
+    def start(self, tasks: asyncio.TaskGroup, network: Network, client: StoreClient) -> None:
+        network.register_handler(DESCRIBE_MOUNT, self._verifier.describe_mount)
+        self._writes.register_handlers(network)
         tasks.create_task(self.monitor.run())
         tasks.create_task(self._verifier.run(self.inventory.request_repair))
         tasks.create_task(self.inventory.run_cross_checks(client))
@@ -51,7 +50,6 @@ class SiteStorageService:
             self.monitor.failure,
             self._verifier.write_failure,
             self._verifier.versioning_failure,
-            self._writes.queue.is_overloaded,
         )
 
 

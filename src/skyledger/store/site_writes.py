@@ -38,7 +38,7 @@ class WriteCoordinator:
     """
 
     def __init__(self, storage: SiteStorage, verifier: MountVerifier, retention: RetentionTable) -> None:
-        self.queue = AdmissionQueue(f"{storage.address.url} is overloaded with writes", MIN_PERMIT_COUNT)
+        self._queue = AdmissionQueue(f"{storage.address.url} is overloaded with writes", MIN_PERMIT_COUNT)
         self._storage = storage
         self._verifier = verifier
         self._retention = retention
@@ -61,8 +61,8 @@ class WriteCoordinator:
         if write := self._writes.get(key := tuple(files)):
             write.expiry_timer.cancel()
         else:
-            self.queue.admit_request()
-        permits = write.permits if write else self.queue.reserve_permits(0, 1)
+            self._queue.admit_request()
+        permits = write.permits if write else self._queue.reserve_permits(0, 1)
         timer = asyncio.get_running_loop().call_later(PERMIT_TIMEOUT_S, self._end_write, key)
         self._writes[key] = _Write(permits, timer)
         await asyncio.wait([permits.granted], timeout=PERMIT_RENEWAL_INTERVAL_S)
@@ -74,7 +74,7 @@ class WriteCoordinator:
         """Return whether the write had a permit."""
         if write := self._writes.pop(key, None):
             write.expiry_timer.cancel()
-            self.queue.release_permits(write.permits)
+            self._queue.release_permits(write.permits)
         return write is not None
 
     async def _confirm_write(self, _caller: Identity, files: list[FileRef]) -> bool:
@@ -86,6 +86,6 @@ class WriteCoordinator:
             has_files = await self._storage.start_read(partial(self._storage.has_files, needed_files))
         if has_files and had_permit:
             duration_s = TARGET_DELAY_S + sum(file.size for file in files) / MIN_WRITE_BYTES_PER_S
-            self.queue.add_permits(1)
-            asyncio.get_running_loop().call_later(duration_s, self.queue.add_permits, -1)
+            self._queue.add_permits(1)
+            asyncio.get_running_loop().call_later(duration_s, self._queue.add_permits, -1)
         return has_files

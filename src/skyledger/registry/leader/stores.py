@@ -201,9 +201,6 @@ def _find_store_problem(heartbeat: StoreHeartbeat) -> Problem | None:
         return Problem(ProblemKind.DISK, cause, "check those hosts' mounts and caches, then the storage")
     if heartbeat.unreadable_file_count:
         return Problem(ProblemKind.DISK, "reading some files fails with an I/O error", disk_remedy)
-    if storage and storage.is_overloaded:
-        cause = f"{storage.url} is overloaded, so workers wait to write their results"
-        return Problem(ProblemKind.OVERLOAD, cause, "run fewer workers, or raise the storage's capacity")
     if storage and storage.versioning_failure:
         remedy = "allow the stores ListBucketVersions and DeleteObjectVersion"
         return Problem(ProblemKind.DISK, storage.versioning_failure, remedy)
