@@ -59,6 +59,18 @@ Each ran 18 processes of a5ad806 on one machine, published one campaign, and was
 | Functions, exposure table, `lsstcam` | 812 | 231 | 113 | 0 | Same bytes |
 | Synthetic, one detector | 772 | 215 | 98 | 0 | Same bytes |
 
+## From 1ef9322
+
+Its golden cluster has a superseded campaign, a release that reuses it, and a running successor with 1,207 of 1,414 jobs done and 628
+accepted. It has site storage, external inputs, failed jobs, and exclusions by the pipeline, the policy and an operator. Its logs record
+absolute paths, so the generator and the test reach it through one fixed symbolic link. The files found a regression at once:
+after the code digest's version rose to 3, a repeated `submit` of every campaign of 1ef9322 was refused as another pipeline.
+
+Wire format 3 refuses 2, so the documented rolling upgrade does not apply. Two campaigns of 3,127 jobs ran on the real 1ef9322, with one
+site after another stopped and restarted on the new build: one with the default policy, one with `fence_after_s = 8`. Each step acted as a
+partition, no node exited, and both published and verified. Two messages misled, and now name the other release: `none of ... answers`,
+and `cluster upgrade`'s `does not lead ledger`. An old worker polls once a second for ever; nothing in the new build can stop it.
+
 ## Lowest dependency versions
 
 | Declared | Failure | Now |

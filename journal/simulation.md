@@ -78,3 +78,16 @@ showed that this also hid a store that installs wrong bytes. The monitor now ass
 that no fault touched.
 
 Seeds 0 to 9,999 all pass at `9bb8f81`, at about 2 CPU-seconds each.
+
+## Replay in another checkout
+
+Seed 2915 once failed and did not replay. Failure reports held tracebacks with absolute file names, and a message's size sets its virtual
+time, so a seed depended on the length of the checkout's path.
+
+| Source of variation | Options | Chosen |
+| --- | --- | --- |
+| Paths in tracebacks | Shorten them in the product, or in the simulation | The simulation: users need the full path. It drops line numbers too, so adding a log line keeps a seed |
+| Order of a set of tasks | Fix each `asyncio.wait` and `TaskGroup`, or hash tasks by creation order | The hash, which covers future code too |
+| `secrets`, `os.urandom`, `time.monotonic` | | Seeded, or virtual |
+
+A test replays two seeds in a copy with another path, `TMPDIR`, hash seed, allocator and order of seeds.
