@@ -5,14 +5,14 @@ import time
 import numpy as np
 import pyarrow as pa
 from astropy.io import fits
-from scipy import ndimage
+from astropy.stats import sigma_clip
 
 import skyledger
 
 
 def calibrate_image(job: skyledger.ImageJob) -> dict[str, bytes]:
     time.sleep(0.1)
-    pixels = ndimage.gaussian_filter(np.full((8, 8), job.detector, np.float32), 1)
+    pixels = sigma_clip(np.full((8, 8), job.detector, np.float32)).filled(0)
     return {"image": fits.PrimaryHDU(pixels).data.tobytes()}
 
 

@@ -238,7 +238,8 @@ class FakeSite:
             self._has_grants.clear()
             await wait_for_event(self._has_grants, MIN_HOLD_S)
         is_loaded &= expected == (self.plan_file.campaign, self.pipeline.version)
-        if not (is_loaded and (self._grants or self._cancelled_ids)):
+        is_superseded = self.polls and request is not self.polls[-1]
+        if is_superseded or not (is_loaded and (self._grants or self._cancelled_ids)):
             return None
         reply = PollReply(request.sequence, self.plan_file, self._grants, self._cancelled_ids)
         self._grants, self._cancelled_ids = [], []

@@ -15,7 +15,7 @@ from skyledger.worker.processes import runner
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, wait_until
 
 SOURCE = """
-import asyncio, errno, mmap, multiprocessing, os, pathlib, socket, subprocess, sys, tempfile, time
+import asyncio, errno, mmap, multiprocessing, os, pathlib, subprocess, tempfile, time
 import skyledger
 from tests.worker.pipelines import calibrate_image as image, concatenate_inputs as patch
 
@@ -85,6 +85,22 @@ def test_job_leaves_no_process(install_function, tmp_path, definition):
     site = install_function('os.system(f"setsid sleep 100 & echo $! >> {DIRECTORY}/pids")', definition)
     uvloop.run(run_lease())
     assert site.list_done_jobs() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("statement", "process_count"),
+    [
+        ("pass", 1),
+        ("asyncio.create_task(asyncio.sleep(100))", 3),
+        ("threading.Thread(target=time.sleep, args=[100]).start()", 3),
+    ],
+)
+def test_child_is_reused_unless_a_job_leaves_work_running(
+    install_function, tmp_path, statement, process_count
+):
+    body = f"(DIRECTORY / f'{{os.getpid()}}.pid').touch(); {statement}"
+    run_jobs(install_function(body, "async def", "import threading"), 3, slot_count=1)
+    assert len(list(tmp_path.glob("*.pid"))) == process_count
 
 
 def test_multiprocessing_works_in_every_job_under_a_long_tmpdir(install_function, tmp_path, monkeypatch):

@@ -81,5 +81,6 @@ class IsolatedCall(SlotCall):
 
 
 def check_free_space() -> None:
-    if shutil.disk_usage(directory := tempfile.gettempdir()).free < MIN_FREE_BYTES:
+    usage = shutil.disk_usage(directory := tempfile.gettempdir())
+    if usage.total and usage.free < MIN_FREE_BYTES:  # ramfs and some FUSE filesystems report no size.
         raise InfrastructureError(f"TMPDIR = {directory} is full; set TMPDIR to a larger disk")

@@ -44,13 +44,15 @@ class CommandCall(IsolatedCall):
             except (ProcessError, ExcludeJob) as error:
                 await self._check_end(time.monotonic(), error)
                 return self._isolate_error(error)
-            await self._check_end(time.monotonic())
+            await self._check_end(finished_at := time.monotonic())
             check_free_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
             async with self._context.reserve_capacity(
                 await asyncio.to_thread(_measure_outputs, config, child)
             ):
                 results = await asyncio.to_thread(_read_results, config, batch, child.scratch_directory, log)
+                if results.failures:
+                    await self._check_end(finished_at, f"{results.failures[0]}\n{log}")
                 results.log = log if results.failures or self._context.keeps_logs else ""
                 results.indexes = self.group.indexes
                 results.duration_s, results.peak_memory_mib = duration_s, peak_memory_mib

@@ -142,7 +142,11 @@ class _Server:
         """Return whether another job may run in this process."""
         if os.getpid() != self._pid:  # The function forked, and returned in both processes.
             os._exit(0)
-        return self._is_shared or self._workspace.clean_directory()
+        if self._is_shared:
+            return True
+        if self._tasks and len(asyncio.all_tasks()) > len(self._tasks) + 1:  # The job left a task running.
+            self._workspace.is_reusable = False
+        return self._workspace.clean_directory()
 
     async def _watch_workspace(self) -> None:
         while self._is_shared:

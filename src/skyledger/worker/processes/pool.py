@@ -28,11 +28,12 @@ class FunctionPool:
         """Return a process for one call. It comes back to the pool when it is idle again."""
         pipeline, stage_name, resources = group.pipeline, group.batch.stage_name, group.lease.grant.resources
         can_share = group.is_cooperative and (pipeline.spec.version, stage_name) not in self._unshared_stages
-        if not (self._shares_processes and can_share):
-            resources = Resources(resources.cores, resources.memory_mib)
-            return self._take_idle_process(ProcessKey(pipeline, stage_name, resources, is_shared=False))
-        # One job's memory limit does not apply to a shared process.
-        key = ProcessKey(pipeline, stage_name, Resources(resources.cores), is_shared=True)
+        is_shared = self._shares_processes and can_share
+        # One job's memory limit does not apply to a process with concurrent jobs.
+        memory_mib = 0 if is_shared or group.is_generator else resources.memory_mib
+        key = ProcessKey(pipeline, stage_name, Resources(resources.cores, memory_mib), is_shared)
+        if not is_shared:
+            return self._take_idle_process(key)
         if key not in self._shared_processes or not self._shared_processes[key].is_open:
             self._shared_processes[key] = self._take_idle_process(key)
         return self._shared_processes[key]

@@ -64,8 +64,8 @@ class Preload(NamedTuple):
         def write_names() -> None:
             os.setsid()
             signal.setitimer(signal.ITIMER_REAL, self.timeout_s)
-            for target in (sys.stdout, sys.stderr):
-                os.dup2(os.open(os.devnull, os.O_WRONLY), target.fileno())
+            for target in (sys.stdin, sys.stdout, sys.stderr):
+                os.dup2(os.open(os.devnull, os.O_RDWR), target.fileno())
             known_names = set(sys.modules)
             with contextlib.suppress(BaseException):  # A child reports the error.
                 importlib.import_module(self.module_name)

@@ -1,6 +1,7 @@
-"""What a job can leave behind in a function's process: files in its directory, and other processes."""
+"""What a job can leave behind in a function's process: files, processes and threads."""
 
 import os
+import threading
 
 from skyledger.worker.processes.supervisor import adopt_orphans, has_children
 
@@ -15,12 +16,14 @@ class Workspace:
     def __init__(self) -> None:
         adopt_orphans()
         self._directory = os.getcwd()
+        self._import_threads: set[threading.Thread] = set()
         self.is_reusable = True
 
     def start_calls(self) -> None:
         """Each job needs the files and processes of the import, so these limit the child to one job."""
         os.chdir(self._directory)
         self.is_reusable = not os.listdir() and not has_children()
+        self._import_threads = set(threading.enumerate())
         os.utime(self._directory, (0, 0))  # Creating or removing an entry changes that.
 
     def is_untouched(self) -> bool:
@@ -35,7 +38,10 @@ class Workspace:
 
         Libraries such as `multiprocessing` remember their directories and processes, and fail without them.
         """
-        self.is_reusable &= not has_children()
+        has_threads = threading.active_count() > 1 and any(
+            not thread.daemon and thread not in self._import_threads for thread in threading.enumerate()
+        )
+        self.is_reusable &= not has_threads and not has_children()
         try:
             os.chdir(self._directory)
             for name in os.listdir(self._directory):
