@@ -12,7 +12,6 @@ from skyledger.config.campaign import MAX_PATCH_ORDER
 from skyledger.plan import limits
 from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique, split_chunks
 from skyledger.plan.camera import Camera
-from skyledger.plan.executor import create_executor
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import (
     Extent,
@@ -25,6 +24,7 @@ from skyledger.plan.healpix import compute_cell_side, compute_cells
 from skyledger.plan.raster import rasterize_quads
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.system.process import count_cores
+from skyledger.system.process_pool import create_executor
 
 _CHUNK_IMAGES = 48_000
 _MAX_CHUNK_OVERLAPS = 2_000_000  # Bounds memory where a detector covers many patches.

@@ -1,4 +1,4 @@
-"""Child processes that run coroutines on a copy of one object, and that never outlive their parent."""
+"""Child processes that never outlive their parent."""
 
 import asyncio
 import contextlib
@@ -7,8 +7,9 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Executor, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool, ProcessPoolExecutor
-from multiprocessing.connection import Connection
+from multiprocessing.connection import Connection, wait
 from typing import Any, Generic, TypeVar
 
 import uvloop
@@ -21,8 +22,18 @@ ArgumentT = TypeVar("ArgumentT")
 ResultT = TypeVar("ResultT")
 
 
+def create_executor(process_count: int, preloaded_module: str) -> Executor:
+    """Several threads would lose more to the interpreter lock than they gain (journal/planning-speed.md)."""
+    if process_count == 1:
+        return ThreadPoolExecutor(max_workers=1)
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([preloaded_module])
+    # With SIG_DFL, Ctrl-C ends each process at once and without a traceback.
+    return ProcessPoolExecutor(process_count, context, _start_child, (signal.SIG_DFL, []))
+
+
 class ProcessPool(Generic[StateT]):
-    """With a `process_count` of 0, tasks run in the caller's event loop."""
+    """Runs coroutines on copies of `state`. If `process_count` is 0, the caller's event loop does."""
 
     def __init__(self, state: StateT, process_count: int) -> None:
         self._state = state
@@ -31,7 +42,9 @@ class ProcessPool(Generic[StateT]):
         if process_count:
             context = multiprocessing.get_context("spawn")  # Forking is unsafe once there are threads.
             receiver, sender = context.Pipe(duplex=False)
-            self._executor = ProcessPoolExecutor(process_count, context, _start_child, (receiver,))
+            self._executor = ProcessPoolExecutor(
+                process_count, context, _start_child, (signal.SIG_IGN, [receiver])
+            )
             for resource in (receiver, self._executor, sender):
                 self._cleanup.push(resource)
             for _ in range(process_count):  # Start them now, so that the imports overlap the caller's work.
@@ -54,12 +67,16 @@ class ProcessPool(Generic[StateT]):
         self._cleanup.close()
 
 
-def _start_child(receiver: Connection) -> None:
+def _start_child(interrupt_handler: signal.Handlers, receivers: list[Connection]) -> None:
+    """Make this process exit when its parent does, or when the sender of one of `receivers` closes."""
+
     def exit_on_close() -> None:
-        receiver.poll(None)
+        parent = multiprocessing.parent_process()
+        assert parent is not None
+        wait([parent.sentinel, *receivers])
         os._exit(0)
 
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent receives it too.
+    signal.signal(signal.SIGINT, interrupt_handler)
     tune_process()
     threading.Thread(target=exit_on_close, daemon=True).start()
 
