@@ -47,6 +47,19 @@ Three alternating runs of the operations in `benchmarks/planning.py`, which incl
 `jobs why` now resolves every detector. In its worst case that takes 0.54 s, where the partial answer took 0.19 s.
 Near a pole, across a face's border and for very wide cameras there are no estimates, and every candidate is projected.
 
+## Removing the estimates
+
+The commit "Count job numbers with exact geometry, and share one process setup" projected every candidate, which saved about 190 lines.
+Three alternating runs of `python -m benchmarks.planning scenarios/year.toml` on an idle eight-core virtual machine:
+
+| Operation | With estimates | Without |
+| --- | ---: | ---: |
+| All jobs of a typical exposure | 0.27, 0.17, 0.26 s | 0.53, 0.39, 0.62 s |
+| All jobs of an exposure in the deepest field | 0.59, 0.49, 0.80 s | 2.94, 2.97, 3.56 s |
+| 50 scattered exposures | 4.2, 3.4, 3.6 s | 6.5, 6.0, 6.7 s |
+
+`jobs why --exposure` already has a median of 0.78 s under load, against a target of 1 s. Even ordinary sky would miss that, so the next commit restored the estimates.
+
 ## A tolerance that was too small
 
 The first version agreed with expansion on the year, yet gave a wrong number on the eighth random plan. Inside a polar

@@ -1,14 +1,20 @@
-"""`find_job_numbers` must agree with expansion."""
+"""`find_job_numbers` must agree with expansion, although it projects few images."""
+
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from skyledger.config.campaign import SkyConfig
-from skyledger.plan import ranks
+from skyledger.plan import expansion, ranks
 from skyledger.plan.builder import assemble_plan
-from skyledger.plan.camera import build_single_detector_camera
+from skyledger.plan.camera import build_lsstcam, build_single_detector_camera
+from skyledger.plan.estimates import BoxEstimator
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.footprints import compute_image_footprints
+from skyledger.plan.projection import project_images
 from skyledger.plan.ranks import find_job_numbers
+from skyledger.plan.sphere import compute_camera_axes, compute_dot_products, quantize_angles
 from tests.plan.plans import SPECIAL_POSITIONS, build_plan_around
 
 
@@ -49,3 +55,35 @@ def test_job_numbers_for_one_detector_of_any_size(size_deg, order):
     camera = build_single_detector_camera("single", size_deg, size_deg)
     sky = {"patch_order": order + 1, "shard_order": order}
     check_job_numbers(build_plan_around((30, 10), 50, camera=camera, spread_deg=size_deg, **sky), 10)
+
+
+@pytest.mark.parametrize("scale", [0.01, 0.3, 1, 1.5])
+def test_estimates_are_within_their_tolerance(scale):
+    camera = replace(build_lsstcam(), corners=build_lsstcam().corners * scale)
+    estimator, random, estimate_count = BoxEstimator(camera), np.random.default_rng(0), 0
+    for dec in range(-89, 90, 2):
+        ra, rotation = random.uniform(0, 360, 2)
+        axes = compute_camera_axes(*quantize_angles([[ra], [dec], [rotation]]))
+        vectors = compute_dot_products(axes[:, :, None], camera.corner_vectors).astype(np.float32)
+        for estimates in estimator.estimate_boxes(axes):
+            rows = np.flatnonzero(estimates.is_valid)
+            quads = project_images(rows, vectors[..., rows], camera.max_edge_length, estimates.face)
+            assert (
+                np.abs(estimates.bounds[..., rows] - [quads.lower, quads.upper]) < estimates.tolerance
+            ).all()
+            estimate_count += len(rows)
+    assert estimate_count > 30 * camera.detector_count
+
+
+def test_few_images_are_projected(monkeypatch):
+    expander = PlanExpander(build_plan_around((150, 2), 300, spread_deg=0.2, patch_order=9, shard_order=7))
+    exposure_index, detector, image_counts = np.full(189, 7), np.arange(189), []
+    blocks = expander.find_image_blocks(exposure_index, detector)
+
+    def count_images(*arguments):
+        image_counts.append(len(arguments[-1]))
+        return compute_image_footprints(*arguments)
+
+    monkeypatch.setattr(expansion, "compute_image_footprints", count_images)
+    find_job_numbers(expander, blocks, exposure_index, detector)
+    assert 189 < sum(image_counts) < 0.05 * expander.plan.graph.image_job_count

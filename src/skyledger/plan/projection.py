@@ -117,6 +117,12 @@ def project_images(
     return Quads._make(np.concatenate(columns, axis=-1) for columns in zip(*levels, strict=True))
 
 
+def bound_smooth_padding(max_edge_length: float, min_axis_distance: FloatArray) -> FloatArray:
+    """Bound the padding of an image that does not cross the boundary of a polar cap."""
+    curvature_error = _bound_curvature_error(np.array([max_edge_length]), min_axis_distance[None])
+    return curvature_error + 2 * _ROUNDING_ERROR  # Inside a cap, `_bound_cap_boundary_error` adds the second.
+
+
 def _rotate_to_face(vectors: FloatArray, face: int | IntArray) -> FloatArray:
     """Rotate about the polar axis so that the face's central meridian has longitude 0."""
     cosine, sine = _FACE_MERIDIANS[face, 0], _FACE_MERIDIANS[face, 1]

@@ -1,7 +1,7 @@
 """Finds the job numbers of given images without expanding their blocks.
 
-A job's number is the count of its block's images that precede it.
-One pass over the nearby exposures counts them for all blocks, with the arithmetic of expansion (R1).
+A job's number is the count of its block's images that precede it. Estimates decide nearly every image's block
+and its order relative to the given images. The others are projected, so the counts equal those of expansion.
 """
 
 from dataclasses import replace
@@ -10,10 +10,12 @@ from functools import partial, reduce
 import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
-from skyledger.plan.arrays import IntArray, sort_unique, split_chunks
+from skyledger.plan.arrays import BoolArray, IntArray, sort_unique, split_chunks
 from skyledger.plan.candidates import CandidateFinder
-from skyledger.plan.classification import ImageClassifier
+from skyledger.plan.classification import MAX_BOX_ORDER, OTHER_BLOCK, ImageClassifier
+from skyledger.plan.estimates import BoxEstimates, BoxEstimator
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.footprints import compute_center_cells
 from skyledger.plan.healpix import compute_cells
 from skyledger.plan.images import convert_to_ra_dec
 from skyledger.plan.plan import Plan
@@ -82,6 +84,7 @@ class _RankCounter:
     ) -> None:
         self.blocks: list[int] = sort_unique(blocks).tolist()
         self._expander, self._plan = expander, expander.plan
+        self._estimator = BoxEstimator(self._plan.camera)
         self._classifier = ImageClassifier(self._plan, self.blocks)
         self._shard_starts, _ = self._plan.shards.compute_cell_ranges(self._plan.shards.max_order)
         self._is_reader = np.zeros(len(self._plan.shards), np.bool_)
@@ -93,6 +96,8 @@ class _RankCounter:
         order = np.lexsort([images, keys])
         self._bin_keys = keys[order]
         self._bin_tie_breakers = self._compute_tie_breakers(self._bin_keys, images[order])
+        self._first_bins = np.append(0, self._bin_keys.searchsorted(end_keys) + 1)
+        self._search_depth = int(np.diff(self._first_bins).max() - 1).bit_length()
         given = slice(len(blocks))
         self._given_bins = self._find_bins(keys[given], images[given])
         self._counts = np.zeros(len(keys), np.int64)
@@ -115,7 +120,12 @@ class _RankCounter:
     def _count_exposures(self, indexes: IntArray) -> None:
         camera, shards = self._plan.camera, self._plan.shards
         axes = self._plan.exposures.compute_axes(indexes)
-        for images in split_chunks(np.arange(len(indexes) * camera.detector_count), _CHUNK_IMAGES):
+        is_decided = np.zeros((len(indexes), camera.detector_count), np.bool_)
+        if shards.max_order <= MAX_BOX_ORDER:
+            for estimates in self._estimator.estimate_boxes(axes):
+                rows = estimates.rows
+                is_decided[rows] |= self._count_estimates(estimates, indexes[rows]).reshape(len(rows), -1)
+        for images in split_chunks(np.flatnonzero(~is_decided), _CHUNK_IMAGES):
             row, detector = np.divmod(images, camera.detector_count)
             centers = compute_dot_products(
                 axes.take(row, axis=-1), camera.center_vectors.take(detector, axis=1)
@@ -124,6 +134,38 @@ class _RankCounter:
             cells = compute_cells(*convert_to_ra_dec(centers), shards.max_order)
             is_candidate = self._is_reader.take(self._shard_starts.searchsorted(cells, side="right") - 1)
             self._count_projections(indexes[row[is_candidate]], detector[is_candidate])
+
+    def _count_estimates(self, estimates: BoxEstimates, indexes: IntArray) -> BoolArray:
+        """Count the images whose bin is certain. Return a mask of those, and of those in no bin."""
+        side = 1 << MAX_PATCH_ORDER
+        scaled, tolerance = estimates.bounds * side, estimates.tolerance * side
+        min_bounds, max_bounds = (scaled - tolerance).astype(np.int32), (scaled + tolerance).astype(np.int32)
+        shift = MAX_PATCH_ORDER - self._plan.shards.max_order
+        boxes = min_bounds >> shift
+        is_decided: BoolArray = estimates.is_valid & (boxes == max_bounds >> shift).all(axis=(0, 1))
+        is_decided &= (boxes[1] - boxes[0] <= 1).all(axis=0)
+        blocks = self._classifier.classify_small_boxes(estimates.face, boxes, is_decided, indexes)
+
+        rows = np.flatnonzero(is_decided & (blocks != OTHER_BLOCK))
+        prefixes = blocks.take(rows).astype(np.int64) << _SORT_KEY_BITS
+        # A nested index increases with both coordinates, so these two keys enclose the exact one.
+        min_keys, max_keys = (
+            prefixes | compute_center_cells(estimates.face, np.add(*bounds).take(rows, axis=1, mode="clip"))
+            for bounds in (min_bounds, max_bounds)
+        )
+        bins = self._search_bins(min_keys)
+        is_in_bin = max_keys < self._bin_keys.take(bins)
+        np.add.at(self._counts, bins[is_in_bin], 1)
+        is_decided[rows[~is_in_bin]] = False
+        return is_decided
+
+    def _search_bins(self, keys: IntArray) -> IntArray:
+        """Equivalent to `searchsorted`, but branchless and confined to each key's block."""
+        bins: IntArray = self._first_bins.take(keys >> _SORT_KEY_BITS)
+        for level in reversed(range(self._search_depth)):
+            step = 1 << level
+            bins += step * (self._bin_keys[step - 1 :].take(bins, mode="clip") < keys)
+        return bins
 
     def _count_projections(self, exposure_index: IntArray, detector: IntArray) -> None:
         keys = self._compute_keys(exposure_index, detector)
