@@ -17,9 +17,8 @@ from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.ports import LOOPBACK_HOST
 
 SITE = "lyra"
-# Each limit serves about 50 jobs/s.
-FSYNCS_PER_S = 200
-S3_REQUESTS_PER_S = 400
+FSYNCS_PER_S = 200  # About 50 jobs/s.
+S3_REQUESTS_PER_S = 400  # About 40 jobs/s.
 S3_BURST_S = 0.25
 
 
@@ -110,6 +109,7 @@ class S3Handler(http.server.BaseHTTPRequestHandler):
 @contextlib.contextmanager
 def limit_s3(scenario: dict[str, Any], directory: Path) -> Iterator[Callable[[Testbed], None]]:
     scenario["testbed"]["storage"] = {SITE: "s3://benchmark"}
+    scenario["testbed"]["workers_per_process"] //= 2  # Otherwise boto3's CPU time is the bottleneck.
     with ThrottlingS3(directory / "writes") as server:
         process = multiprocessing.get_context("fork").Process(target=server.serve_forever)
         process.start()
