@@ -196,7 +196,7 @@ async def measure_phases(testbed: Testbed, options: argparse.Namespace, director
     previous = await operator.get_status()
     print(
         "time_s offered/s done/s accepted/s unaccepted elections writes/copy",
-        "status_s workers leader_cores problems",
+        "status_s workers leader_cores steal_% problems",
         flush=True,
     )
     for phase in options.phases:
@@ -208,6 +208,7 @@ async def measure_phases(testbed: Testbed, options: argparse.Namespace, director
         load, duration_s = float(name), float(seconds)
         set_mean_duration(directory, options.workers / (load * options.capacity))
         initial_cpu_s = list_registry_cpu_seconds(testbed)
+        psutil.cpu_times_percent()  # The next call covers the time since this one.
         status_s = await measure_slowest_status(testbed, duration_s)
         status = await operator.get_status(timeout_s=120)
         elapsed_s = status.time - previous.time
@@ -219,6 +220,7 @@ async def measure_phases(testbed: Testbed, options: argparse.Namespace, director
             f"{status.done_job_count - status.accepted_job_count:10}",
             f"{count_elections(testbed) - election_count:9} {writes.compute_writes_per_copy():11.3f}",
             f"{status_s:8.2f} {status.sites[SITE].worker_count:7} {leader_cpu_s / elapsed_s:12.3f}",
+            f"{psutil.cpu_times_percent().steal:7.0f}",
             *(problem[:80] for problem in status.problems[:2]),
             flush=True,
         )
