@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
+from skyledger.pipeline.environment.digests import Environment, measure_environment
 from skyledger.pipeline.loader import Pipeline, load_pipeline
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
@@ -15,6 +16,7 @@ class CampaignLoader:
         self._lock = asyncio.Lock()  # Concurrent imports would also unload each other's modules.
         self._plans: dict[bytes, tuple[Plan, PlanExpander]] = {}  # Only the latest, by digest.
         self._pipeline: Pipeline | None = None
+        self._measurement: tuple[PipelineSpec | None, list[Environment]] = (None, [])
 
     async def decode_plan(self, digest: bytes, contents: bytes) -> tuple[Plan, PlanExpander]:
         async with self._lock:
@@ -37,6 +39,17 @@ class CampaignLoader:
             ):
                 self._pipeline = await asyncio.to_thread(load_pipeline, spec, allowed, directory)
             return self._pipeline
+
+    async def measure_environments(self, spec: PipelineSpec, directory: Path | None) -> list[Environment]:
+        """Return each stage's environment. Only concurrent callers share a measurement."""
+        previous = self._measurement
+        async with self._lock:
+            if self._measurement is previous or self._measurement[0] != spec:
+                environments = await asyncio.to_thread(
+                    lambda: [measure_environment(spec, name, directory) for name in spec.stages]
+                )
+                self._measurement = spec, environments
+            return self._measurement[1]
 
     def discard_pipeline(self, pipeline: Pipeline | None) -> None:
         if pipeline is self._pipeline:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from skyledger.pipeline.environment.digests import Environment, measure_environment
+from skyledger.pipeline.environment.digests import Environment
 from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, MIN_HOLD_S
 from skyledger.specs.pipeline import PipelineSpec
@@ -53,9 +53,7 @@ class VersionTracker:
                 spec, context.allowed_pipelines, context.pipeline_path
             )
             # Jobs run in processes that start after this, so they import the files that it measures.
-            environments = await asyncio.to_thread(
-                lambda: [measure_environment(spec, name, context.pipeline_path) for name in spec.stages]
-            )
+            environments = await context.loader.measure_environments(spec, context.pipeline_path)
         except (InputError, OSError) as error:
             problem = truncate_text(str(error), MAX_FAILURE_MESSAGE_LENGTH)
             if spec is self.spec and problem != self.problem:
