@@ -26,12 +26,7 @@ class MatchRequest(Message, frozen=True):
     skips_unreachable: bool  # Treat a file that is on no reachable store as absent, instead of failing.
 
 
-class RecordedFiles(Message, frozen=True):
-    """The external inputs that a source's result for `job` has read. Their paths are omitted."""
-
-    source_index: int
-    job: int
-    files: dict[str, ExternalFile]
+RecordedFiles = dict[int, dict[str, ExternalFile]]  # By job and name: what a source's result has read.
 
 
 class SourceQuery(Message, frozen=True):
@@ -48,7 +43,7 @@ class SourceBlock(Message, frozen=True):
 
 MATCH_BLOCK = Method("reuse.match_block", MatchRequest, list[Completion], (Role.REGISTRY,))
 LIST_RECORDED_FILES = Method(
-    "reuse.list_recorded_files", MatchRequest, list[RecordedFiles], (Role.WORKER,), is_cancellable=True
+    "reuse.list_recorded_files", MatchRequest, RecordedFiles, (Role.WORKER,), is_cancellable=True
 )
 # The reply has only the accepted blocks.
 READ_SOURCE_BLOCKS = Method("reuse.read_source_blocks", SourceQuery, dict[int, SourceBlock], (Role.STORE,))

@@ -87,13 +87,13 @@ class FileCheck(Message, frozen=True):
 
     check_id: int
     campaign: str
-    request: bytes  # A `MatchRequest`, in MessagePack.
+    request: bytes  # A `MatchRequest` with one source, in MessagePack.
 
 
 class FileCheckState(Message, frozen=True):
     check_id: int
     is_finished: bool = False
-    confirmed_jobs: list[bytes] = []  # For each source of the request: the jobs whose files are unchanged.
+    confirmed_jobs: bytes = BitMap().serialize()  # The jobs whose files are unchanged.
     unreadable_jobs: bytes = BitMap().serialize()  # The jobs with a file that the worker cannot read.
     error: str | None = None
 

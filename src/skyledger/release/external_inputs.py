@@ -33,6 +33,7 @@ from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
 
 MAX_PASS_ENTRIES = 1 << 22
+MAX_UNMERGED_REPLIES = 128
 
 
 def list_shared_inputs(plan: Plan, pipelines: Iterable[PipelineSpec]) -> list[str]:
@@ -80,20 +81,27 @@ def find_exported_conflict(paths: dict[int, Path], names: list[str], executor: E
 
 
 async def fill_index(stores: StoreClient, query: FileQuery, index: FileIndex) -> None:
-    tasks = [
-        StoreTask(replace(query, blocks=batch), batch[0], len(batch))
+    batches = [
+        batch
         for group in group_by_holders(query.blocks)
         for batch in split_batches(group, BATCH_BYTES, lambda accepted: accepted.seal.manifest.size)
     ]
-    await run_store_tasks(
-        stores,
-        INDEX_FILES,
-        tasks,
-        lambda _, entries: index.add_entries(entries),
-        stale_sites=query.stale_sites,
-        timeout_s=INDEX_TIMEOUT_S,
-        prepare_request=lambda task, _: replace(task, first_key=index.first_key, last_key=index.last_key),
-    )
+    replies: list[FileEntries] = []
+    for start in range(0, len(batches), MAX_UNMERGED_REPLIES):
+        query = replace(query, first_key=index.first_key, last_key=index.last_key)
+        await run_store_tasks(
+            stores,
+            INDEX_FILES,
+            [
+                StoreTask(replace(query, blocks=batch), batch[0], len(batch))
+                for batch in batches[start : start + MAX_UNMERGED_REPLIES]
+            ],
+            lambda _, entries: replies.append(entries),
+            stale_sites=query.stale_sites,
+            timeout_s=INDEX_TIMEOUT_S,
+        )
+        while replies:
+            await asyncio.to_thread(index.add_entries, replies.pop())  # A merge may take a second.
 
 
 def index_manifests(

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
-from itertools import repeat
 
 import numpy as np
 import pyarrow as pa
@@ -51,12 +50,12 @@ class BlockMatcher:
                     self.completions.append(completion)
                     self.unmatched_jobs -= BitMap.deserialize(completion.jobs)
 
-    async def list_recorded_files(self, source_index: int, matcher: PlanMatcher) -> list[RecordedFiles]:
-        source, records = self._request.sources[source_index], list[RecordedFiles]()
+    async def list_recorded_files(self, source: MatchSource, matcher: PlanMatcher) -> RecordedFiles:
+        records: RecordedFiles = {}
         async with aclosing(self._iterate_candidates(source, matcher, self.unmatched_jobs)) as candidates:
             async for _, source_rows, pairs in candidates:
                 files = await asyncio.to_thread(read_file_contents, source_rows.table, pairs.other_jobs)
-                records += map(RecordedFiles, repeat(source_index), pairs.jobs.tolist(), files)
+                records.update(zip(pairs.jobs.tolist(), files, strict=True))
         return records
 
     async def _iterate_candidates(

@@ -44,14 +44,13 @@ class ReuseService:
                     await block.match_source(source, await self._load_matcher(request.plan, source.plan))
             return block.completions
 
-    async def _list_recorded_files(self, _caller: Identity, request: MatchRequest) -> list[RecordedFiles]:
+    async def _list_recorded_files(self, _caller: Identity, request: MatchRequest) -> RecordedFiles:
+        (source,) = request.sources
         async with self._slots:
-            block, records = BlockMatcher(self._stores, self._leader, request), []
-            for index, source in enumerate(request.sources):
-                records += await block.list_recorded_files(
-                    index, await self._load_matcher(request.plan, source.plan)
-                )
-            return records
+            block = BlockMatcher(self._stores, self._leader, request)
+            return await block.list_recorded_files(
+                source, await self._load_matcher(request.plan, source.plan)
+            )
 
     async def evict_idle_plans(self) -> None:
         while True:

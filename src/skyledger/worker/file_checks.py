@@ -1,15 +1,15 @@
 """Compares the external inputs that earlier results read with the files as they are now (R18.3)."""
 
 import asyncio
+import enum
 
 import msgspec
 import numpy as np
-from pyroaring import BitMap
 
 from skyledger.net.rpc import RpcError
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.external import MissingValueError
-from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.files import ExternalFile
 from skyledger.protocol.reuse import LIST_RECORDED_FILES, MatchRequest, RecordedFiles
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.work import FileCheck, FileCheckState
@@ -17,10 +17,17 @@ from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.concurrency import gather_results
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.external_inputs import FileHasher
+from skyledger.worker.leases import encode_jobs
 from skyledger.worker.preparation import LeasePreparer
 
 LIST_TIMEOUT_S = 600.0  # The store may first have to load the plans.
 JOBS_PER_THREAD_CALL = 64
+
+
+class _Comparison(enum.IntEnum):
+    UNCHANGED = 0
+    CHANGED = 1
+    UNREADABLE = 2
 
 
 class FileChecker:
@@ -50,43 +57,41 @@ class FileChecker:
         except RpcError as error:
             self.state = FileCheckState(check.check_id, is_finished=True, error=str(error))
         else:
-            confirmed, unreadable = [BitMap() for _ in request.sources], BitMap()
-            comparisons = await self._compare_records(request.block, records, pipeline) if records else []
-            for record, is_unchanged in zip(records, comparisons, strict=True):
-                if is_unchanged:
-                    confirmed[record.source_index].add(record.job)
-                elif is_unchanged is None:
-                    unreadable.add(record.job)
+            jobs = np.array(list(records), np.int64)
+            results = np.array(await self._compare_jobs(request.block, records, pipeline) if records else [])
             self.state = FileCheckState(
-                check.check_id, True, list(map(serialize_jobs, confirmed)), serialize_jobs(unreadable)
+                check.check_id,
+                is_finished=True,
+                confirmed_jobs=encode_jobs(jobs[results == _Comparison.UNCHANGED]),
+                unreadable_jobs=encode_jobs(jobs[results == _Comparison.UNREADABLE]),
             )
         self._context.poller.request_poll(0.0)
 
-    async def _compare_records(
-        self, block: int, records: list[RecordedFiles], pipeline: PipelineSpec
-    ) -> list[bool | None]:
-        async def compare_range(start: int) -> list[bool | None]:
-            indexes = range(len(records))[start : start + JOBS_PER_THREAD_CALL]
+    async def _compare_jobs(
+        self, block: int, records: RecordedFiles, pipeline: PipelineSpec
+    ) -> list[_Comparison]:
+        async def compare_range(start: int) -> list[_Comparison]:
+            indexes = range(len(files))[start : start + JOBS_PER_THREAD_CALL]
             return await asyncio.get_running_loop().run_in_executor(
                 self._hasher.executor,
-                lambda: [self._compare_files(batch, index, records[index]) for index in indexes],
+                lambda: [self._compare_files(batch, index, files[index]) for index in indexes],
             )
 
-        jobs = np.array([record.job for record in records])
+        jobs, files = np.array(list(records)), list(records.values())
         batch = await asyncio.to_thread(self._preparer.describe_jobs, block, jobs, pipeline)
-        parts = await gather_results(map(compare_range, range(0, len(records), JOBS_PER_THREAD_CALL)))
-        return [is_unchanged for part in parts for is_unchanged in part]
+        parts = await gather_results(map(compare_range, range(0, len(files), JOBS_PER_THREAD_CALL)))
+        return [result for part in parts for result in part]
 
     def _compare_files(
-        self, batch: ImageBatch | PatchBatch, index: int, record: RecordedFiles
-    ) -> bool | None:
-        """Return whether all files of the job are unchanged, or None if one is unreadable."""
+        self, batch: ImageBatch | PatchBatch, index: int, files: dict[str, ExternalFile]
+    ) -> _Comparison:
         try:
             paths = batch[index].external_inputs
-            return paths.keys() == record.files.keys() and all(
-                self._hasher.has_contents(path, record.files[name]) for name, path in paths.items()
+            is_unchanged = paths.keys() == files.keys() and all(
+                self._hasher.has_contents(path, files[name]) for name, path in paths.items()
             )
         except (MissingValueError, ValueError):
-            return False
+            is_unchanged = False
         except OSError:
-            return None
+            return _Comparison.UNREADABLE
+        return _Comparison.UNCHANGED if is_unchanged else _Comparison.CHANGED

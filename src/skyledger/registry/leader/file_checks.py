@@ -29,23 +29,26 @@ class FileCheckDispatcher:
 
     async def confirm_files(self, request: MatchRequest, input_count: int) -> MatchRequest:
         """Return `request` with each source's `confirmed_jobs`. A job has `input_count` external inputs."""
-        jobs, confirmed = BitMap.deserialize(request.jobs), [BitMap() for _ in request.sources]
-        page_size = max(1, MAX_CHECK_FILES // (input_count * len(request.sources)))
-        for start in range(0, len(jobs), page_size):
-            remaining_jobs, machines = jobs[start : start + page_size], set[str]()
-            while remaining_jobs and len(machines) < MAX_CHECK_MACHINES:
-                if (found := await self._wait_for_worker(request.plan.campaign, machines)) is None:
-                    break
-                state = await self._run_check(found[0], replace(request, jobs=serialize_jobs(remaining_jobs)))
-                for source_jobs, data in zip(confirmed, state.confirmed_jobs, strict=True):
-                    source_jobs |= BitMap.deserialize(data)
-                remaining_jobs = BitMap.deserialize(state.unreadable_jobs)
-                machines.add(found[1])
-        sources = [
-            replace(source, confirmed_jobs=serialize_jobs(source_jobs))
-            for source, source_jobs in zip(request.sources, confirmed, strict=True)
-        ]
+        jobs, sources, page_size = BitMap.deserialize(request.jobs), [], MAX_CHECK_FILES // input_count
+        for source in request.sources:
+            source_request, confirmed = replace(request, sources=[source]), BitMap()
+            for start in range(0, len(jobs), page_size):
+                confirmed |= await self._confirm_jobs(source_request, jobs[start : start + page_size])
+            sources.append(replace(source, confirmed_jobs=serialize_jobs(confirmed)))
+            jobs -= confirmed
         return replace(request, sources=sources)
+
+    async def _confirm_jobs(self, request: MatchRequest, jobs: BitMap) -> BitMap:
+        confirmed, machines = BitMap(), set[str]()
+        while jobs and len(machines) < MAX_CHECK_MACHINES:
+            if (found := await self._wait_for_worker(request.plan.campaign, machines)) is None:
+                break
+            worker, machine = found
+            state = await self._run_check(worker, replace(request, jobs=serialize_jobs(jobs)))
+            confirmed |= BitMap.deserialize(state.confirmed_jobs)
+            jobs = BitMap.deserialize(state.unreadable_jobs)
+            machines.add(machine)
+        return confirmed
 
     async def _wait_for_worker(
         self, campaign: str, tried_machines: Collection[str]
