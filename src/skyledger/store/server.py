@@ -1,6 +1,7 @@
 """Validates and serves uploads, reads and checks."""
 
 import operator
+from concurrent.futures import ThreadPoolExecutor
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.caps import Direction, create_budgets
@@ -38,6 +39,8 @@ class FileServer:
     ) -> None:
         self._inventory = inventory
         self._receiver = receiver
+        # Workers' fsyncs have their own threads, so that no step of a seal or a handoff queues behind them.
+        self._executors = {Role.WORKER: ThreadPoolExecutor(thread_name_prefix="upload")}
         # By role, or the small requests of handoffs would spend the credit that a large read accumulates.
         self._budgets = {role: create_budgets(network, cluster, Direction.SEND) for role in Role}
 
@@ -57,7 +60,7 @@ class FileServer:
         for piece in pieces:
             if piece.offset == 0:
                 self._inventory.count_if_revoked(piece.file)
-        return await self._receiver.write_pieces(pieces)
+        return await self._receiver.write_pieces(pieces, self._executors.get(caller.role))
 
     async def _read_ranges(self, caller: Identity, requests: list[FileRanges]) -> list[bytes | FileState]:
         validate_files([request.file for request in requests])
