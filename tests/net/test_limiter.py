@@ -23,8 +23,10 @@ def test_saturated_device_is_shared_by_weight_with_few_refusals():
             counts["attempt"] += 1
             queue = process_limiter.get_queue(traffic_class)
             queue.admit_request()
-            async with queue.hold_permits(), device:
+            await (permits := queue.reserve_permits(0, 1)).granted
+            async with device:
                 await asyncio.sleep(SERVICE_TIME_S)
+            queue.release_permits(permits)
             counts[traffic_class] += 1
 
         async def repeat_calls(traffic_class):

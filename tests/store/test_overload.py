@@ -6,11 +6,11 @@ from collections import Counter
 import pytest
 
 from skyledger.config.cluster import Role
+from skyledger.net.health import SILENT_AFTER_S
 from skyledger.net.retries import MAX_TOKENS, TOKENS_PER_S
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, REPAIR_PIECES
-from skyledger.store.peers import LOCAL_PROBE_TIMEOUT_S
 from skyledger.system.clock import get_time
 from tests.simulation.connection import KEEPALIVE_TIMEOUT_S
 from tests.store.harness import LOCAL, SITES, make_file, measure_duration, simulate_test, start_cluster
@@ -96,7 +96,7 @@ async def test_publication_check_waits_only_until_a_silent_store_is_detected(sil
         durations.append(duration_s)
         await asyncio.sleep(1)
     # The registry and the coordinating store each detect it, and each probes it later.
-    assert durations[0] < 2.2 * KEEPALIVE_TIMEOUT_S and max(durations[1:]) < 2.2 * LOCAL_PROBE_TIMEOUT_S
+    assert durations[0] < 2.2 * KEEPALIVE_TIMEOUT_S and max(durations[1:]) < 2.2 * SILENT_AFTER_S
 
 
 @simulate_test

@@ -13,21 +13,22 @@ from pyroaring import BitMap
 from skyledger.handoff.queue import Download, Extent
 from skyledger.handoff.scheduler import LinkScheduler, Request
 from skyledger.net.caps import Direction, LinkBudget, create_budgets
+from skyledger.net.health import MAX_BACKOFF_S, MIN_BACKOFF_S
+from skyledger.net.liveness import TICK_S
 from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.storage import FetchOptions, LinkCounters, Purpose
 from skyledger.protocol.store import FIRST_BULK_LANE, PING_STORE, READ_RANGES, FileRanges, FileState, Piece
 from skyledger.store.peers import CALL_TIMEOUT_S, StorePeers
 from skyledger.store.receiver import FileReceiver
+from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time, wait_for_event
 
 logger = logging.getLogger(__name__)
 
 SILENCE_TIMEOUT_S = 3.0  # Transfers end if calls fail, and no store of the site answers, for this long.
-TICK_INTERVAL_S = 0.25
 MAX_UNWRITTEN_BYTES = 64 << 20
 EAGER_CONNECTION_COUNT = 3  # For each other site.
-CONNECT_RETRY_DELAYS_S = (0.0, 0.5, 1.0, 2.0, 4.0, 8.0)
 
 
 class InboundLink:
@@ -90,8 +91,8 @@ class InboundLink:
 
     async def open_connection(self, store: str) -> None:
         """Connect ahead of the first transfer, and measure the round trip before any queue forms."""
-        for delay_s in CONNECT_RETRY_DELAYS_S:
-            await asyncio.sleep(delay_s)
+        backoff = Backoff(MIN_BACKOFF_S, MAX_BACKOFF_S)
+        while backoff.delay_s < MAX_BACKOFF_S:
             with suppress(RpcError):
                 for _ in range(2):  # The first call includes the handshake.
                     sent_at = get_time()
@@ -102,16 +103,17 @@ class InboundLink:
                 self._scheduler.window.record_round_trip(get_time() - sent_at, is_rerouted=is_rerouted)
                 self._scheduler.sources[store].open_lanes.add(FIRST_BULK_LANE)
                 return
+            await asyncio.sleep(backoff.record_failure())
 
     async def run(self) -> None:
         next_tick_at = get_time()
         while True:
             if not self._downloads:
                 await self._wakeup.wait()
-            await wait_for_event(self._wakeup, TICK_INTERVAL_S)
+            await wait_for_event(self._wakeup, TICK_S)
             now = get_time()
             if now >= next_tick_at:
-                next_tick_at = now + TICK_INTERVAL_S
+                next_tick_at = now + TICK_S
                 self._check_sources(now)
             if self._unwritten_bytes < MAX_UNWRITTEN_BYTES:
                 await self._start_requests(now)
@@ -123,7 +125,7 @@ class InboundLink:
             self._budget.spend_credit(request.size)
             self._tasks.create_task(self._send_request(request))
         if required_bytes := self._scheduler.required_credit_bytes:
-            await self._budget.wait_for_credit(required_bytes, TICK_INTERVAL_S)
+            await self._budget.wait_for_credit(required_bytes, TICK_S)
             self._wakeup.set()
 
     def _check_sources(self, now: float) -> None:

@@ -12,7 +12,7 @@ from skyledger.protocol.storage import Purpose
 from skyledger.protocol.store import CHUNK_BYTES
 from skyledger.store.placement import SMALL_FILE_BYTES
 
-CHECKPOINT_SHARE = 0.3  # Of the bytes, while inputs are waiting too.
+CHECKPOINT_SHARE = 0.3  # Checkpoints get this share of the bytes while inputs are waiting too.
 MAX_INTERLEAVED_FILES = 4
 
 

@@ -16,7 +16,7 @@ from skyledger.store.concurrency import SingleFlight
 from skyledger.store.inventory import Inventory
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.peers import StorePeers
-from skyledger.store.reader import RangeReader
+from skyledger.store.reader import REQUEST_BYTES, RangeReader
 from skyledger.store.receiver import FileReceiver
 from skyledger.store.search import should_search_all_stores
 from skyledger.store.server import validate_files
@@ -28,7 +28,6 @@ MAX_ATTEMPTS = 3
 MAX_READ_ATTEMPTS = 2
 MAX_CONCURRENT_COPIES = 32
 MAX_CONCURRENT_REREADS = 4
-REREAD_BYTES = 2 << 20
 MAX_ABSENT_FILES = 100_000
 
 
@@ -136,8 +135,8 @@ class Replicator:
     async def _reread_file(self, file: FileRef) -> None:
         """A read quarantines each corrupt copy that it meets, which the search for holders then misses."""
         try:
-            for offset in range(0, file.size, REREAD_BYTES):
-                await self._reader.read_ranges([(file, offset, min(REREAD_BYTES, file.size - offset))])
+            for offset in range(0, file.size, REQUEST_BYTES):
+                await self._reader.read_ranges([(file, offset, min(REQUEST_BYTES, file.size - offset))])
         except RpcError as error:
             if error.is_overload:
                 raise

@@ -44,7 +44,7 @@ class Window:
         self.in_flight_bytes = 0
         self.overdue_bytes = 0
         self._delivered_bytes = 0
-        self._is_rerouted = False  # Of the latest reply.
+        self._is_rerouted = False  # Whether the latest reply passed through the third site.
         self._base_latencies_s = {False: math.inf, True: math.inf}  # By `is_rerouted`.
         self._latencies: deque[float] = deque(maxlen=FILTER_SAMPLE_COUNT)
         self._delivery_rates: deque[float] = deque(maxlen=FILTER_SAMPLE_COUNT)

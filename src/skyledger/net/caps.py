@@ -14,6 +14,8 @@ from typing import Annotated
 import msgspec
 
 from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.health import SILENT_AFTER_S
+from skyledger.net.liveness import PROBE_TIMEOUT_S
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, RpcError
 from skyledger.system.clock import get_time
 
@@ -22,9 +24,6 @@ PREFETCH_S = 0.1  # Link time that all stores together reserve beyond their dema
 MAX_RESERVATION_S = 0.05  # Busy processes alternate at this granularity.
 MAX_WAIT_S = 1.0  # Below the delay after which a receiver hedges a request.
 ARBITER_CANDIDATE_COUNT = 3
-ARBITER_TIMEOUT_S = 2.0
-ARBITER_PROBE_TIMEOUT_S = 0.2  # For a candidate whose last call failed.
-ARBITER_RETRY_DELAY_S = 2.0
 
 
 class Direction(enum.StrEnum):
@@ -68,8 +67,7 @@ class LinkBudget:
         self._lock = asyncio.Lock()  # Serves waiters in order of arrival.
         self._credit_bytes = 0
         self._demand_bytes = 0
-        self._reserved_bytes = 0  # They become credit at `delayed_until`.
-        self._retry_times: dict[str, float] = {}  # Of arbiter candidates whose last call failed.
+        self._reserved_bytes = 0  # Reserved bytes become credit at `delayed_until`.
         self.delayed_until = -math.inf
 
     @cached_property
@@ -129,17 +127,17 @@ class LinkBudget:
 
     async def _call_arbiter(self, reservation: Reservation) -> float:
         """The arbiter is the first store that answers. Without one, each store has an equal share."""
+        outages = self._network.health[self._network.identity.site].outages
         for store in self._stores[:ARBITER_CANDIDATE_COUNT]:
-            if get_time() < self._retry_times.get(store, -math.inf):
+            # A growing backoff would prolong the time in which two arbiters each grant the cap.
+            if store in outages and get_time() < outages[store].failed_at + PROBE_TIMEOUT_S:
                 continue
-            timeout_s = ARBITER_PROBE_TIMEOUT_S if store in self._retry_times else ARBITER_TIMEOUT_S
+            timeout_s = SILENT_AFTER_S if store in outages else PROBE_TIMEOUT_S
             try:
-                delay_s = await self._network.call(store, RESERVE_LINK, reservation, timeout_s=timeout_s)
-            except RpcError:
-                self._retry_times[store] = get_time() + ARBITER_RETRY_DELAY_S
-            else:
-                self._retry_times.pop(store, None)
-                return delay_s
+                return await self._network.call(store, RESERVE_LINK, reservation, timeout_s=timeout_s)
+            except RpcError as error:
+                if error.is_overload:
+                    break
         return reservation.duration_s * len(self._stores)
 
 

@@ -87,7 +87,7 @@ class Dialer:
             try:
                 transport = await self._connector.open_transport(relay, RELAY_CONNECT_TIMEOUT_S)
                 connection = await self._start_session(transport, relay, None)
-                return await connection.request_tunnel(target.name)
+                return await connection.request_tunnel(target.name, CONNECT_TIMEOUT_S)
             except (DialError, RpcError) as error:
                 failures.append(f"relay {name}: {error}")
                 if isinstance(error, RpcError) and error.code == ErrorCode.UNAVAILABLE:

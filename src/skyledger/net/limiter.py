@@ -5,10 +5,8 @@ equally, so a class's permit count is its weight, and no class can starve anothe
 """
 
 import asyncio
-import contextlib
 import math
 from collections import OrderedDict, deque
-from collections.abc import AsyncIterator
 
 from skyledger.net.rpc import ErrorCode, RpcError, TrafficClass
 from skyledger.system.clock import get_time
@@ -21,6 +19,7 @@ PERMIT_COUNTS = {
     TrafficClass.REPAIR: 32,
 }
 MAX_CALL_PERMITS = 8
+SMOOTHING_FACTOR = 0.125
 TARGET_DELAY_S = 2.0  # A call is refused if it would wait longer for its permits.
 MAX_RETRY_AFTER_S = 5 * TARGET_DELAY_S
 MAX_ADMITTED_BYTES = 256 << 20  # For each class.
@@ -83,16 +82,6 @@ class AdmissionQueue:
         else:
             self._check_capacity(size)
 
-    @contextlib.asynccontextmanager
-    async def hold_permits(self, size: int = 0, file_count: int = 1) -> AsyncIterator[None]:
-        """Wait in the queue. Only `admit_request` refuses, so a process's own work may skip that step."""
-        permits = self.reserve_permits(size, file_count)
-        try:
-            await permits.granted
-            yield
-        finally:
-            self.release_permits(permits)
-
     def reserve_permits(self, size: int, file_count: int) -> Permits:
         """Join the queue. The caller awaits `granted`, and calls `release_permits` in any case."""
         permits = Permits(_count_permits(size, file_count), max(size, MIN_CALL_BYTES))
@@ -107,7 +96,7 @@ class AdmissionQueue:
             del self._waiters[permits]
             return
         self._free_permits += permits.count
-        self._mean_duration_s += (get_time() - permits.granted_at - self._mean_duration_s) / MAX_CALL_PERMITS
+        self._mean_duration_s += SMOOTHING_FACTOR * (get_time() - permits.granted_at - self._mean_duration_s)
         self._grant_permits()
 
     def _grant_permits(self) -> None:

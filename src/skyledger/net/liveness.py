@@ -16,7 +16,7 @@ CONGESTION_FACTOR = 4
 MAX_BUSY_TICKS = SILENCE_TICKS << MAX_DOUBLINGS  # A busy target's connection may be broken too.
 PROBE_TIMEOUT_S = SILENCE_TICKS * TICK_S
 
-# These precede TLS. A forged one can only delay a failure, which dropping packets can too.
+# The next three bytes are sent before TLS. A forged one can only delay a failure.
 PROBE = b"?"  # Asks whether the server's event loop is busy.
 BUSY = b"+"  # Answers a probe, or tells a worker that its handshake is queued.
 REFUSED = b"!"  # The handshake queue is full.

@@ -21,7 +21,6 @@ from skyledger.net.validation import PeerValidator
 from skyledger.system.deadlines import get_deadline
 
 MAX_QUEUED_BYTES = 64 << 20
-TUNNEL_TIMEOUT_S = 10.0
 
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
@@ -83,11 +82,11 @@ class OutboundConnection(FrameStream):
             self._notice = None
         super().data_received(data)
 
-    async def request_tunnel(self, node: str) -> asyncio.Transport:
+    async def request_tunnel(self, node: str, timeout_s: float) -> asyncio.Transport:
         """Return the socket, spliced by the server to `node`. On failure the connection is closed."""
         self._is_opening_tunnel = True  # The server would forward a ping to `node`.
         try:
-            await self._exchange_frames(FrameKind.TUNNEL, node, b"", self._loop.time() + TUNNEL_TIMEOUT_S)
+            await self._exchange_frames(FrameKind.TUNNEL, node, b"", self._loop.time() + timeout_s)
             return self.detach_transport()
         finally:
             self.close("tunnel request failed")

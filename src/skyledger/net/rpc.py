@@ -59,7 +59,7 @@ class Method(Generic[RequestT, ReplyT]):
     is_cancellable: bool = False
     # The server delays the reply by design. The call is cancellable, and needs no keepalives meanwhile.
     is_long_poll: bool = False
-    is_diagnostic: bool = False  # It describes one node, which also answers a caller of another cluster.
+    is_diagnostic: bool = False  # A node answers diagnostic calls even from another cluster.
     allows_readers: bool = False  # Readers may call it wherever operators may. It must change nothing.
 
     def is_allowed(self, caller: Identity, server_site: str) -> bool:

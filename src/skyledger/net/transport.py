@@ -41,7 +41,7 @@ IDLE_TIMEOUT_S = 60.0
 # A worker's connections outlast a typical job. With 60 s, handshakes took half of the stores' CPU time.
 WORKER_IDLE_FACTOR = 10
 
-_PROCESS_NAME = re.compile(r"[!-~]{1,255}")  # It is sent to proxies in an HTTP header.
+_PROCESS_NAME = re.compile(r"[!-~]{1,255}")  # The name is sent to proxies in an HTTP header.
 
 
 @contextlib.asynccontextmanager

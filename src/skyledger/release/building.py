@@ -39,6 +39,8 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     except ReleaseRefusedError as error:
         return PublishReply(error.reasons, error.is_permanent)
     except RpcError as error:
+        if error.is_overload:
+            raise
         return PublishReply([f"the release's metadata files cannot be built: {error}"])
     return PublishReply(release=release)
 

@@ -46,7 +46,6 @@ _ReplicaReply = Sequence[Availability | None] | RpcError
 REPLICATION_TIMEOUT_S = 24 * 3600.0
 REPLICATION_PIPELINE_DEPTH = 4
 BUILD_TIMEOUT_S = 1800.0
-SEAL_TIMEOUT_S = 300.0
 MAX_COORDINATOR_ATTEMPTS = 8
 LOCATION_TO_JOB_SIZE_RATIO = 16
 DOCUMENT_FAN_OUT = 3
@@ -262,7 +261,7 @@ class StoreClient:
     async def seal_block(self, request: SealRequest) -> Seal:
         """Have a store build the block's manifest and store `pack_copies` copies of it."""
         key = get_block_key(request.campaign, request.block) if request.home is None else request.home
-        return await self._call_first_store(key, SEAL_BLOCK, request, SEAL_TIMEOUT_S, CONTROL_LANE)
+        return await self._call_first_store(key, SEAL_BLOCK, request, BUILD_TIMEOUT_S, CONTROL_LANE)
 
     async def match_block(self, request: MatchRequest, shard: int) -> list[Completion]:
         """Have a store find the block's reusable results. One store expands all blocks of `shard`."""

@@ -30,24 +30,17 @@ def split_batches(
         yield batch
 
 
-def fail_future(future: asyncio.Future[ResultT], error: Exception) -> None:
-    if not future.done():
-        future.set_exception(error)
-        future.exception()  # Marks it as retrieved: every waiter may have been cancelled.
-
-
 async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[], Awaitable[ResultT]]) -> None:
     try:
-        result = await compute()
-        if not future.done():
-            future.set_result(result)
+        future.set_result(await compute())
     except Exception as error:
-        fail_future(future, error)
+        future.set_exception(error)
+        future.exception()  # Marks it as retrieved: every waiter may have been cancelled.
     finally:
         future.cancel()
 
 
-def start_call(
+def _start_call(
     tasks: asyncio.TaskGroup, compute: Callable[[], Awaitable[ResultT]]
 ) -> asyncio.Future[ResultT]:
     """Run `compute` under `tasks`. An exception goes to the returned future and does not stop the group."""
@@ -104,6 +97,6 @@ class SingleFlight(Generic[ResultT]):
 
     async def share_call(self, key: Hashable, compute: Callable[[], Awaitable[ResultT]]) -> ResultT:
         if key not in self._results:
-            self._results[key] = start_call(self._tasks, compute)
+            self._results[key] = _start_call(self._tasks, compute)
             self._results[key].add_done_callback(lambda _: self._results.pop(key))
         return await asyncio.shield(self._results[key])

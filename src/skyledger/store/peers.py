@@ -6,17 +6,16 @@ from functools import partial
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.caps import Direction, create_budgets
-from skyledger.net.health import MIN_BACKOFF_S, SiteHealth
+from skyledger.net.health import MIN_BACKOFF_S, SILENT_AFTER_S, SiteHealth
+from skyledger.net.limiter import LARGE_BODY_BYTES
+from skyledger.net.liveness import PROBE_TIMEOUT_S
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FIRST_BULK_LANE, PING_STORE
 from skyledger.store.placement import Placement, PlacementKey, get_file_key
 from skyledger.system.clock import get_time
 
-MAX_CONTROL_LANE_BYTES = 256 << 10
 FULL_DISK_BACKOFF_S = 2.0
-LOCAL_PROBE_TIMEOUT_S = 0.25
-REMOTE_PROBE_TIMEOUT_S = 2.0
 CALL_TIMEOUT_S = 60.0  # For one request of a transfer, so that progress renews the deadline.
 MAX_OVERLOAD_WAIT_S = 3600.0
 SPARE_CANDIDATE_COUNT = 2  # Stores after the preferred ones that take copies during failures.
@@ -56,7 +55,7 @@ class StorePeers:
 
     def is_small_transfer(self, size: int) -> bool:
         """Return whether to use the control lane, which spares a store a second handshake per worker."""
-        return size <= MAX_CONTROL_LANE_BYTES and self._network.identity.role == Role.WORKER
+        return size <= LARGE_BODY_BYTES and self._network.identity.role == Role.WORKER
 
     def is_down(self, store: str) -> bool:
         health = self._get_site_health(store)
@@ -133,7 +132,7 @@ class StorePeers:
         health, is_local = self._get_site_health(store), self.cluster.nodes[store].site == self.site
         if store in health.outages and not health.is_store_down(store):
             health.outages[store].timer.record_failure(get_time())
-            timeout_s = LOCAL_PROBE_TIMEOUT_S if is_local else REMOTE_PROBE_TIMEOUT_S
+            timeout_s = SILENT_AFTER_S if is_local else PROBE_TIMEOUT_S
             with contextlib.suppress(RpcError):
                 await self._network.call(store, PING_STORE, None, timeout_s=timeout_s, lane=lane)
         return store not in health.outages

@@ -123,7 +123,8 @@ class Publisher:
             stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
             request = BuildRequest(collect_records(campaign), stale_sites, is_check_only)
             try:
-                built = await self._context.stores.build_release(request)
+                # A task of its own waits for an overloaded store, instead of failing the publication.
+                built = await asyncio.create_task(self._context.stores.build_release(request))
             except RpcError as error:
                 built = PublishReply([f"no store at {campaign.site} can build the release: {error}"])
         documents = campaign.ledger.list_documents()
@@ -153,8 +154,7 @@ class Publisher:
         async def send_request(site: str, request: ConfirmRequest) -> None:
             async with start_locks[site]:
                 await asyncio.sleep(CONFIRM_INTERVAL_S)
-            # A task of its own waits for an overloaded store, instead of failing the whole publication.
-            results = await asyncio.create_task(attempt_step(self._confirm_at_site, site, request))
+            results = await attempt_step(self._confirm_at_site, site, request)
             for index, file in enumerate([*request.documents, *(seal.manifest for seal in request.seals)]):
                 availability[file][site] = results[index] if results else Availability.UNREACHABLE
 
