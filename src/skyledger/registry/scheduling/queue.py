@@ -39,6 +39,7 @@ class RunQueue:
         self._graph = campaign.graph
         self._leases = leases
         self._job_bytes: dict[int, float] = {}  # Of the patch blocks that have been runnable.
+        self.max_job_bytes = 0.0
         self.demands = JobDemands(campaign)
         self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
@@ -163,6 +164,7 @@ class RunQueue:
             self._job_bytes[block] = (
                 sum(seal.input_bytes for seal in seals if seal) / self._graph.job_counts[block]
             )
+            self.max_job_bytes = max(self.max_job_bytes, self._job_bytes[block])
         jobs = BitMap(range(self._graph.job_counts[block]))
         jobs -= self._leases.find_leased_jobs(block, campaign.ledger.records[block].epoch)
         if jobs := campaign.select_runnable_jobs(block, jobs):

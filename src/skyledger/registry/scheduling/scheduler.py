@@ -229,7 +229,8 @@ class Scheduler:
 
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:
         """A worker that cannot run the current pipeline gets only exclusions."""
-        if worker.slot_count == 0 or (is_occupied(worker, self.durations) and not self.queue.has_exclusions):
+        is_full = is_occupied(worker, self.durations, self.queue.max_job_bytes)
+        if worker.slot_count == 0 or (is_full and not self.queue.has_exclusions):
             return []
         stages = [] if self.queue.is_rebuilding else self.attributor.list_active_stages(worker.machine)
         if not (stages or self.can_lease()):

@@ -31,14 +31,15 @@ MAX_RUN_S = 600.0  # Unless the run is one job for each slot.
 MAX_PREFETCH_INTERVAL_S = 10.0
 
 
-def is_occupied(worker: WorkerState, durations: DurationModel) -> bool:
+def is_occupied(worker: WorkerState, durations: DurationModel, max_job_bytes: float) -> bool:
     """Return whether every slot is busy, and slots become free too rarely for a lease ahead to matter.
 
-    This spares most polls of a large fleet a `WorkerBudget`.
+    This spares most polls and reviews of a large fleet a `WorkerBudget`.
     """
     if worker.unfinished_count < worker.slot_count:
         return False
-    min_duration_s = MAX_PREFETCH_INTERVAL_S * worker.slot_count
+    interval_s = MAX_PREFETCH_INTERVAL_S if max_job_bytes >= MIN_LARGE_JOB_BYTES else HORIZON_S
+    min_duration_s = interval_s * worker.slot_count
     estimates = (durations.estimate_duration(lease.block) for lease in worker.leases.values())
     return all(estimate and estimate.mean_s > min_duration_s for estimate in estimates)
 
