@@ -76,10 +76,10 @@ def test_job_that_is_given_back_twice_for_a_fault_is_a_problem_until_it_is_done(
     for _ in range(2):
         site.poll_work("a", 0, problem="TMPDIR is too small")
         assert [item.jobs for item in site.poll_work("a", 1)] == [lease.jobs]
-        problem_counts.append(len(problems := list(site.scheduler.returns.find_problems(10.0))))
+        problem_counts.append(len(problems := list(site.scheduler.attributor.find_returned_jobs(10.0))))
     assert problem_counts == [0, 1] and "a: TMPDIR is too small" in problems[0].cause
     site.complete_jobs(lease.block, decode_jobs(lease))
-    assert not list(site.scheduler.returns.find_problems(10.0))
+    assert not list(site.scheduler.attributor.find_returned_jobs(10.0))
 
 
 @pytest.mark.parametrize(

@@ -15,8 +15,9 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.resources import Resources
-from skyledger.protocol.work import DurationSample, Failure
+from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, DurationSample, Failure
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import ExhaustedState, names_infrastructure_fault
 from skyledger.registry.scheduling.demands import JobDemands
@@ -29,6 +30,7 @@ from skyledger.registry.scheduling.stragglers import DurationEstimator
 
 MIN_PREFERENCE_S = 5.0
 MAX_BLOCKS_PER_GRANT = 16
+RETURN_EXPIRY_S = 120.0  # A job that has not been given back for this long is running elsewhere.
 
 
 class FailureAttributor:
@@ -48,6 +50,7 @@ class FailureAttributor:
                 self._histories[self._get_key(block)] = FailureHistory()
         # By stage: the blocks whose jobs awaited a confirmation or its attribution at the latest tick.
         self._confirming_blocks: dict[str, dict[int, None]] = {}
+        self._repeated_return: tuple[BlockEpoch, BitMap, str] | None = None  # The latest, with its cause.
 
     def record_failure(self, failure: Failure, now: float) -> None:
         key, jobs = (failure.block, failure.epoch), BitMap.deserialize(failure.jobs)
@@ -84,7 +87,11 @@ class FailureAttributor:
 
     def record_local_fault(self, worker: WorkerState, lease: ActiveLease, jobs: BitMap, now: float) -> None:
         """`worker` gave `jobs` back because of its `problem`."""
-        self._histories[lease.block, lease.epoch].record_failure(worker.machine, jobs, now)
+        history = self._histories[key := (lease.block, lease.epoch)]
+        if repeated := jobs & history.returned:
+            self._repeated_return = key, repeated, f"{worker.name}: {worker.problem}"
+        history.returned |= jobs
+        history.record_failure(worker.machine, jobs, now)
         health = self.get_health(worker, lease.block)
         health.cause = worker.problem or ""
         self._attribute_to_machine(worker, lease.block, health.record_fault())
@@ -164,6 +171,20 @@ class FailureAttributor:
                     jobs = self.select_preferred_jobs(machine, block, jobs, demand, now)
                 if jobs:
                     yield block, jobs, demand
+
+    def find_returned_jobs(self, now: float) -> Iterator[Problem]:
+        """Report jobs that local faults keep interrupting. They use no attempt, so nothing else does."""
+        if self._repeated_return is None:
+            return
+        key, jobs, cause = self._repeated_return
+        is_recent = key in self._histories and now - self._histories[key].failed_at < RETURN_EXPIRY_S
+        if is_recent and self._campaign.select_needed_jobs(*key, jobs):
+            yield Problem(
+                ProblemKind.UNRUNNABLE_JOBS,
+                f"workers at {self._campaign.site} keep giving back jobs of block {key[0]}; "
+                f"{cause[:MAX_FAILURE_MESSAGE_LENGTH]}",
+                "correct that on the workers' machines, or run `skyledger jobs exclude`",
+            )
 
     def classify_all_jobs(self) -> dict[ExhaustedState, dict[int, BitMap]]:
         """Return the results of `classify_jobs` by state, and then by block."""

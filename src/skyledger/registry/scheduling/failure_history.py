@@ -12,6 +12,7 @@ class FailureHistory:
 
     failed_at: float = 0.0
     failed: dict[str, BitMap] = field(default_factory=dict)
+    returned: BitMap = field(default_factory=BitMap)  # The jobs that a local fault has interrupted.
     pending: dict[str, BitMap] = field(default_factory=dict)  # Failed confirmations that are unattributed.
     confirmed: dict[str, BitMap] = field(default_factory=dict)  # Failed confirmations attributed to the job.
     confirmed_twice: BitMap = field(default_factory=BitMap)

@@ -31,7 +31,6 @@ from skyledger.registry.scheduling.grants import GrantBuilder
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import DemandFilter, RunQueue, accept_any_demand
-from skyledger.registry.scheduling.returns import ReturnTracker
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget, is_occupied
 from skyledger.registry.scheduling.stragglers import (
     compute_lateness,
@@ -57,7 +56,6 @@ class Scheduler:
         self.queue = RunQueue(campaign, leases)
         self.durations = DurationModel(campaign.graph)
         self.losses = LossCounter(campaign)
-        self.returns = ReturnTracker(campaign)
         self.leases = leases
         self._lease_ids = lease_ids
         self.attributor = FailureAttributor(campaign, leases, self.queue.demands, self.estimate_duration)
@@ -146,7 +144,6 @@ class Scheduler:
             if jobs and self.campaign.select_needed_jobs(lease.block, lease.epoch, jobs):
                 self.queue.refresh_block(lease.block)
                 if worker.problem:
-                    self.returns.record_return(lease, jobs, worker.problem, now)
                     self.attributor.record_local_fault(worker, lease, jobs, now)
 
     def cancel_leases(self, worker: WorkerState, now: float) -> list[int]:
