@@ -69,6 +69,7 @@ class MountVerifier:
         try:
             if self._probe.sequence and not await self._has_probe(self._probe):
                 self._state = min(self._state, MountState.UNVERIFIED)
+                self._has_compared.clear()  # A worker of this host would accept the next probe.
             await asyncio.to_thread(self._monitor.run_call, "sync", self._store_probe, probe)
             self._probe, self.write_failure = probe, None
         except ThrottledError:
@@ -126,7 +127,8 @@ class MountVerifier:
             raise RpcError(
                 ErrorCode.UNAVAILABLE, f"{self._probe.store} has another cluster id or storage URL"
             )
-        if not (self._monitor.has_marker and self._probe.sequence) or self.write_failure:
+        has_lost_probe = self.write_failure and self._state != MountState.VERIFIED
+        if has_lost_probe or not (self._monitor.has_marker and self._probe.sequence):
             raise RpcError(ErrorCode.UNAVAILABLE, f"{self._probe.store} has no recent probe")
         return MountReport(self._probe, self._state)
 
