@@ -1,0 +1,57 @@
+# Evidence for reuse
+
+At 1ef9322 a successor compared only what the campaign file names. A library fix or a flat corrected in place was ignored, two
+sites' different copies of one flat were mixed, and each such release verified. R18.1 and R18.3 are the answer.
+Options without figures were rejected by reasoning, not built.
+
+## What an undeclared environment is
+
+| Option | Outcome |
+| --- | --- |
+| Names and versions of all distributions | Misses edits, editable installs, `PYTHONPATH` and programs. An unrelated installation discards everything |
+| `sys.modules` after each job | Sees nothing of a command. The set varies by job, so no worker can state its digest before it has run one |
+| Contents of everything on `sys.path` and `PATH` | Gigabytes for each worker, and depends on skyledger and on the other stage |
+| Contents of what the stage's code names, transitively | Chosen. A computed import widens it to all of `sys.path`; a launcher such as `module` gives no digest |
+
+The closure is a heuristic that errs towards covering more. The SWarp example covers `/usr/bin/patch`, because its script has that word, and
+`java`, which a library can start. Following every import of every library would reach all of site-packages, so an installed
+distribution's undeclared imports are covered but not followed. Even so, the first version covered pytest, mypy and setuptools; they are now skipped.
+Widening for a computed import first parsed the standard library's `test` package, which is not in `sys.stdlib_module_names`, and did not finish in 100 s.
+
+A stage of the SWarp example has 3,260 files. Measuring takes 0.29 to 0.45 s with a warm page cache, and the check for each completion 0.3 to 0.4 ms.
+That check exists for a library that is installed and then rolled back: results from in between would otherwise have the restored digest.
+It runs where completions are built, so tiny jobs share it. The synthetic pipeline has no files to check.
+
+Any current worker's digest suffices. Requiring all workers to agree would deny reuse to a site with two architectures. The price is
+that one machine which was not upgraded keeps the old results reusable.
+
+## Who checks external inputs
+
+Stores may not mount the files, so the leader sends each block to a worker in a poll's reply. The worker gets the recorded digests from its
+store, and returns a bitmap. A lease would have involved slots, attempts and stragglers. The signature includes the inode and
+the change time, since `cp -p` keeps the modification time and a corrected flat has the same size.
+
+145,849 jobs, of which 94,500 read a raw file and a flat; three sites with one worker each on one 8-core machine; seconds from `submit` to
+complete. Each row is one chain, and the rows were not alternated.
+
+| Build | From scratch | Three unchanged successors in turn |
+| --- | ---: | --- |
+| 1ef9322, which checks nothing | 21.8 | 9.4, 9.4, 9.3 |
+| All sources in one check | 24.8 | 17.6, 22.9, 29.1 |
+| One source at a time, for the jobs not yet confirmed | 23.4 | 11.2, 13.2, 13.8 |
+
+The first version confirmed no file at all, so every job ran and every test for wrong results passed. Only a test that
+requires an unchanged campaign to be reused found it.
+
+## One file with two digests
+
+| Option | Outcome |
+| --- | --- |
+| Each seal lists its files | 1,134 flats in each of tens of thousands of seals is about 1 GB of ledger |
+| Each seal has a sample | One wrong flat among them is missed |
+| A small sketch that is exact | Impossible: the problem includes set disjointness |
+| Stores read the manifests, and one process merges 28-byte entries | Chosen |
+
+Memory is bounded by covering one range of keys in each pass. 415M raw files would need 100 passes, so an input is skipped if the plan
+proves that each job has its own path. For 2.2M rows that proof takes 0.9 to 1.0 s. Merging 2.2M files that four blocks each read takes 3.4 to
+3.6 s, with one step of 1 s, which is why it runs in a thread. One repeated row defeats the proof; that case has not been run at full size.
