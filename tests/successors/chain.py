@@ -108,14 +108,18 @@ class Chain:
         random = self._random
         self._run_campaign(None, [])
         for _ in range(successor_count):
-            edits = [self._survey.apply_edit(random) for _ in range(random.choice((1, 1, 2, 3)))]
+            edits = [self._survey.apply_edit(random) for _ in range(random.choice((1, 1, 1, 2, 3)))]
             self._survey.version += random.random() < 0.2
             rules = [rule for _, rules in edits for rule in rules]
             for rule in rules:  # A rule must name an exposure of the table, so undo a later veto.
                 if rule["exposure"] not in self._survey.rows:
                     self._survey.add_exposure(random, rule["exposure"])
             self.log += [description for description, _ in edits]
-            self._run_campaign(random.choice([*self._campaigns[-1:] * 6, *self._campaigns[-4:]]), rules)
+            latest = self._campaigns[-1]
+            skipping = (
+                latest.lineage[:1] * 8 if latest.document["rerun"] else []
+            )  # Its rules must carry over.
+            self._run_campaign(random.choice([*[latest] * 6, *self._campaigns[-4:], *skipping]), rules)
             if random.random() < 0.3:
                 run_json("release", "publish", "--wait")
         self._run_campaign(None, [])  # Confirms that the prediction is what a run from scratch gives.

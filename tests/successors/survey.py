@@ -138,8 +138,10 @@ class Survey:
         def draw_other(value, choices=("0", "1", "2")):  # Few choices make later edits revert earlier ones.
             return random.choice([item for item in choices if repr(item) != repr(value)])
 
-        kinds = ("common", "version", "style", "parameter", "parameter order", "external", "external order")
-        match kind := random.choice([*PARTS, *kinds, "mask", "row", "band", "columns", "addition", "veto"]):
+        kinds = ("common", "version", "style", "parameter", "parameter order", "columns", "external order")
+        # These edits leave most results reusable, so they test the most.
+        small_kinds = ("undeclared", "mask", "mask", "external", "row", "band", "addition", "veto")
+        match kind := random.choice([*PARTS, *kinds, *small_kinds * 2]):
             case "undeclared" | "version":
                 self.version += 1
                 if kind == "undeclared":

@@ -6,8 +6,8 @@ import hashlib
 import os
 from collections.abc import AsyncGenerator, Iterator
 from functools import partial
+from io import BufferedReader
 from pathlib import Path
-from typing import BinaryIO
 
 import msgspec
 from cachetools import LRUCache
@@ -109,15 +109,13 @@ class ExportedRelease:
 
     def _check_digest(self, path: str) -> tuple[int, ...]:
         with self._open_file(path) as file:
-            version, file_hash = _get_file_version(file), hashlib.sha256()
-            while chunk := file.read(1 << 20):
-                file_hash.update(chunk)
+            version, file_hash = _get_file_version(file), hashlib.file_digest(file, "sha256")
         if file_hash.digest() != self._checksums.get(path):
             raise SkyledgerError(f"{path} does not have the SHA-256 in {layout.CHECKSUMS_PATH}")
         return version
 
     @contextlib.contextmanager
-    def _open_file(self, path: str) -> Iterator[BinaryIO]:
+    def _open_file(self, path: str) -> Iterator[BufferedReader]:
         try:
             with open(path, "rb", opener=partial(os.open, dir_fd=self._descriptor)) as file:
                 yield file
@@ -137,6 +135,6 @@ class ExportedRelease:
             return contents
 
 
-def _get_file_version(file: BinaryIO) -> tuple[int, ...]:
+def _get_file_version(file: BufferedReader) -> tuple[int, ...]:
     status = os.fstat(file.fileno())
     return status.st_size, status.st_ino, status.st_ctime_ns
