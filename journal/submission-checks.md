@@ -48,7 +48,8 @@ permanent exclusions behind. `submit` counts the loss and names `jobs exclude`. 
 
 ## Cameras
 
-The two remaining guesses are refused, which also removed the recognition of Rubin's layout. A missing rotation is as harmful: ten exposures of
+The two remaining guesses are refused, which also removed the recognition of Rubin's layout. Bare pointings still mean `lsstcam` for the
+synthetic pipeline, which has no real image to lose. A missing rotation is as harmful: ten exposures of
 `lsstcam` at random rotations lose 13,560 of 18,581 image-patch pairs when planned with 0. But 0 is right for a camera on an equatorial mount, and
 real tables such as the High Cadence Transient Survey's have no such column. It stays the default, now with a warning. A column that looks
 like a rotation, or detector positions that contradict it, were already refused.

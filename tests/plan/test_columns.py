@@ -30,6 +30,13 @@ def test_table_identifies_lsstcam(tmp_path, caplog, text, columns, has_warning):
     assert ("has no rotation" in caplog.text) == has_warning
 
 
+def test_bare_pointings_are_lsstcam_for_the_synthetic_pipeline(tmp_path):
+    (path := tmp_path / "visits.csv").write_text("visit,ra,dec\n1,10,20\n")
+    assert load_survey(
+        ExposuresConfig(str(path)), NO_CAMERA, {}, has_synthetic_pipeline=True
+    ).camera.is_lsstcam
+
+
 @pytest.mark.parametrize(
     ("text", "camera", "message"),
     [

@@ -19,7 +19,7 @@ from skyledger.plan.builder import plan_survey
 from skyledger.plan.forecast import Conditions, add_forecast
 from skyledger.plan.plan import encode_plan
 from skyledger.plan.sphere import convert_to_degrees
-from skyledger.plan.survey import load_survey
+from skyledger.plan.survey import load_campaign_survey
 from skyledger.plan.tables.exposure_table import TableSummary
 from skyledger.plan.workload import LinkTraffic, SiteWorkload, predict_workload
 from skyledger.system.errors import InputError
@@ -85,7 +85,7 @@ def _read_conditions(path: Path) -> Conditions:
 
 
 def summarize_campaign(config: CampaignConfig, conditions: Conditions) -> PlanSummary:
-    survey = load_survey(config.exposures, config.camera, config.shares)
+    survey = load_campaign_survey(config)
     plan = plan_survey(survey, config)
     sizes = resolve_output_sizes(config)
     sites, links = predict_workload(plan.graph, plan.pipeline, config.shares, sizes)

@@ -43,7 +43,9 @@ def submit_campaign(
     ] = False,
     max_discarded_job_count: Annotated[
         int | None,
-        typer.Option("--discard-done", min=0, help="Let --supersede discard up to this many done jobs."),
+        typer.Option(
+            "--discard-done", min=0, max=1 << 40, help="Let --supersede discard up to this many done jobs."
+        ),
     ] = None,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only estimate which jobs would be reused, and why others run.")

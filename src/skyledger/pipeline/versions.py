@@ -82,7 +82,7 @@ class InstalledCode:
             files = find_code_files(self._spec, self._directory)
         except InputError as error:
             raise CodeMismatchError(str(error)) from error
-        new_stats = {path: _stat_file(path) for path in list_covered_paths(files, self._directory)}
+        new_stats = {path: _stat_file(path) for path in _list_covered_paths(files, self._directory)}
         is_verified = (
             stats and files == self.files and all(new_stats[path] == stats[path] for path in files.values())
         )
@@ -94,7 +94,7 @@ class InstalledCode:
         self.files, self._verified_stats = files, new_stats
 
 
-def list_covered_paths(files: Mapping[str, Path], directory: Path | None) -> set[Path]:
+def _list_covered_paths(files: Mapping[str, Path], directory: Path | None) -> set[Path]:
     """Return the paths of `find_code_files`, and the directories in which a new file may be covered too."""
     paths = set(files.values())
     parents = {path.parent for path in paths}

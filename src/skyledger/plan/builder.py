@@ -19,7 +19,7 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
 from skyledger.plan.scan import ScanResult, estimate_patches_per_image, scan_images
 from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
-from skyledger.plan.survey import load_survey
+from skyledger.plan.survey import load_campaign_survey
 from skyledger.plan.tables.exposure_table import Survey
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
@@ -27,7 +27,7 @@ from skyledger.system.errors import InputError
 
 def build_plan(config: CampaignConfig, base: Shards | None = None) -> Plan:
     """A successor keeps the shards `base` of its source, so that their blocks and packs correspond."""
-    return plan_survey(load_survey(config.exposures, config.camera, config.shares), config, base)
+    return plan_survey(load_campaign_survey(config), config, base)
 
 
 def plan_survey(survey: Survey, config: CampaignConfig, base: Shards | None = None) -> Plan:

@@ -3,21 +3,32 @@
 from collections.abc import Mapping
 from pathlib import Path
 
-from skyledger.config.campaign import CameraConfig, ExposuresConfig
+from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig
 from skyledger.plan.rows import ExposureRows
 from skyledger.plan.synthetic import generate_exposures
 from skyledger.plan.tables.camera_table import load_camera
 from skyledger.plan.tables.exposure_table import Survey, read_exposure_table
 
 
-def load_survey(config: ExposuresConfig, camera_config: CameraConfig, shares: Mapping[str, float]) -> Survey:
+def load_campaign_survey(config: CampaignConfig) -> Survey:
+    is_synthetic = config.pipeline.synthetic is not None
+    return load_survey(config.exposures, config.camera, config.shares, has_synthetic_pipeline=is_synthetic)
+
+
+def load_survey(
+    config: ExposuresConfig,
+    camera_config: CameraConfig,
+    shares: Mapping[str, float],
+    *,
+    has_synthetic_pipeline: bool = False,
+) -> Survey:
     if config.synthetic is not None:
         survey = Survey(
             generate_exposures(config.synthetic), load_camera(camera_config), ExposureRows(), None
         )
     else:
         assert config.path is not None
-        survey = read_exposure_table(Path(config.path), config, camera_config, shares)
+        survey = read_exposure_table(Path(config.path), config, camera_config, shares, has_synthetic_pipeline)
     if isinstance(config.readable_at, tuple):
         sites = [tuple(sorted(set(config.readable_at)))] * len(survey.exposures)
         survey = survey._replace(exposures=survey.exposures.restrict_sites(sites))

@@ -65,7 +65,11 @@ class Survey(NamedTuple):
 
 
 def read_exposure_table(
-    path: Path, config: ExposuresConfig, camera_config: CameraConfig, shares: Mapping[str, float]
+    path: Path,
+    config: ExposuresConfig,
+    camera_config: CameraConfig,
+    shares: Mapping[str, float],
+    has_synthetic_pipeline: bool,
 ) -> Survey:
     table = selection.read_known_columns(path, config)
     if table.columns and not table.row_count:
@@ -80,7 +84,7 @@ def read_exposure_table(
     )
     camera = load_camera(camera_config) if camera_config.is_specified else None
     if not (camera or size_columns):
-        camera = identify_camera(table, columns)
+        camera = identify_camera(table, columns, has_synthetic_pipeline)
     mosaic = camera if camera and camera.detector_count > 1 else None
     columns |= selection.choose_key_columns(table, config, mosaic)
     columns |= selection.choose_position_columns(table, config, columns["id"], is_per_detector=not mosaic)

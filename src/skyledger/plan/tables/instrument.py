@@ -8,15 +8,19 @@ from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table, normalize_name
 
 _OPSIM_NAMES = (("observationId", "obsHistID"), ("fieldRA",), ("rotSkyPos",))
+_POINTING_KEYS = ("id", "ra", "dec")
 _REMEDY = (
     'in [camera], set name = "lsstcam", path to a corner table, or detector_size_deg if each row is one image'
 )
 
 
-def identify_camera(table: Table, columns: Mapping[str, Column]) -> Camera:
+def identify_camera(table: Table, columns: Mapping[str, Column], has_synthetic_pipeline: bool) -> Camera:
     """Return the camera of a campaign without `[camera]`. `columns` has the chosen column of each key."""
     if "instrument" in columns or all(map(table.find_columns, _OPSIM_NAMES)):
         return build_lsstcam()  # `check_instrument` refuses any other instrument.
+    # Like [exposures.synthetic], bare pointings with [pipeline.synthetic] describe no real image.
+    if has_synthetic_pipeline and len(table.names) - ("readable_at" in columns) == len(_POINTING_KEYS):
+        return build_lsstcam()
     raise InputError(f"{table.path}: the table does not identify its camera; {_REMEDY}")
 
 
