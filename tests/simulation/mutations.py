@@ -147,6 +147,7 @@ MUTATIONS = {
     },
     "no_r13": {"skyledger.net.validation.PeerValidator.find_mismatch": lambda *_: None},
     "no_r14": {"skyledger.protocol.codec.check_cluster_version": lambda *_: None},
+    "no_r15_backpressure": {"skyledger.worker.outbox.Outbox.find_backlog": lambda _: None},
     "no_r16_probes": {
         "skyledger.store.site_storage.SiteStorage.has_probe": lambda *_: True,
         "skyledger.store.site_storage.SiteStorage.has_files": lambda *_: True,

@@ -28,6 +28,8 @@ WARM_UP_S = 20.0
 MEASUREMENT_S = 30.0
 RECOVERY_S = 30.0
 REBOOT_S = 4.0
+MAX_RESULT_AGE_S = 4.0  # A worker with an older undelivered result must start no job.
+MIN_UTILIZATION = 0.8
 MIN_RATE_RATIO = 0.9
 MIN_ACCEPTED_RATIO = 0.85  # Without any lag, the last three shards may be unaccepted.
 MAX_WORK_RATIO = 1.1
@@ -185,12 +187,19 @@ async def run_overload(cluster: SimulatedCluster, overload: Overload) -> None:
         onset = await meter.measure_period(NORMAL_JOB_S)
         _cut_power(cluster, overload.power_loss)
         during = await meter.measure_period(overload.duration_s - NORMAL_JOB_S)
+        _check_backpressure(overload, meter.samples)
         cluster.pipeline.job_seconds = NORMAL_JOB_S
         recovery = await meter.measure_period(RECOVERY_S)
         after = await meter.measure_period(MEASUREMENT_S)
     finally:
         logger.info("%s\n%s", overload, meter.format_samples())
     _check_periods(overload, before, during, after, before + onset + during + recovery + after)
+
+
+def _check_backpressure(overload: Overload, samples: list[Counter]) -> None:
+    open_job_count = max(sample["started"] - sample["done"] for sample in samples)
+    max_count = overload.worker_count * (2 + MAX_RESULT_AGE_S * overload.load_factor / NORMAL_JOB_S)
+    check_rule("R15", open_job_count <= max_count, "%d started jobs were not done", open_job_count)
 
 
 def _check_periods(
@@ -214,10 +223,16 @@ def _check_periods(
     check_rule("R15", total["accepted"] >= MIN_ACCEPTED_RATIO * total["done"], "acceptance lags: %s", total)
     if overload.power_loss is not PowerLoss.NONE:
         return
+    is_saturated = during["busy"] >= MIN_UTILIZATION * during["time"]
+    check_rule("R15", is_saturated, "the bottleneck was idle during the overload: %s", during)
     check_rule("R15", not total["term"], "the overload caused %d elections", total["term"])
     for attempts, results in (("writes", "copies"), ("started", "done")):
         is_efficient = total[attempts] <= MAX_WORK_RATIO * total[results]
         check_rule("R15", is_efficient, "%d %s for %d %s", total[attempts], attempts, total[results], results)
+
+
+def simulate_overload(overload: Overload) -> None:
+    run_cluster(lambda cluster: run_overload(cluster, overload), overload.build_settings())
 
 
 def main() -> None:
@@ -231,8 +246,7 @@ def main() -> None:
     configure_logging(arguments.pop("log_level"))
     logger.setLevel(logging.INFO)
     gc.set_threshold(50_000)
-    overload = Overload(**arguments)
-    run_cluster(lambda cluster: run_overload(cluster, overload), overload.build_settings())
+    simulate_overload(Overload(**arguments))
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ from tests.simulation import (
     test_identity,
     test_operations,
     test_outages,
+    test_overload,
     test_publication,
     test_recovery,
     test_site_storage_views,
@@ -19,6 +20,7 @@ from tests.simulation import (
 )
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.mutations import apply_mutations
+from tests.simulation.overload import Bottleneck
 
 CASES = [
     ("no_r2_copies", "R2", test_recovery.test_a_repeated_report_is_a_duplicate),
@@ -63,3 +65,9 @@ CASES = [
 def test_mutation_is_detected(mutation: str, rule: str, run_scenario: Callable[[], None]) -> None:
     with apply_mutations(mutation), pytest.raises(ViolationError, match=f"^{rule}:"):
         run_scenario()
+
+
+@pytest.mark.slow
+def test_missing_backpressure_is_detected() -> None:
+    with apply_mutations("no_r15_backpressure"), pytest.raises(ViolationError, match=r"^R15:"):
+        test_overload.test_overload_causes_no_collapse(Bottleneck.STORES)
