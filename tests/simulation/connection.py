@@ -89,7 +89,7 @@ class Connection:
         if names[0] != names[1] and not self._fabric.isolated_nodes.isdisjoint(names):
             return None
         source, target = self._sites[direction], self._sites[1 - direction]
-        return self._fabric.topology.find_route(source, target, None)
+        return self._fabric.topology.find_route(source, target)
 
     def _flush_backlog(self, direction: int) -> None:
         backlog = self._backlogs[direction]

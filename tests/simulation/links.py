@@ -83,16 +83,12 @@ class Topology:
         self.isolated_sites: set[str] = set()
         self.byte_counts: Counter[SitePair] = Counter()
 
-    def find_route(self, source: str, target: str, via_site: str | None) -> Route | None:
-        if via_site not in (None, source, target):
-            relay_sites = [via_site]
-        elif source == target or self._is_link_up((source, target)):
+    def find_route(self, source: str, target: str) -> Route | None:
+        if source == target or self._is_link_up((source, target)):
             return [(source, target)]
-        elif get_time() >= self.cut_times.get((source, target), float("inf")) + DETOUR_DELAY_S:
-            relay_sites = self._sites
-        else:
+        if get_time() < self.cut_times.get((source, target), float("inf")) + DETOUR_DELAY_S:
             return None
-        routes = (list(itertools.pairwise((source, site, target))) for site in relay_sites)
+        routes = (list(itertools.pairwise((source, site, target))) for site in self._sites)
         return next((route for route in routes if all(map(self._is_link_up, route))), None)
 
     def transmit_frame(self, stream: Stream, route: Route, size: int, deliver: Callable[[], None]) -> None:

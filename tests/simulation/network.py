@@ -78,7 +78,7 @@ class SimulatedNetwork(Endpoint):
 
     def is_rerouted(self, target: str, lane: int) -> bool:
         sites = (self.identity.site, self._fabric.cluster.nodes[target].site)
-        routes = (self._fabric.topology.find_route(*pair, None) for pair in (sites, sites[::-1]))
+        routes = (self._fabric.topology.find_route(*pair) for pair in (sites, sites[::-1]))
         return any(route and len(route) > 1 for route in routes)
 
     async def _send_request(self, target, method, request, timeout_s, lane):

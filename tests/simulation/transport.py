@@ -107,7 +107,7 @@ class SocketFabric(SimulatedFabric):
     def find_route(self, source: Endpoint, target: Endpoint) -> Route | None:
         if source.name != target.name and not self.isolated_nodes.isdisjoint((source.name, target.name)):
             return None
-        route = self.topology.find_route(source.site, target.site, None)
+        route = self.topology.find_route(source.site, target.site)
         return route if route and len(route) == 1 else None
 
     def update_connections(self) -> None:
