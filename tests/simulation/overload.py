@@ -26,12 +26,14 @@ NORMAL_JOB_S = 10.0
 SAMPLE_INTERVAL_S = 5.0
 WARM_UP_S = 20.0
 MEASUREMENT_S = 30.0
+ONSET_S = 25.0  # Queues fill, and the delay from done to accepted grows to its new value.
 RECOVERY_S = 30.0
 REBOOT_S = 4.0
 MAX_RESULT_AGE_S = 4.0  # A worker with an older undelivered result must start no job.
 MIN_UTILIZATION = 0.8
 MIN_RATE_RATIO = 0.9
 MIN_ACCEPTED_RATIO = 0.85  # Without any lag, the last three shards may be unaccepted.
+MIN_PEAK_ACCEPTED_RATIO = 0.7  # One checkpoint may accept 20 s of work.
 MAX_WORK_RATIO = 1.1
 
 
@@ -66,7 +68,7 @@ class Overload:
     seed: int = 0
     worker_count: int = 150  # Each has one slot.
     load_factor: float = 5.0  # The offered load, as a multiple of the normal one.
-    duration_s: float = 40.0
+    duration_s: float = 80.0
     power_loss: PowerLoss = PowerLoss.NONE
 
     def build_settings(self) -> Settings:
@@ -184,9 +186,9 @@ async def run_overload(cluster: SimulatedCluster, overload: Overload) -> None:
     try:
         before = await meter.measure_period(MEASUREMENT_S)
         cluster.pipeline.job_seconds = NORMAL_JOB_S / overload.load_factor
-        onset = await meter.measure_period(NORMAL_JOB_S)
+        onset = await meter.measure_period(ONSET_S)
         _cut_power(cluster, overload.power_loss)
-        during = await meter.measure_period(overload.duration_s - NORMAL_JOB_S)
+        during = await meter.measure_period(overload.duration_s - ONSET_S)
         _check_backpressure(overload, meter.samples)
         cluster.pipeline.job_seconds = NORMAL_JOB_S
         recovery = await meter.measure_period(RECOVERY_S)
@@ -215,7 +217,8 @@ def _check_periods(
     }
     if overload.power_loss is PowerLoss.NONE:
         rates["done/s during"] = during["done"] / during["time"], capacity
-        rates["accepted/s during"] = during["accepted"] / during["time"], normal_rate  # It rises in steps.
+        expected_rate = max(normal_rate, MIN_PEAK_ACCEPTED_RATIO * during["done"] / during["time"])
+        rates["accepted/s during"] = during["accepted"] / during["time"], expected_rate
     summary = [f"{name} {rate:.1f} of {expected:.1f}" for name, (rate, expected) in rates.items()]
     logger.info("%s; totals %s", "; ".join(summary), {name: round(total[name]) for name in total})
     for text, (rate, expected) in zip(summary, rates.values(), strict=True):

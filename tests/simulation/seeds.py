@@ -52,7 +52,6 @@ def draw_overload(seed: int) -> Overload:
         random.choice(list(Bottleneck)),
         seed,
         load_factor=random.choice((4.0, 5.0, 8.0)),
-        duration_s=random.choice((40.0, 60.0)),
         power_loss=random.choice((PowerLoss.NONE, PowerLoss.NONE, *PowerLoss)),
     )
 
