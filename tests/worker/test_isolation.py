@@ -17,7 +17,10 @@ from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, wait_until
 SOURCE = """
 import asyncio, errno, mmap, multiprocessing, os, pathlib, subprocess, tempfile, time
 import skyledger
-from tests.worker.pipelines import calibrate_image as image, concatenate_inputs as patch
+import pyarrow as pa
+
+def image(job): return {{"image": b"pixels", "mask": b""}}
+def patch(job): return {{"coadd": b"", "catalog": pa.table({{"ra": [job.ra], "dec": [job.dec]}})}}
 
 DIRECTORY, run_stage = pathlib.Path(__file__).parent, {stage}
 {header}

@@ -94,6 +94,6 @@ class SlotCall(Call, ABC):
     async def run(self) -> list[IntArray]:
         """Pass results to `on_results`, and return the indexes of the jobs to run again, in groups.
 
-        Raises `CodeMismatchError` or `OSError` for a fault of this worker, and `OutOfMemoryError` if
-        its pending jobs should get more memory. None of these uses an attempt.
+        Raises `CodeMismatchError`, `InfrastructureError` or `OSError` for a fault of this worker, and
+        `OutOfMemoryError` if its pending jobs should get more memory. None of these uses an attempt.
         """

@@ -3,7 +3,6 @@
 import asyncio
 import pickle
 import time
-import traceback
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import aclosing
 from dataclasses import replace
@@ -27,15 +26,23 @@ TIME_SLICE_S = 0.05
 _MUTABLE_BUFFERS = (bytearray, memoryview, pa.Buffer)
 
 
+class JobHooks:
+    """A child process overrides these."""
+
+    def report_error(self, error: BaseException) -> None:
+        """The function raised `error`."""
+
+    def end_job(self) -> bool:
+        """Clean up after a job of a `function`, and return whether the next one may start."""
+        return True
+
+
 class _FunctionCall(Call):
-    def __init__(
-        self, group: StageJobs, on_results: ResultsCallback, end_job: Callable[[], bool] = lambda: True
-    ) -> None:
-        """`end_job` cleans up after each job of a `function`, and returns whether the next one may start."""
+    def __init__(self, group: StageJobs, on_results: ResultsCallback, hooks: JobHooks | None = None) -> None:
         super().__init__(group, on_results)
         assert isinstance(group.stage, FunctionStage)
         self._stage = group.stage
-        self._end_job = end_job
+        self._hooks = hooks or JobHooks()
         self._parameters = pickle.dumps(group.batch.parameters)
 
     def _call_job(self, index: int) -> Any:
@@ -109,7 +116,7 @@ class BlockingCall(_FunctionCall):
         except InfrastructureError:
             raise
         except BaseException as error:
-            traceback.print_exc()
+            self._hooks.report_error(error)
             return self._isolate_error(error)
         finally:
             self._remove_copies(self.group.indexes)
@@ -124,11 +131,11 @@ class BlockingCall(_FunctionCall):
             except ExcludeJob as exclusion:
                 returned.append(exclusion)
             except BaseException as error:
-                traceback.print_exc()
+                self._hooks.report_error(error)
                 returned.append(error)
                 break  # The call's log then ends with this job's.
             self._remove_copies([index])
-            if not self._end_job() or time.monotonic() >= deadline:
+            if not self._hooks.end_job() or time.monotonic() >= deadline:
                 break
         return self._convert_jobs(returned)
 
@@ -146,6 +153,7 @@ class AsyncCall(_FunctionCall, SlotCall):
                 self._emit_prefix(await self._await_jobs())
         except BaseException as error:
             _reraise_interruption(error)
+            self._hooks.report_error(error)
             return self._isolate_error(error)
         finally:
             self._remove_copies(self.group.indexes)
@@ -163,9 +171,10 @@ class AsyncCall(_FunctionCall, SlotCall):
                 returned.append(self._copy_outputs(outputs))
             except BaseException as error:
                 _reraise_interruption(error)
+                self._hooks.report_error(error)
                 returned.append(error)
             self._remove_copies([index])
-            if not self._end_job() or loop.time() >= deadline:
+            if not self._hooks.end_job() or loop.time() >= deadline:
                 break
         return await self._run_conversion(self._convert_jobs, returned)
 

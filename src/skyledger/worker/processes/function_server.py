@@ -7,8 +7,10 @@ The worker first sends a `Setup`, which the child answers with None after the im
 import asyncio
 import contextlib
 import os
+import pdb
 import signal
 import time
+import traceback
 from collections.abc import Iterator
 from functools import partial
 from typing import NamedTuple
@@ -16,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.random
 
-from skyledger.pipeline import ImageBatch, PatchBatch
+from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.plan.arrays import IntArray
@@ -24,9 +26,8 @@ from skyledger.specs.pipeline import StageSpec
 from skyledger.system.procfs import read_resident_bytes
 from skyledger.worker.calls import ResultsCallback, StageJobs
 from skyledger.worker.failures import InfrastructureError
-from skyledger.worker.function_calls import AsyncCall, BlockingCall
+from skyledger.worker.function_calls import AsyncCall, BlockingCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
-from skyledger.worker.processes.debugging import add_debugger
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace
 from skyledger.worker.results import Results
@@ -66,9 +67,7 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     setup: Setup = channel.read_message()
     stage = load_function(setup.stage_name, setup.config)
     workspace.start_calls()
-    server = _Server(
-        channel, add_debugger(stage) if setup.uses_debugger else stage, workspace, setup.is_shared
-    )
+    server = _Server(channel, stage, workspace, setup)
     channel.send_message(None)
     with contextlib.suppress(EOFError, ConnectionError):
         server.run()
@@ -85,14 +84,15 @@ class _CallMeter:
         results.peak_memory_mib = self._peak.read_peak_mib()
 
 
-class _Server:
+class _Server(JobHooks):
     def __init__(
-        self, channel: BlockingChannel, stage: FunctionStage, workspace: Workspace, is_shared: bool
+        self, channel: BlockingChannel, stage: FunctionStage, workspace: Workspace, setup: Setup
     ) -> None:
         self._channel = channel
         self._stage = stage
         self._workspace = workspace
-        self._is_shared = is_shared
+        self._is_shared = setup.is_shared
+        self._uses_debugger = setup.uses_debugger
         self._pid = os.getpid()
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
@@ -105,7 +105,7 @@ class _Server:
     def _run_blocking_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
         jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
         with self._answer_call(call_id, jobs) as (on_results, unfinished):
-            unfinished += BlockingCall(jobs, on_results, self._end_job).run()
+            unfinished += BlockingCall(jobs, on_results, self).run()
 
     async def _serve_concurrent_calls(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -121,7 +121,7 @@ class _Server:
     async def _run_async_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
         jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
         with self._answer_call(call_id, jobs) as (on_results, unfinished):
-            unfinished += await AsyncCall(jobs, on_results, self._end_job).run()
+            unfinished += await AsyncCall(jobs, on_results, self).run()
         self._tasks.pop(call_id, None)
 
     @contextlib.contextmanager
@@ -135,11 +135,16 @@ class _Server:
         except InfrastructureError as error:
             send_reply(None, [], error)
         else:
-            self._end_job()
+            self.end_job()
             send_reply(results[0] if results else None, unfinished)
 
-    def _end_job(self) -> bool:
-        """Return whether another job may run in this process."""
+    def report_error(self, error: BaseException) -> None:
+        if not isinstance(error, ExcludeJob):
+            traceback.print_exception(error)
+            if self._uses_debugger:
+                pdb.post_mortem(error.__traceback__)
+
+    def end_job(self) -> bool:
         if os.getpid() != self._pid:  # The function forked, and returned in both processes.
             os._exit(0)
         if self._is_shared:
