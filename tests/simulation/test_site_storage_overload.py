@@ -76,8 +76,7 @@ def test_slow_storage_stays_busy_with_a_short_queue_and_no_repeated_write(file_c
                 *(put_file(client, make_file(size)) for size, client in enumerate(clients))
             )
         assert put.call_count == len(cluster.filesystems[LYRA].disk.list_intact_files()) == file_count
-        busy_count = file_count * 4 // 5  # Later, too few writers remain to keep the storage busy.
-        assert sorted(end_times)[busy_count] - started_at < 1.1 * (0.05 * busy_count + latency_s)
+        assert max(end_times) - started_at < 1.1 * (0.05 * file_count + latency_s)
         assert writes.max_delay_s < TARGET_DELAY_S + 0.05 * MIN_PERMIT_COUNT * len(STORES)
         assert await list_contents_tokens(network) == tokens
 

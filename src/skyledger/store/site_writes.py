@@ -22,6 +22,9 @@ from skyledger.store.site_mount import MountVerifier
 from skyledger.store.site_storage import SiteStorage, report_throttling
 
 MIN_PERMIT_COUNT = 16
+# A refusal loses the order of arrival, and a block waits for its last write. So the queue is long.
+MAX_QUEUED_WRITES = 2048
+QUEUED_RETRY_S = 0.01
 PERMIT_TIMEOUT_S = 3 * PERMIT_RENEWAL_INTERVAL_S
 
 
@@ -60,14 +63,15 @@ class WriteCoordinator:
         self._verifier.get_probe()
         if write := self._writes.get(key := tuple(files)):
             write.expiry_timer.cancel()
-        else:
+        elif len(self._writes) >= MAX_QUEUED_WRITES:
             self._queue.admit_request()
         permits = write.permits if write else self._queue.reserve_permits(0, 1)
         timer = asyncio.get_running_loop().call_later(PERMIT_TIMEOUT_S, self._end_write, key)
         self._writes[key] = _Write(permits, timer)
         await asyncio.wait([permits.granted], timeout=PERMIT_RENEWAL_INTERVAL_S)
         if not permits.granted.done():  # The worker's retry keeps its position in the queue.
-            raise RpcError(ErrorCode.OVERLOADED, f"writes to {self._storage.address.url} are slow")
+            message = f"writes to {self._storage.address.url} are slow"
+            raise RpcError(ErrorCode.OVERLOADED, message, retry_after_s=QUEUED_RETRY_S)
         return self._verifier.get_probe()
 
     def _end_write(self, key: tuple[FileRef, ...]) -> bool:
