@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 from pathlib import Path
-from random import Random
+from random import Random, uniform
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.leader import LeaderClient
@@ -18,7 +18,7 @@ from skyledger.protocol.resources import (
     NO_RESOURCES,
     Resources,
 )
-from skyledger.protocol.work import PollReply, PollRequest
+from skyledger.protocol.work import MIN_HOLD_S, PollReply, PollRequest
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.client import StoreClient
 from skyledger.system.backoff import Backoff
@@ -165,6 +165,8 @@ class _Worker:
             self._campaign_task = self._tasks.create_task(self._run_campaign(plan_file, pipeline))
 
     async def _run_campaign(self, plan_file: FileRef, pipeline: PipelineSpec | None) -> None:
+        # A large fleet would overflow the stores' handshake queues, so it starts at the rate of its heartbeats.
+        await asyncio.sleep(uniform(0, 2 * (self._context.poller.hold_s - MIN_HOLD_S)))
         plan, expander = await self._load_plan(plan_file)
         versions = VersionTracker(self._context, pipeline or plan.pipeline)
         await versions.load_version()
