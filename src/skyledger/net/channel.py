@@ -9,16 +9,17 @@ from collections import deque
 from skyledger.config.cluster import Node
 from skyledger.net import liveness
 from skyledger.net.dialer import Dialer
-from skyledger.net.limiter import MAX_RETRY_AFTER_S
 from skyledger.net.outbound import MAX_QUEUED_BYTES, OutboundConnection, build_unreachable_error
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.net.sockets import DialError
 from skyledger.net.tasks import TaskSet
+from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
 
 BACKOFF_RANGE_S = (0.05, 0.15)
+OVERLOAD_BACKOFF_RANGE_S = (4.0, 32.0)  # Even a refused dial costs both sides CPU time.
 RELAY_DELAY_TICKS = 3  # How long the direct dial runs alone.
 DIAL_IDLE_TIMEOUT_S = 5.0  # A failing dial is retried for this long after the channel's last use.
 MAX_BACKLOG_MESSAGES = 4096
@@ -60,6 +61,7 @@ class Channel:
         self._backlog = MessageBacklog()
         self._failure_reason = ""
         self._retry_at = self._overloaded_until = -math.inf
+        self._overload_backoff = Backoff(*OVERLOAD_BACKOFF_RANGE_S)
         self._open_connections: list[OutboundConnection] = []  # Includes replaced ones that are draining.
         self._waiting_call_count = 0  # In `acquire_connection`.
         self.connection: OutboundConnection | None = None
@@ -140,7 +142,7 @@ class Channel:
                 if self.connection is None and (error.is_refusal or is_idle or self._fallback_site is None):
                     self._record_failure(str(error), backoff_s=random.uniform(*BACKOFF_RANGE_S))
                     if error.is_overload:
-                        self._retry_at += random.uniform(0, MAX_RETRY_AFTER_S)
+                        self._retry_at += self._overload_backoff.record_failure()
                         self._overloaded_until = self._retry_at
                     return
                 self._failure_reason = str(error)
@@ -159,6 +161,7 @@ class Channel:
             self.connection.close_when_drained()
         self.connection, self.is_rerouted = connection, is_fallback
         self._open_connections.append(connection)
+        self._overload_backoff.reset_delay()
         connection.on_close = self._handle_close
         for name, body in self._backlog.take_messages(get_time()):
             connection.send_message(name, body)

@@ -29,7 +29,7 @@ CLIENT_HELLO_BYTES = 4096
 ACCEPT_RETRY_DELAY_S = 0.1
 HANDSHAKES_PER_ITERATION = 16  # Established connections are served in between.
 MAX_QUEUE_DELAY_S = 10.0  # A worker waits for `liveness.MAX_BUSY_TICKS`, which must be longer.
-MAX_QUEUED_HANDSHAKES = 2048
+MAX_QUEUED_HANDSHAKES = 512
 
 
 class HandshakeQueue:

@@ -65,7 +65,7 @@ class Poller:
                 max_delay_s = self.hold_s if self._open_poll and self._open_poll.leases else MAX_RETRY_DELAY_S
                 self._open_poll = None
                 self.site_accepts_results = False
-                await asyncio.sleep(min(backoff.record_failure(), max_delay_s))
+                await asyncio.sleep(max(min(backoff.record_failure(), max_delay_s), error.retry_after_s))
                 continue
             backoff.reset_delay()
             self._responding_target = self._target

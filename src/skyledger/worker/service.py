@@ -165,7 +165,7 @@ class _Worker:
             self._campaign_task = self._tasks.create_task(self._run_campaign(plan_file, pipeline))
 
     async def _run_campaign(self, plan_file: FileRef, pipeline: PipelineSpec | None) -> None:
-        # A large fleet would overflow the stores' handshake queues, so it starts at the rate of its heartbeats.
+        # `hold_s` grows with the fleet, whose simultaneous start would overflow the handshake queues.
         await asyncio.sleep(uniform(0, 2 * (self._context.poller.hold_s - MIN_HOLD_S)))
         plan, expander = await self._load_plan(plan_file)
         versions = VersionTracker(self._context, pipeline or plan.pipeline)

@@ -26,7 +26,7 @@ USAGE_INTERVAL_S = 0.5
 RESTART_DELAY_S = 1.0
 # Front ends wait this long between batches, so that a large fleet's polls and reports share calls.
 BATCH_INTERVAL_PER_WORKER_S = 25e-6
-MAX_BATCH_INTERVAL_S = 0.25
+MAX_BATCH_INTERVAL_S = 0.5
 OVERLOAD_DELAY_S = 2.0
 OVERLOAD_SLOT_SHARE = 0.1
 
