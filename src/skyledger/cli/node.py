@@ -56,6 +56,8 @@ from skyledger.system.process import pin_process, tune_process
 
 # Other machines wait for a store or registry node, so one on the worker's machine gets the CPU first.
 WORKER_NICENESS = 5
+# A collection also stops Raft's keepalives, so young ones must be short, and full ones rare.
+REGISTRY_GC_THRESHOLDS = (2000, 5, 500)
 _LIMIT_DEFAULT = "Default: what the machine, its cgroup and any Slurm allocation allow."
 
 
@@ -75,6 +77,7 @@ def serve_registry(
 ) -> None:
     """Run a member of a site's registry and of the ledger."""
     tune_process()
+    gc.set_threshold(*REGISTRY_GC_THRESHOLDS)
     from skyledger.node.registry import run_registry
 
     cluster = load_cluster(cluster_path)
