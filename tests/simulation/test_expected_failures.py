@@ -108,3 +108,17 @@ async def test_an_outage_and_a_failover_exclude_only_the_bad_job(cluster: Simula
         host.start()
     await cluster.finish_campaign()
     assert list_exclusion_reasons(cluster) == ["on_exhausted: failed 2 times: RuntimeError: no WCS"]
+
+
+@simulate_cluster(policy=create_policy(0.0), pipeline={"job_seconds": 0.1})
+async def test_a_confirmed_failure_above_the_limit_waits_until_that_is_raised(
+    cluster: SimulatedCluster,
+) -> None:
+    cluster.pipeline.failing_jobs = {(int(cluster.plan.exposures.ids[0]), 1): "no WCS"}
+    await cluster.submit_campaign()
+    await wait_until_blocked(cluster)
+    problems = "\n".join((await cluster.operators[LYRA].get_status()).problems)
+    assert "campaign raise-limit" in problems and "no WCS" in problems
+    await cluster.operators[LYRA].commit_action(None, RaiseExclusionLimit(0.1), "clouds")
+    await cluster.finish_campaign()
+    assert len(list_exclusion_reasons(cluster)) == 1

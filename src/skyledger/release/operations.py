@@ -23,6 +23,7 @@ class LogEntry(msgspec.Struct, omit_defaults=True):
     reason: str
     target_site: str | None = None
     pipeline_version: str | None = None
+    max_excluded_fraction: float | None = None
     job_count: int = 0
     jobs: list[tuple[int, bytes]] = []  # Blocks, each with a serialized `BitMap` of rows of its manifest.
     unconfirmed_job_count: int = 0  # Those of `jobs` in blocks with a version 1 manifest.
@@ -81,6 +82,7 @@ def _build_entry(record: AuditRecord, effect: ActionEffect) -> LogEntry:
         reason=entry.reason,
         target_site=entry.details.get("site"),
         pipeline_version=entry.details.get("version"),
+        max_excluded_fraction=entry.details.get("max_excluded_fraction"),
         job_count=entry.details.get("job_count", 0),
         jobs=_encode_jobs(effect.jobs),
         unconfirmed_job_count=effect.unconfirmed_job_count,

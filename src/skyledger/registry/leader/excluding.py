@@ -42,14 +42,14 @@ class JobExcluder:
         stages = {
             stage for site, stage in find_excess_failures(campaign.ledger, reports) if site == campaign.site
         }
-        # These only name the causes. Each observer derives the blocking problem from its own reports.
-        causes = describe_failed_jobs(campaign)[1] if stages else []
-        self._problems = [replace(problem, is_blocking=False) for problem in causes]
         states = scheduler.attributor.classify_all_jobs() if scheduler else {}
-        proven = {
-            block: jobs
-            for block, jobs in states.get(ExhaustedState.PROVEN, {}).items()
-            if campaign.get_stage_name(block) not in stages
+        proven = states.get(ExhaustedState.PROVEN, {})
+        withheld = {
+            block: proven.pop(block) for block in list(proven) if campaign.get_stage_name(block) in stages
         }
+        # These problems only name the causes. Each observer derives the blocking one from its own reports.
+        self._problems = [
+            replace(item, is_blocking=False) for item in describe_failed_jobs(campaign, withheld)[1]
+        ]
         self._dispatcher.set_policy_exclusions(list_policy_exclusions(campaign, proven))
         return REVIEW_INTERVAL_S
