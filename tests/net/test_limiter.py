@@ -15,7 +15,7 @@ from tests.simulation.loop import run_simulation
 SERVICE_TIME_S = 0.01
 
 
-def test_saturated_device_is_shared_by_weight_with_few_refusals():
+def test_saturated_device_is_shared_by_weight_with_at_most_one_refusal_per_call():
     async def run_callers():
         process_limiter, device, counts = Limiter("store"), asyncio.Lock(), Counter()
 
@@ -34,13 +34,14 @@ def test_saturated_device_is_shared_by_weight_with_few_refusals():
             while get_time() < 60:
                 await budget.retry_call(lambda: make_call(traffic_class), lambda _: 0.0)
 
-        classes = [TrafficClass.UPLOAD] * 500 + [TrafficClass.FINISHING] * 200
+        classes = [TrafficClass.UPLOAD] * 900 + [TrafficClass.FINISHING] * 200
         callers = asyncio.gather(*map(repeat_calls, classes))
         await asyncio.sleep(60)
         assert process_limiter.is_overloaded
         assert counts[TrafficClass.UPLOAD] == pytest.approx(2000, rel=0.05)
         assert counts[TrafficClass.FINISHING] == pytest.approx(4000, rel=0.05)
-        assert counts["attempt"] < 1.5 * 6000
+        refusal_count = counts.pop("attempt") - counts.total() - len(classes)
+        assert 0 < refusal_count <= counts[TrafficClass.UPLOAD]
         await callers
         assert get_time() < 75 and not process_limiter.is_overloaded
 

@@ -20,8 +20,11 @@ PERMIT_COUNTS = {
 }
 MAX_CALL_PERMITS = 8
 SMOOTHING_FACTOR = 0.125
-TARGET_DELAY_S = 2.0  # A call is refused if it would wait longer for its permits.
-MAX_RETRY_AFTER_S = 5 * TARGET_DELAY_S
+TARGET_DELAY_S = 2.0  # A queue with a longer delay is overloaded.
+# A call is refused if it would wait longer. Refusals lose the order of arrival, and a block waits for its
+# last upload, so refusing at TARGET_DELAY_S delayed acceptance (journal/overload-control.md).
+MAX_DELAY_S = 20.0
+MAX_RETRY_AFTER_S = MAX_DELAY_S / 2
 MAX_ADMITTED_BYTES = 256 << 20  # For each class.
 MIN_CALL_BYTES = 2048  # The memory of a call's task. It bounds the number of small calls.
 LARGE_BODY_BYTES = 256 << 10  # A caller obtains credit before it sends a larger request.
@@ -111,7 +114,7 @@ class AdmissionQueue:
         while self._credits and self._credits[0][0] < get_time():
             self._remove_credit()
         delay_s = self.estimate_delay()
-        if delay_s <= TARGET_DELAY_S and self._admitted_bytes + size <= MAX_ADMITTED_BYTES:
+        if delay_s <= MAX_DELAY_S and self._admitted_bytes + size <= MAX_ADMITTED_BYTES:
             return
         # Refused callers return at the rate at which calls finish, and the first before the queue is empty.
         now, interval_s = get_time(), _count_permits(size, 1) * self._mean_duration_s / self._permit_count

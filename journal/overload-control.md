@@ -1,0 +1,3 @@
+# One overload design for the data path
+
+Measurements follow.
