@@ -104,3 +104,32 @@ async def test_refused_large_body_is_never_sent(harness, monkeypatch):
     assert store.network._server.connections == {connection}
     store.may_finish.set()
     await call
+
+
+@run_on_loop
+async def test_queued_caller_sends_no_pings(harness, short_timeouts):
+    worker, store = await start_pair(harness)
+    first_call, connections = worker.start_call(STORE, UPLOAD), set(store.network._server.connections)
+    second_call = worker.start_call(STORE, UPLOAD, lane=1)
+    await asyncio.sleep(SILENCE_TIMEOUT_S)
+    [connection] = store.network._server.connections - connections
+    active_at = connection.active_at
+    await asyncio.sleep(SILENCE_TIMEOUT_S / 2)
+    assert connection.active_at == active_at
+    store.may_finish.set()
+    await asyncio.gather(first_call, second_call)
+
+
+@run_on_loop
+async def test_progress_renews_only_the_deadline_of_a_transfer(harness):
+    async def read_bytes(_caller, _request):
+        return bytes(600_000)
+
+    read_method = dataclasses.replace(ECHO, traffic_class=TrafficClass.READ)
+    client, server = await harness.start_processes(STORE, "b-store-0")
+    server.network.register_handler(read_method, read_bytes)
+    await client.start_call("b-store-0")
+    harness.proxy.bytes_per_s = 600_000
+    assert len(await client.start_call("b-store-0", read_method, timeout_s=0.6)) == 600_000
+    with expect_error(ErrorCode.EXPIRED):
+        await client.start_call("b-store-0", ECHO, timeout_s=0.6)

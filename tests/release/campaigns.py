@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import functools
 import hashlib
+from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import SimpleNamespace
@@ -23,6 +24,8 @@ from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.state import Ledger
 from skyledger.ledger.view import build_status
+from skyledger.net.health import SiteHealth
+from skyledger.net.retries import RetryBudget
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
@@ -90,6 +93,7 @@ class FakeStores(StoreClient):
 
     def __post_init__(self):
         """This object is also the `Network` through which tasks reach a `ReleaseService`."""
+        self.health, self.retry_budget = defaultdict(SiteHealth), RetryBudget()
         super().__init__(self, CLUSTER)
         self._handlers = {}
 

@@ -28,8 +28,9 @@ class ServerCall:
 
     task: asyncio.Task[None]
 
-    def __init__(self, method: Method[Any, Any], respond: Responder) -> None:
+    def __init__(self, method: Method[Any, Any], permits: Permits, respond: Responder) -> None:
         self.method = method
+        self.permits = permits
         self._respond: Responder | None = respond
         self._has_started = False
 
@@ -44,10 +45,10 @@ class ServerCall:
             self._respond(outcome)  # If the reply cannot be encoded, `run` sends that error instead.
             self._respond = None
 
-    async def run(self, permits: Permits, call_handler: Callable[[], Awaitable[object]]) -> None:
+    async def run(self, call_handler: Callable[[], Awaitable[object]]) -> None:
         name = self.method.name
         try:
-            await permits.granted
+            await self.permits.granted
             if get_time() > get_deadline():
                 raise RpcError(ErrorCode.EXPIRED, f"the deadline of {name} passed before it could start")
             self._has_started = True
@@ -125,10 +126,11 @@ class Dispatcher:
             queue.release_permits(permits)
 
         method, handler = entry
-        queue, call = self.get_queue(method, caller), ServerCall(method, respond)
+        queue = self.get_queue(method, caller)
         permits = queue.reserve_permits(size, len(request) if isinstance(request, list) else 1)
+        call = ServerCall(method, permits, respond)
         self._calls[call] = None
-        call.task = self._tasks.start_task(call.run(permits, partial(handler, caller, request)))
+        call.task = self._tasks.start_task(call.run(partial(handler, caller, request)))
         call.task.add_done_callback(end_call)
         set_deadline(call.task, deadline)
         return call

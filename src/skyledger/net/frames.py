@@ -61,6 +61,10 @@ class FrameDecoder:
         self._chunks: list[bytes] = []
         self._missing_bytes = HEADER.size
 
+    @property
+    def has_partial_frame(self) -> bool:
+        return bool(self._chunks)
+
     def decode_frames(self, chunks: list[bytes]) -> list[Frame]:
         """Return the frames that `chunks` complete, or raise `FrameError`."""
         self._chunks += chunks

@@ -190,4 +190,5 @@ class InboundConnection(FrameStream):
     def _send_pong(self) -> None:
         self._responded_at = self._loop.time()
         if not self.queued_bytes:  # Any queued frame serves the same purpose.
-            self.write_frame(FrameKind.PONG)
+            is_queued = self._calls and not any(call.permits.granted.done() for call in self._calls.values())
+            self.write_frame(FrameKind.PONG, body=liveness.BUSY if is_queued else b"")

@@ -10,6 +10,7 @@ from collections.abc import Callable
 TICK_S = 0.25
 PING_TICKS = 2
 SILENCE_TICKS = 8
+QUEUED_TICKS = 2 * SILENCE_TICKS  # Queued callers ping this much later, or their pings would slow the queue.
 MAX_DOUBLINGS = 3
 DECAY_TICKS = 120  # Each period of this length without a false timeout undoes one doubling.
 CONGESTION_FACTOR = 4
@@ -25,8 +26,8 @@ REFUSED = b"!"  # The handshake queue is full.
 class SilenceCounter:
     """Counts ticks without input. A report that the target is busy restarts the count, up to a limit."""
 
-    def __init__(self, now: float) -> None:
-        self.tick_count = self.total_tick_count = 0
+    def __init__(self, now: float, tick_count: int = 0) -> None:
+        self.tick_count = self.total_tick_count = tick_count
         self._counted_at = now
 
     def count_tick(self, now: float, busy_at: float) -> int:

@@ -13,7 +13,7 @@ from skyledger.net import liveness
 from skyledger.net.codec import decode_error, encode_body
 from skyledger.net.frames import Frame, FrameError, FrameKind, encode_request_name
 from skyledger.net.limiter import LARGE_BODY_BYTES
-from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError
+from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError, TrafficClass
 from skyledger.net.sockets import DialError
 from skyledger.net.stream import FrameStream
 from skyledger.net.tls import Credentials
@@ -34,6 +34,7 @@ class OutboundConnection(FrameStream):
         self._health = health
         self._call_ids = itertools.count(1)
         self._calls: dict[int, asyncio.Future[memoryview]] = {}
+        self._timeouts: dict[int, asyncio.TimerHandle] = {}  # By call id.
         self._long_polls: set[int] = set()  # The ids of calls whose reply is not due yet.
         self._handshake_ended = asyncio.Event()
         self._queue_drained = asyncio.Event()
@@ -96,12 +97,10 @@ class OutboundConnection(FrameStream):
         deadline = self._loop.time() + timeout_s
         if len(body) > LARGE_BODY_BYTES:
             await self._exchange_frames(FrameKind.CREDIT, method.name, encode_body(len(body)), deadline)
-        return await self._exchange_frames(
-            FrameKind.REQUEST, method.name, body, deadline, method.is_long_poll
-        )
+        return await self._exchange_frames(FrameKind.REQUEST, method.name, body, deadline, method)
 
     async def _exchange_frames(
-        self, kind: FrameKind, name: str, body: bytes, deadline: float, is_long_poll: bool = False
+        self, kind: FrameKind, name: str, body: bytes, deadline: float, method: Method[Any, Any] | None = None
     ) -> memoryview:
         if self.close_reason is not None:
             raise build_unreachable_error(self._target, self.close_reason)
@@ -112,18 +111,22 @@ class OutboundConnection(FrameStream):
             self._write_changed_hello()
             frame_name = encode_request_name(frame_name, min(deadline, get_deadline()) - now)
         self.write_frame(kind, call_id, frame_name, body)
-        timers = [self._loop.call_at(deadline, self._expire_call, call_id, name, now)]
-        if is_long_poll:  # Keepalives start late, but in time to tell a busy server from a silent one.
+        is_transfer = method is not None and method.traffic_class is not TrafficClass.CONTROL
+        self._start_timeout(call_id, name, deadline - now, is_transfer)
+        watch_timer = None
+        if method and method.is_long_poll:
+            # Keepalives start late, but in time to tell a busy server from a silent one.
             self._long_polls.add(call_id)
             watch_at = deadline - liveness.SILENCE_TICKS * liveness.TICK_S
-            timers.append(self._loop.call_at(watch_at, self._watch_call, call_id))
+            watch_timer = self._loop.call_at(watch_at, self._watch_call, call_id)
         else:
             self._start_ticks()
         try:
             return await reply
         finally:
-            for timer in timers:
-                timer.cancel()
+            self._timeouts.pop(call_id).cancel()
+            if watch_timer:
+                watch_timer.cancel()
             del self._calls[call_id]
             self._long_polls.discard(call_id)
             if reply.cancelled():
@@ -166,6 +169,8 @@ class OutboundConnection(FrameStream):
                     reply.set_exception(decode_error(body))
             elif kind is FrameKind.HELLO:
                 self._receive_hello(body)
+            elif kind is FrameKind.PONG and body == liveness.BUSY:
+                self._silence = liveness.SilenceCounter(self._loop.time(), -liveness.QUEUED_TICKS)
             elif kind is not FrameKind.PONG:
                 raise FrameError(f"unexpected {kind.name} frame from a server")
 
@@ -187,8 +192,15 @@ class OutboundConnection(FrameStream):
         self._long_polls.discard(call_id)
         self._start_ticks()
 
-    def _expire_call(self, call_id: int, name: str, sent_at: float) -> None:
+    def _start_timeout(self, call_id: int, name: str, timeout_s: float, is_transfer: bool) -> None:
+        arguments = (call_id, name, self._loop.time(), is_transfer)
+        self._timeouts[call_id] = self._loop.call_later(timeout_s, self._expire_call, *arguments)
+
+    def _expire_call(self, call_id: int, name: str, sent_at: float, is_transfer: bool) -> None:
         reply, now = self._calls[call_id], self._loop.time()
+        if is_transfer and (self._decoder.has_partial_frame or self._is_writing_paused):
+            self._start_timeout(call_id, name, now - sent_at, is_transfer)  # Bytes move, or liveness ends it.
+            return
         reason = f"no reply to {name} within {now - sent_at:.3g} s"
         silent_since = max(sent_at, now - liveness.SILENCE_TICKS * liveness.TICK_S)
         # Ticks cover less time if this process's own loop was busy, and has not read its socket yet.
@@ -207,8 +219,9 @@ class OutboundConnection(FrameStream):
             reply.set_exception(build_unreachable_error(self._target, reason))
 
     def _start_ticks(self) -> None:
-        if self._tick_timer is None:
+        if self._tick_timer is None or (self._silence and self._silence.tick_count < 0):
             self._silence = None
+        if self._tick_timer is None:
             self._tick_timer = self._loop.call_later(liveness.TICK_S, self._check_liveness)
 
     def _check_liveness(self) -> None:
