@@ -54,7 +54,7 @@ def test_unused_credit_expires():
         queue.grant_credit(limiter.MAX_ADMITTED_BYTES)
         with expect_error(ErrorCode.OVERLOADED):
             queue.grant_credit(1 << 20)
-        await asyncio.sleep(limiter.MAX_RETRY_AFTER_S + 1)
+        await asyncio.sleep(limiter.MAX_DELAY_S + 1)
         queue.grant_credit(1 << 20)
 
     run_simulation(request_credit())

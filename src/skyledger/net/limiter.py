@@ -24,7 +24,6 @@ TARGET_DELAY_S = 2.0  # A queue with a longer delay is overloaded.
 # A call is refused if it would wait longer. Refusals lose the order of arrival, and a block waits for its
 # last upload, so refusing at TARGET_DELAY_S delayed acceptance (journal/overload-control.md).
 MAX_DELAY_S = 20.0
-MAX_RETRY_AFTER_S = MAX_DELAY_S / 2
 MAX_ADMITTED_BYTES = 256 << 20  # For each class.
 MIN_CALL_BYTES = 2048  # The memory of a call's task. It bounds the number of small calls.
 LARGE_BODY_BYTES = 256 << 10  # A caller obtains credit before it sends a larger request.
@@ -75,7 +74,7 @@ class AdmissionQueue:
     def grant_credit(self, size: int) -> None:
         """Admit a request of `size` bytes before it is sent, or raise OVERLOADED."""
         self._check_capacity(size)
-        self._credits.append((get_time() + MAX_RETRY_AFTER_S, size))
+        self._credits.append((get_time() + MAX_DELAY_S, size))
         self._add_load(_count_permits(size, 1), size)
 
     def admit_request(self, size: int = 0) -> None:
@@ -119,7 +118,7 @@ class AdmissionQueue:
         # Refused callers return at the rate at which calls finish, and the first before the queue is empty.
         now, interval_s = get_time(), _count_permits(size, 1) * self._mean_duration_s / self._permit_count
         min_wait_s = min(delay_s + self._mean_duration_s, TARGET_DELAY_S) / 2 or TARGET_DELAY_S
-        retry_after_s = min(max(self._last_retry_at - now + interval_s, min_wait_s), MAX_RETRY_AFTER_S)
+        retry_after_s = min(max(self._last_retry_at - now + interval_s, min_wait_s), MAX_DELAY_S)
         self._last_retry_at = now + retry_after_s
         raise RpcError(
             ErrorCode.OVERLOADED,

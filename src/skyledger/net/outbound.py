@@ -245,7 +245,7 @@ class OutboundConnection(FrameStream):
             return
         if silent_ticks == liveness.PING_TICKS and not is_handshake and not self._is_opening_tunnel:
             self.write_frame(FrameKind.PING)
-        elif silent_ticks > liveness.PING_TICKS and now - self._health.received_at > liveness.TICK_S:
+        elif silent_ticks >= 2 * liveness.PING_TICKS and now - self._health.received_at > liveness.TICK_S:
             self._health.start_probe()
         self._tick_timer = self._loop.call_later(liveness.TICK_S, self._check_liveness)
 
