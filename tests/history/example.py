@@ -144,9 +144,12 @@ class Example:
         source = {"campaign": "source"}
         self.add_report("source report", "lyra", 1, 1, {1: "new-1"})
         self.requests["source report"].update(source)
-        self.add_call(
-            "supersession", "lyra", "campaign.submit", {"campaign": "first", "supersedes": "source"}
-        )
+        with self.open_command_line("submit first.toml --supersede", "lyra", campaign="first"):
+            pause = {"campaign": "source", "action": "pause", "reason": "submit --supersede"}
+            self.add_call("supersession pause", "lyra", "campaign.commit_action", pause)
+            self.add_call(
+                "supersession", "lyra", "campaign.submit", {"campaign": "first", "supersedes": "source"}
+            )
         self.add_call(
             "source records", "lyra", "campaign.records", source, changes=[[1, "lyra", 1, "33" * 32]]
         )

@@ -287,6 +287,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "exclusion of a done job succeeds": edit_reply(
             "jobs retry --all-failed", output='{"dry_run": false, "done_job_count": 1}'
         ),
+        "only the pause succeeds": fail_call("supersession", "timeout"),
         "bad input takes effect": edit_reply("site fence westhaven --yes", exit_code=2),
     },
     "check_command_requests": {
@@ -299,6 +300,10 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "other detector": edit_request(
             "jobs retry --all-failed", arguments=["jobs", "retry", "--exposure=7", "--detector=1"]
         ),
+    },
+    "check_supersession_pauses": {
+        "other campaign": edit_request("supersession pause", campaign="first"),
+        "stays paused": edit_reply("submit first.toml --supersede", exit_code=1),
     },
     "check_readable_sites": {
         "first owner": lambda example: example.settings["readable_sites"]["7"].remove("lyra"),

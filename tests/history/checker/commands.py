@@ -1,5 +1,6 @@
 """A command line sends what its arguments say, and its exit code and output say what happened."""
 
+import itertools
 import json
 from collections.abc import Iterator
 from typing import Any
@@ -48,6 +49,21 @@ def check_command_requests(history: History, release: Release) -> Iterator[str]:
                 yield f"{_describe_command(call)} does not select block and job {min(extra_jobs)}"
 
 
+def check_supersession_pauses(history: History, _release: Release) -> Iterator[str]:
+    """`submit --supersede` pauses only the campaign that it closes, and resumes it exactly if it fails."""
+    for call, reply in history.list_replies("command"):
+        requests = [item.request.data for item in _list_supersession_pauses(history, call)]
+        if not requests:
+            continue
+        actions = [action for action, _ in itertools.groupby(request["action"] for request in requests)]
+        if actions != (["pause", "resume"] if reply["exit_code"] else ["pause"]):
+            yield f"{_describe_command(call)} sent {actions}, and exited with {reply['exit_code']}"
+        campaigns = {request["campaign"] for request in requests}
+        campaigns.update(write.request.data.get("supersedes") for write in _list_writes(history, call))
+        if len(campaigns) > 1:
+            yield f"{_describe_command(call)} acted on the campaigns {campaigns}"
+
+
 def _derive_request(call: Call) -> dict[str, Any] | None:
     """Return fields of the only write that the command may send, or None if it may send none."""
     match arguments := call.request.data["arguments"]:
@@ -92,8 +108,18 @@ def _list_values(call: Call, option: str) -> list[str]:
 
 
 def _list_writes(history: History, command: Call) -> list[Call]:
+    calls, pauses = (
+        history.process_calls[command.request.process],
+        _list_supersession_pauses(history, command),
+    )
+    return [call for call in calls if call.request.data["method"] in WRITE_METHODS and call not in pauses]
+
+
+def _list_supersession_pauses(history: History, command: Call) -> list[Call]:
+    if "--supersede" not in command.request.data["arguments"]:
+        return []
     calls = history.process_calls[command.request.process]
-    return [call for call in calls if call.request.data["method"] in WRITE_METHODS]
+    return [call for call in calls if call.request.data.get("action") in ("pause", "resume")]
 
 
 def _is_repeated_submission(history: History, command: Call) -> bool:

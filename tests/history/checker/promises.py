@@ -90,7 +90,12 @@ CHECKS = {
         cancellation.check_cancelled_files,
     ),
     "R17": (reuse.check_reused_results, reuse.check_superseded_work, reuse.check_prune_order),
-    "commands": (commands.check_command_outputs, commands.check_exit_codes, commands.check_command_requests),
+    "commands": (
+        commands.check_command_outputs,
+        commands.check_exit_codes,
+        commands.check_command_requests,
+        commands.check_supersession_pauses,
+    ),
     "stalls": (stalls.check_silent_stalls,),
     "limits": (limits.check_readable_sites, limits.check_link_caps),
 }
