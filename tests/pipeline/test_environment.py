@@ -221,6 +221,23 @@ def test_digest_ignores_location_times_bytecode_and_what_the_fingerprint_covers(
     assert [len(digest) for digest in digests] == [64]
 
 
+def test_pipe_on_the_path_is_not_read(installation):
+    os.mkfifo(installation.root / "bin/queue", 0o755)
+    assert len(installation.measure_stage({"command": ["tool", "queue"]}).digest) == 64
+
+
+def test_directory_of_outputs_is_not_taken_for_a_package(installation):
+    installation.write_files(build_stage_file("import gains, logs") | {"pipeline/logs/job.log": ""})
+    digest = installation.measure_stage(FUNCTION).digest
+    installation.edit_file("pipeline/logs/job.log")
+    assert installation.measure_stage(FUNCTION).digest == digest != ""
+
+
+def test_oversized_package_gives_no_digest(installation, monkeypatch):
+    monkeypatch.setattr("skyledger.pipeline.environment.libraries.MAX_LIBRARY_FILES", 1)
+    assert installation.measure_stage({"command": ["console"]}).digest == ""
+
+
 def test_new_program_earlier_on_the_path_is_a_change(installation):
     environment = installation.measure_stage({"command": ["cat"]})
     installation.write_files({"bin/cat": SHELL})

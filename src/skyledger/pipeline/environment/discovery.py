@@ -48,6 +48,7 @@ class SoftwareFinder:
         self.groups: dict[str, list[SoftwareFile]] = {}  # By the path of a program or library.
         self._stage = spec.stages[stage_name]
         self._parameters = spec.get_parameters(stage_name)
+        self._parameter_words = references.list_words(repr(self._parameters))
         self._directory = directory
         # The fingerprint covers these, and `reuse_versions` may waive them.
         self._stage_paths, declared_paths = find_stage_files(spec, stage_name, directory)
@@ -88,7 +89,7 @@ class SoftwareFinder:
         return is_new
 
     def _add_entry_point(self) -> None:
-        words = references.list_words(repr(self._parameters))
+        words = self._parameter_words
         if any("/" in word and _PYTHON_PROGRAM.fullmatch(os.path.basename(word)) for word in words):
             # Inspecting it would run a program that `allowed_pipelines` has not allowed.
             raise OpaqueEnvironmentError("a parameter names a Python interpreter")
@@ -110,6 +111,13 @@ class SoftwareFinder:
     def _add_references(self, directory: Path | None, found: References) -> None:
         self._sources.append((directory, found))
         self._modules |= found.modules
+        if found.changes_search_path:
+            paths = filter(os.path.isdir, _list_paths(found.words | self._parameter_words, directory))
+            # Under the root directory, a name such as `data` would be taken for a namespace package.
+            self._search_directories |= {Path(os.path.normpath(path)) for path in paths} - {
+                Path("/"),
+                Path("//"),
+            }
 
     def _add_interpreter(self, program: str, search_path: Sequence[str] = ()) -> None:
         if program not in self._interpreters:
@@ -118,11 +126,8 @@ class SoftwareFinder:
             self.labels.add(f"python {interpreter.read_reply()}")
 
     def _follow_words(self) -> None:
-        """One file may hold the name of a program or directory that another file uses."""
+        """One file may hold the name of a program that another file uses."""
         sources = list(self._sources)
-        if any(found.changes_search_path for _, found in sources):
-            for directory, found in sources:
-                self._search_directories.update(filter(os.path.isdir, _list_paths(found.words, directory)))
         if not any(found.executes_files for _, found in sources):
             return
         for directory, found in sources:
@@ -144,7 +149,7 @@ class SoftwareFinder:
                     self.groups[name] = [SoftwareFile("", f"{item}/{name}") for item in os.get_exec_path()]
 
     def _add_program(self, path: Path) -> None:
-        if not self._mark_visited("program", path):
+        if not (self._mark_visited("program", path) and os.path.isfile(path)):  # Reading a pipe would block.
             return
         if _PYTHON_PROGRAM.fullmatch(path.name):  # Its bytes may contain the installation's path.
             self._add_interpreter(str(path))
@@ -253,7 +258,7 @@ def _list_paths(words: Iterable[str], directory: Path | None) -> list[Path]:
             paths.append(Path(word))
         if directory:
             paths.append(directory / word.lstrip("/"))
-    return paths
+    return [path for path in paths if not str(path).startswith(("/dev/", "/proc/", "/sys/"))]
 
 
 def _is_used_source(file: SoftwareFile) -> bool:

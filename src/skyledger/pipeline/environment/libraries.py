@@ -13,6 +13,8 @@ from typing import Any, NamedTuple
 
 from skyledger.pipeline.command_files import list_files
 
+MAX_LIBRARY_FILES = 50_000
+MAX_LIBRARY_BYTES = 4 << 30
 MAX_REHASHED_BYTES = 1 << 20  # A larger file that is as old as its RECORD has the digest that RECORD states.
 
 # Only the interpreter itself knows its path, and the import hooks of its editable installations.
@@ -135,11 +137,19 @@ def select_library(location: Path, module_name: str) -> Path | None:
             break
         if not (location := location / name).is_dir():
             return None
+    if location.is_dir() and not any(path.suffix in (".py", ".pyc", ".so") for path in location.iterdir()):
+        return None  # Python would import any directory of this name, such as one of outputs.
     return next(filter(Path.exists, (location, *location.parents)))  # The parent is a ZIP archive.
 
 
 def list_library_files(library: Path, name: str) -> Iterator[SoftwareFile]:
-    for path in list_files(library):
+    byte_count = 0
+    for file_count, path in enumerate(list_files(library)):
+        byte_count += path.stat().st_size
+        if file_count > MAX_LIBRARY_FILES or byte_count > MAX_LIBRARY_BYTES:
+            raise OpaqueEnvironmentError(
+                f"{library} has over {MAX_LIBRARY_FILES} files or {MAX_LIBRARY_BYTES} bytes"
+            )
         yield SoftwareFile(name + str(path).removeprefix(str(library)), str(path))
 
 
