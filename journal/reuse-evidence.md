@@ -18,7 +18,8 @@ The closure is a heuristic that errs towards covering more. The SWarp example co
 distribution's undeclared imports are covered but not followed. Even so, the first version covered pytest, mypy and setuptools; they are now skipped.
 Widening for a computed import first parsed the standard library's `test` package, which is not in `sys.stdlib_module_names`, and did not finish in 100 s.
 After any change to `sys.path`, every string of every file was at first a candidate directory. The string `/` then made `/run` a namespace
-package. Only the changing file's strings and `parameters` count now, never the root, and a package's size is bounded.
+package. Only the changing file's strings and `parameters` count now, never the root, and a package's size is bounded. Parsing a source package's
+unimported modules also widened the closure to 50,000 files, so only their imports are covered now.
 
 A stage of the SWarp example has 3,260 files. Measuring takes 0.29 to 0.45 s with a warm page cache, and the check for each completion 0.3 to 0.4 ms.
 That check exists for a library that is installed and then rolled back: results from in between would otherwise have the restored digest.

@@ -91,6 +91,13 @@ def build_wrapper_file(text):
 
 CASES = {
     "lazy import": (FUNCTION, build_stage_file("def run(job):\n    from gains import values"), LIBRARY),
+    "star import": (FUNCTION, build_stage_file("from gains import *"), LIBRARY),
+    "library's program": (
+        FUNCTION,
+        build_stage_file("import gains")
+        | {"lib/gains/__init__.py": "from .values import *", LIBRARY: "os.system('tool')"},
+        "bin/tool",
+    ),
     "data file": (FUNCTION, build_stage_file("import gains"), "lib/gains/data/table.txt"),
     "new file": (FUNCTION, build_stage_file("import gains"), "lib/gains/data/more.txt"),
     "resource": (

@@ -38,7 +38,7 @@ _DEVELOPMENT_TOOLS = {
     "setuptools",
     "sphinx",
 }  # Libraries have plugins for these.
-_UNUSED_SOURCE = re.compile(r"/(tests?|testing|conftest|distutils|_examples|_pyinstaller)(/|\.py)")
+_UNUSED_SOURCE = re.compile(r"/(tests?|test_\w+|testing|conftest|distutils|_examples|_pyinstaller)(/|\.py)")
 MAX_SCRIPT_BYTES = 1 << 20
 
 
@@ -191,12 +191,12 @@ class SoftwareFinder:
         candidates = (find_module_file(".".join(names[: index + 1]), root) for index in range(len(names)))
         paths = list(filter(None, candidates))
         own_paths = [path for path in paths if os.path.realpath(path) in self._code_paths]
-        for path in own_paths:
-            self._add_source_file(path, ".".join(path.parent.relative_to(root).parts))
         if (library := libraries.select_library(location, module_name)) is None:
             return
         name, is_own = os.path.relpath(library, root), bool(paths) and own_paths == paths and not is_optional
         owners = [] if is_own else self._open_site_directory(root).find_owners(name)
+        for path in own_paths if owners or is_optional else paths:
+            self._add_source_file(path, ".".join(path.parent.relative_to(root).parts))
         for distribution in owners:
             self._add_distribution(distribution, is_optional=is_optional)
         if (owners and is_optional) or not self._mark_visited("library", library, is_own, is_optional):
@@ -208,13 +208,10 @@ class SoftwareFinder:
         elif is_own:  # The package's other modules may belong to the other stage.
             files = [file for file in files if not file.path.endswith(".py")]
         for file in files:
-            if _is_used_source(file) and not is_optional:
-                self._add_source_file(Path(file.path), os.path.dirname(file.name).replace("/", "."))
             if os.path.realpath(file.path) not in self._code_paths:
                 self.groups.setdefault(str(library), []).append(file)
         self._binary_paths += [file.path for file in files if file.path.endswith(".so")]
-        if is_optional:
-            self._add_optional_references(files)
+        self._add_optional_references(files)
 
     def _add_source_file(self, path: Path, package: str) -> None:
         if self._mark_visited("source", path):

@@ -13,7 +13,7 @@ from skyledger.pipeline.imports import parse_imports, parse_nodes
 _WORD = re.compile(r"[\w./+@~-]{1,255}")
 _ASSIGNMENT = re.compile(r"""(\w+)=["']?(/[\w./+@-]+)""")
 _IMPORT = r"(?:from +(\w[\w.]*) +import +\(?\s*(\w*)|import +(\w[\w., ]*))"
-_IMPORT_LINE = re.compile(rf"\n *{_IMPORT}")
+_IMPORT_LINE = re.compile(rf"\n[ \t]*{_IMPORT}")
 _INLINE_IMPORT = re.compile(rf"\b{_IMPORT}")  # As in `python -c`.
 _MODULE_OPTION = re.compile(r"""(?<!\S)-[a-zA-Z]*?m\s*["']?([A-Za-z_][\w.]*)""")
 _COMMAND_START = r"(?:^|[;&|(]|\b(?:exec|then|do)\s)\s*"
@@ -73,7 +73,7 @@ def parse_shell_text(text: str) -> References:
 def parse_python_file(path: Path, package: str) -> References:
     source = path.read_bytes()
     nodes, text = parse_nodes(source), source.decode(errors="replace")
-    imports = set(filter(None, parse_imports(path, package)))
+    imports = {name.removesuffix(".*") for name in parse_imports(path, package) if name}
     _check_launchers("".join(f"{program}\n" for program in _LITERAL_PROGRAM.findall(text)))
     docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
     constants = [node.value for node in nodes if isinstance(node, ast.Constant) and node not in docstrings]
