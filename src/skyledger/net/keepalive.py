@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from skyledger.net.transport import TlsNetwork
 
 CHECK_INTERVAL_S = 0.05
+IDLE_INTERVAL_S = 10.0  # Sending this often keeps the connections open, since a dial could be too slow.
 
 
 class Keepalives(NamedTuple):
@@ -59,6 +60,7 @@ class KeepaliveSender:
         self._probe = probe
         self._table = table
         self._sample: object = None
+        self._sent_at = time.monotonic()
         self._send_due_messages()
 
     async def close(self) -> None:
@@ -67,10 +69,12 @@ class KeepaliveSender:
 
     def _send_due_messages(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._send_due_messages)
-        due = [item for item in list(self._table.values()) if item.due_at < time.monotonic()]
-        previous, self._sample = self._sample, self._probe.take_sample() if due else None
-        if previous not in (None, self._sample):
-            for _, method, messages in due:
+        now, items = time.monotonic(), list(self._table.values())
+        is_late = any(item.due_at < now for item in items)
+        previous, self._sample = self._sample, self._probe.take_sample() if is_late else None
+        if previous not in (None, self._sample) if is_late else now - self._sent_at > IDLE_INTERVAL_S:
+            self._sent_at = now
+            for _, method, messages in items:
                 for target, message in messages.items():
                     self._network.send(target, method, message)
 

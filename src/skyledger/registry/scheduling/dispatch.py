@@ -48,6 +48,7 @@ class DispatchMachine:
         # The workers whose open polls found nothing to lease: for each size, a heap by `offer_rank`.
         self._idle_workers: dict[Resources, list[tuple[tuple[float, int], WorkerState]]] = {}
         self._unreviewed_workers: list[WorkerState] = []
+        self._due_workers: list[WorkerState] = []  # The last tick left their reviews to `offer_work`.
         self._uninformed_workers: list[WorkerState] = []  # Of a new campaign or pipeline version.
         self._pipeline_version: str | None = None
 
@@ -63,7 +64,7 @@ class DispatchMachine:
     def has_offers(self) -> bool:
         """Whether `offer_work` has something to do."""
         is_rebuilding = self.scheduler is not None and self.scheduler.queue.is_rebuilding
-        return is_rebuilding or bool(self._uninformed_workers or self._find_idle_size())
+        return is_rebuilding or bool(self._due_workers or self._uninformed_workers or self._find_idle_size())
 
     def take_instructions(self) -> Instructions:
         instructions, self._instructions = self._instructions, Instructions()
@@ -86,7 +87,7 @@ class DispatchMachine:
     def handle_tick(self, now: float, *, can_checkpoint: bool) -> None:
         grace_s = self.scheduler.compute_failover_grace_period() if self.scheduler else 0.0
         self.sessions.expire_sessions(now, grace_s and grace_s + SILENCE_GRACE_PERIOD_S)
-        if not self.knows_all_leases:
+        if self._due_workers or not self.knows_all_leases:
             return
         if not self._unreviewed_workers:
             self._start_review_round()
@@ -99,12 +100,13 @@ class DispatchMachine:
             self.scheduler.attributor.handle_tick(now)
             # A job is not late while the news of its end may wait at a front end.
             self.scheduler.detect_stragglers(workers, now - self.sessions.max_queue_delay_s)
-        for worker in workers:
-            if worker.session and worker.session.is_expired:
-                self._record_silence(worker, now)
-            self._review_worker(worker, now)
+        self._due_workers = workers
+        self._review_due_workers(now)
 
     def offer_work(self, now: float) -> None:
+        if self._due_workers:
+            self._review_due_workers(now)
+            return
         if self.scheduler and self.scheduler.queue.is_rebuilding:
             self.scheduler.queue.advance_rebuild()
             return
@@ -132,6 +134,13 @@ class DispatchMachine:
                 self.scheduler.remove_worker(worker, now)
             self.leases.remove_worker(worker)
             self._send_reply(worker.session, worker.name, worker.sequence, "the worker has timed out")
+
+    def _review_due_workers(self, now: float) -> None:
+        workers, self._due_workers = self._due_workers[:OFFERS_PER_STEP], self._due_workers[OFFERS_PER_STEP:]
+        for worker in filter(self._is_known, workers):
+            if worker.session and worker.session.is_expired:
+                self._record_silence(worker, now)
+            self._review_worker(worker, now)
 
     def _start_review_round(self) -> None:
         self._unreviewed_workers = list(self.leases.workers.values())
