@@ -9,7 +9,7 @@ from skyledger.net.rpc import RpcError
 from skyledger.protocol.frontend import PollBatch, RelayedPoll, WorkerStatus
 from skyledger.protocol.work import HeldLease, PollRequest
 from skyledger.registry.entries import PlanHeld, WorkerChange
-from skyledger.registry.scheduling.dispatch import REVIEWS_PER_TICK, DispatchMachine
+from skyledger.registry.scheduling.dispatch import OFFERS_PER_STEP, REVIEWS_PER_TICK, DispatchMachine
 from tests.ledger.fixtures import CAMPAIGN
 from tests.registry.fixtures import SiteHarness, decode_jobs
 
@@ -117,4 +117,7 @@ def test_a_tick_reviews_a_bounded_number_of_workers():
     leader.send_batch(*(leader.build_poll(f"w{index}", 1) for index in range(2 * REVIEWS_PER_TICK)))
     for expected_count in (REVIEWS_PER_TICK, 0):  # The front end has timed out.
         leader.machine.handle_tick(TIMEOUT_S + 1, can_checkpoint=True)
+        assert leader.machine.leases.worker_count == expected_count + REVIEWS_PER_TICK - OFFERS_PER_STEP
+        while leader.machine.has_offers:
+            leader.machine.offer_work(TIMEOUT_S + 1)
         assert leader.machine.leases.worker_count == expected_count
