@@ -1,5 +1,7 @@
 # Staging and caching inputs
 
+[Private copies](attempt-isolation.md) later replaced the shared files below.
+
 **Problem.** A worker fetched a whole lease's inputs at once, so a `TMPDIR` of 2.5 times the documented size stayed full for ever.
 Leases shared nothing: `bytes.toml` read each image 10.2 times. Commands copied every input again, 46 GB for 2 GB of images.
 

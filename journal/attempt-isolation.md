@@ -1,0 +1,79 @@
+# One isolated path for every attempt (R19)
+
+**Problem.** Isolation depended on the form of a stage. Only commands and functions with `timeout_s` had their own directory and a check
+of their code, so two functions wrote `image.tmp` and one exposure got the other's pixels. Large inputs were symbolic links to shared files and
+small ones were copies, so `tar` archived nothing above 256 KiB. Async functions and `jobs run` each had a path of their own.
+
+## Input files
+
+| Option | Verdict |
+| --- | --- |
+| [Shared files, and compare their times afterwards](input-cache.md) | Wrong. On tmpfs a write through `mmap` changes no time |
+| Hard links | Not built. They are regular files, but root can still write to them under a concurrent reader |
+| A new copy for each job | Not built. Twelve commands on the same images would write them 16 times, stores included |
+| A copy for each job, which a later job gets if its bytes are equal | Chosen. The same commands wrote them 5 times, against 4 with links |
+
+Equal bytes were not enough: a function can keep a writable mapping after its job ends. A write lease (`F_SETLEASE`) succeeds only if
+no process has the file open or mapped, so it decides whether a copy may be used again. Where leases are unsupported, every job gets a new copy.
+
+The two input stores stay separate. Each row is one run, with the threshold between them moved to one extreme.
+
+| Store | Workload | With both | With only this one |
+| --- | --- | --- | --- |
+| A spool for each lease | 300 images of 20 MB | 49 to 62 s, each byte read 2.1 times | 204 s, 9.4 times |
+| A cached file for each value | 94,500 tiny images | 23 s | 98% done when stopped at 100 s |
+
+## Async functions
+
+A working directory belongs to a process, and thousands of sleeping slots should not each need one.
+
+| Option | Verdict |
+| --- | --- |
+| Stay in the worker, and change its directory and environment | Not built. The calls would still share one directory, and the worker needs its credentials |
+| Change the directory whenever a task resumes | Not built. It misses threads |
+| Share a child until its directory's time changes or it has a child process; then void the running calls and stop sharing | Chosen, above 64 slots |
+
+Voiding costs one job's duration for each slot and worker, which a short pilot might never recover. Smaller workers therefore never share.
+A worker with thousands of slots whose function does write files gets thousands of children; that was not measured.
+No job can now crash its worker, so the loss counts that moved suspects into children left the worker.
+
+## Cleaning up between jobs
+
+A fork for each job would cost milliseconds, and repeat the pipeline's import. A child instead checks after each job what is left. It removes
+files, and is replaced if it finds a process, thread, task or subdirectory. Removing those in place is what broke `multiprocessing`, which
+remembers its fork server and its directory. The checks, with a copy of `parameters`, cost about 15 µs for each job.
+
+## Code that changes
+
+Hashing after a call misses an edit that was undone during it. Any change of inode, size or times now ends the loaded version. That includes
+the ctime, since `mv gain old; ...; mv old gain` changes nothing else. The price is that a job which hard-links a covered file never counts.
+One scan serves every call that ended before it began.
+
+## Sharing imports
+
+The wrong guess was that only the pipeline's own imports were repeated. The first `pa.table(...)` of a list also imports pandas, with 343
+modules, in every child. The fork server now does that once.
+
+Importing the whole pipeline before the fork would share its random generators, file offsets and temporary paths. A temporary process
+therefore imports it and lists the installed libraries, the server imports only those, and each child imports the pipeline's own modules. If a
+library leaves such state, the server starts again without them. The first version always did, because it counted `tempfile`'s own generator.
+A library that a function imports in its body is still imported by each child.
+
+## Against 1ef9322
+
+Alternating runs on machines with eight cores, one machine for each workload, before the check for leftover threads was added.
+
+| Workload | Measure | 1ef9322 | Now |
+| --- | --- | --- | --- |
+| `benchmarks/functions/scenario.toml`: 82,765 jobs on 240 slots | Makespan, s | 72.7, 78.4, 73.6 | 60.2, 60.5, 54.9 |
+| | Workers' CPU, s | 414, 446, 419 | 296, 303, 268 |
+| | Machine's memory in use, GiB | 17.1, 17.1, 16.5 | 8.6, 8.8, 8.8 |
+| A third of `flood.toml`, on six workers | Makespan, s | 37.5, 34.0, 34.3 | 37.3, 33.1, 34.9 |
+| `bytes.toml` with 300 images | Bytes read / written | 2.26, 2.16, 2.13 | 2.09, 2.02, 2.15 |
+| | All CPU, s | 261, 240, 307 | 297, 242, 231 |
+| Empty functions, `function_overhead --scale 0.1` | Workers' CPU, µs per job | 20.5, 24.0, 20.6 | 34.7, 37.9, 39.3 |
+| | Slot time with start-up, µs per job | 33, 43, 34 | 43, 51, 55 |
+
+T12 ran on six slots, where the bare pool's own rate varied by a quarter between runs. The ratios of medians were 0.92 and 0.98 for a function,
+and 0.97 for a command; 1ef9322 got 0.81 for a function, so these ratios decide nothing. The share of slot time spent in jobs was steady:
+97.6 to 98.4% for a function and 97.0 to 97.5% for a command, against the pool's 97.5 to 99.1%.
