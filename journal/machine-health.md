@@ -51,6 +51,14 @@ host name, or the process if the whole cluster is on one host.
 | 18,900 images, every 14th bad, and 26 bad patches | | exactly those 1,376 excluded, with no operator |
 | `flood-tenth.toml`, `max_attempts = 2`, each attempt fails with probability 0.2646 | 79,457 excluded | 4,967, near 0.2646^4 |
 
+In 981 simulation seeds with bad jobs and up to five faults of machines, no release had a good job excluded. Without confirmations, 10 of 30 did.
+In 52 of these 65-job campaigns, a site had no success that it could run again, and needed its operator. One seed
+missed its liveness limit: a crashed worker had restarted at once, yet its old process kept two bad jobs for the two minutes of its
+grace period, and their confirmations came after that. A restart now ends the grace period.
+
+`flood.toml` on one eight-core machine, alternating with the commit before this design, took 89.9 to 95.4 s (median 91.8) against
+82.5 to 97.3 s (median 90.6), in five runs each.
+
 ## Time limits
 
 Idle workers got work oldest first, which under churn is the pilot nearest to its end: 0 of 8 jobs finished in 100 starts. With the latest

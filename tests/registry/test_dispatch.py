@@ -30,7 +30,8 @@ class Leader:
         held = [HeldLease(item.lease_id, item.block, item.epoch, item.jobs, empty, 0.0) for item in leases]
         fields = {"announced": (CAMPAIGN, version), "first_sequence": first_sequence or sequence}
         return RelayedPoll(
-            PollRequest(worker, sequence, 1, CAMPAIGN, held, [], [], version, **fields), status
+            PollRequest(worker, sequence, 1, CAMPAIGN, held, [], [], version, machine="host", **fields),
+            status,
         )
 
     def send_batch(self, *polls, front_end="a", session=1, now=0.0, is_first=True):
@@ -121,3 +122,12 @@ def test_a_tick_reviews_a_bounded_number_of_workers():
         while leader.machine.has_offers:
             leader.machine.offer_work(TIMEOUT_S + 1)
         assert leader.machine.leases.worker_count == expected_count
+
+
+@pytest.mark.parametrize(("new_worker", "is_released"), [("w.2", True), ("other.2", False)])
+def test_a_late_worker_that_has_restarted_gets_no_grace_period(new_worker, is_released):
+    leader = Leader()
+    running = leader.send_batch(leader.build_poll("w.1", 1))["w.1"]
+    leader.send_batch(leader.build_poll("w.1", 2, running), leader.build_poll(new_worker, 1))
+    leader.send_batch(leader.build_poll("w.1", 2, running, WorkerStatus.LATE))
+    assert ("w.1" not in leader.machine.leases.workers) == is_released

@@ -214,7 +214,11 @@ class DispatchMachine:
             return
         scheduler = self.scheduler
         if (grace_s := worker.reconnect_timeout_s) is None:
-            grace_s = scheduler.compute_grace_period(worker) if scheduler else 0.0
+            grace_s = (
+                scheduler.compute_grace_period(worker)
+                if scheduler and not self.leases.has_restarted(worker)
+                else 0.0
+            )
         if worker.is_expired or now - late_since < grace_s or not self.knows_all_leases:
             return
         worker.is_expired = True

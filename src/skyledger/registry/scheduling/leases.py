@@ -50,6 +50,7 @@ class WorkerState(_Untracked):
     name: str
     machine: str
     join_index: int  # It rises with each worker that joins.
+    last_join_index: int = 0  # The highest `join_index` at its latest poll.
     deadline: float = math.inf  # The time of the worker's time limit.
     is_draining: bool = False
     sequence: int = -1
@@ -70,6 +71,11 @@ class WorkerState(_Untracked):
     is_expired: bool = False  # Its loss is being recorded.
 
     @property
+    def restart_key(self) -> tuple[str, str]:
+        """The same for every start of one worker: its name without the random suffix, and its machine."""
+        return self.name.rsplit(".", 1)[0], self.machine
+
+    @property
     def offer_rank(self) -> tuple[float, int]:
         """Work goes first to the lowest rank: the latest deadline, and then the youngest worker."""
         return -self.deadline, -self.join_index
@@ -82,6 +88,7 @@ class LeaseTable:
         self.size_counts = Counter[Resources]()  # All workers. A size stays, with 0, after its last worker.
         self.last_lease_id = 0
         self._join_count = 0
+        self._latest_starts: dict[tuple[str, str], WorkerState] = {}  # By `restart_key`.
         self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
         self.slot_count = 0  # Of usable workers.
         self.idle_slot_count = 0  # Of usable workers.
@@ -108,9 +115,11 @@ class LeaseTable:
             self._join_count += 1
             worker = WorkerState(request.worker, request.machine or request.worker, self._join_count)
             self.workers[worker.name] = self.machines.setdefault(worker.machine, {})[worker.name] = worker
+            self._latest_starts[worker.restart_key] = worker
         else:
             self.size_counts[worker.resources] -= 1
         self.size_counts[request.resources] += 1
+        worker.last_join_index = self._join_count
         if request.remaining_s is not None:  # A repeated or delayed poll overstates `remaining_s`.
             worker.deadline = min(worker.deadline, sent_at + request.remaining_s)
         self._remove_from_totals(worker)
@@ -138,9 +147,15 @@ class LeaseTable:
         """Forget a worker that has no leases."""
         self._remove_from_totals(self.workers.pop(worker.name))
         self.size_counts[worker.resources] -= 1
+        if self._latest_starts.get(worker.restart_key) is worker:
+            del self._latest_starts[worker.restart_key]
         del self.machines[worker.machine][worker.name]
         if not self.machines[worker.machine]:
             del self.machines[worker.machine]
+
+    def has_restarted(self, worker: WorkerState) -> bool:
+        """Return whether a worker with the same `restart_key` has joined since `worker` last polled."""
+        return self._latest_starts.get(worker.restart_key, worker).join_index > worker.last_join_index
 
     def add_lease(self, lease: ActiveLease) -> None:
         block, lease_id = lease.block, lease.lease_id
