@@ -225,6 +225,7 @@ def test_unusable_temporary_directory_uses_no_attempt(install_script, monkeypatc
     assert site.polls[-1].slot_count == 0 and "TMPDIR" in site.polls[-1].problem
 
 
+@pytest.mark.slow
 def test_child_processes_read_the_same_inputs_as_a_plain_function(install_script, install_pipeline):
     source = "from tests.worker.pipelines import calibrate_image as image, concatenate_inputs as patch"
     script = 'printf "RA,DEC\\n$1,$2\\n" > catalog; xargs cat < "$3" > coadd; shift 3; cat "$@" | cmp - coadd'

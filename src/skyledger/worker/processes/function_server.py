@@ -171,9 +171,8 @@ class _Server(JobHooks):
         error: InfrastructureError | None = None,
     ) -> None:
         self._check_shared_workspace()
-        if (
-            meter and results and unfinished is not None
-        ):  # A generator's concurrent jobs cannot be told apart.
+        # A generator's yields have no `unfinished`, and its concurrent jobs cannot be measured separately.
+        if meter and results and unfinished is not None:
             meter.record_usage(results)
         resident_bytes, is_reusable = meter.resident_bytes if meter else 0, self._workspace.is_reusable
         self._channel.send_message(
