@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from random import Random
 
 from skyledger.config.cluster import Role
+from skyledger.net.limiter import MAX_ADMITTED_BYTES
+from skyledger.net.rpc import TrafficClass
 from skyledger.protocol import ledger, sites, store, work
 from skyledger.testbed.foreign import write_foreign_directory
 from tests.simulation.cluster import SimulatedCluster
@@ -114,7 +117,7 @@ class FaultInjector:
                 self.mount_old_storage: 3,
             }
         if cluster.settings.has_finite_capacity:
-            self._weights |= {self.overload_node: 4, self.overload_site: 8}
+            self._weights |= {self.overload_node: 4, self.overload_site: 8, self.fill_queues: 10}
 
     async def inject_faults(self, fault_count: int, window_s: float) -> None:
         """Start `fault_count` faults within about `window_s`, and return once all are undone."""
@@ -283,6 +286,19 @@ class FaultInjector:
         limit_capacity(self._cluster, bottleneck, host.site, slowdown)
         await asyncio.sleep(1.5 * duration_s)
         limit_capacity(self._cluster, bottleneck, host.site, 1.0)
+
+    async def fill_queues(self, host: Host, duration_s: float) -> None:
+        """Make stores answer OVERLOADED, which the small campaign's own load never does."""
+        random, classes = self._random, [each for each in TrafficClass if each is not TrafficClass.CONTROL]
+        remote_sites = [None if site == host.site else site for site in SITES]
+        probability = random.choice((0.3, 1.0))
+        with contextlib.ExitStack() as releases:
+            stores = self._cluster.list_hosts(host.site, Role.STORE)
+            for target, traffic_class, site in itertools.product(stores, classes, remote_sites):
+                if random.random() < probability:
+                    queue = target.network.limiter.get_queue(traffic_class, site)
+                    releases.callback(queue.release_permits, queue.reserve_permits(MAX_ADMITTED_BYTES, 1))
+            await asyncio.sleep(1.5 * duration_s)
 
     async def fail_storage(self, host: Host, duration_s: float) -> None:
         """Some or all calls fail, and then the file server loses power."""

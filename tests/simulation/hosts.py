@@ -42,6 +42,7 @@ class Host:
         self.disk = disk
         self.runtime_disk = SimulatedDisk()
         self.process: SimulatedProcess | None = None
+        self.network: SimulatedNetwork | None = None  # The latest process has this network.
         self.boot_count = 0
         self.is_destroyed = False
         self.disk_hang_count = 0
@@ -57,7 +58,7 @@ class Host:
             process = self.process = SimulatedProcess(self.name)
             if self.disk_hang_count:
                 process.block_threads()
-            network = self._fabric.connect(self.name, Identity(self.site, self.role), process)
+            network = self.network = self._fabric.connect(self.name, Identity(self.site, self.role), process)
             task = process.create_task(self._run_process(network, Random(self._random.getrandbits(64))))
             task.add_done_callback(lambda _: self._report_exit(process, task), context=contextvars.Context())
 

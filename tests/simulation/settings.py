@@ -31,6 +31,8 @@ SMALL_CONSTANTS = {
     "skyledger.blobs.filesystem.NFS_CACHE_LIFETIME_S": LOOKUP_CACHE_S,
     "skyledger.ledger.server.COMPACTION_CHECK_INTERVAL_S": 2.0,
     "skyledger.ledger.server.ENTRIES_PER_SNAPSHOT": 6,
+    "skyledger.net.limiter.LARGE_BODY_BYTES": 16 << 10,
+    "skyledger.net.outbound.LARGE_BODY_BYTES": 16 << 10,
     "skyledger.node.registry.RaftGroup": functools.partial(RaftGroup, limits=RAFT_LIMITS),
     "skyledger.registry.compaction.MIN_BYTES_PER_SNAPSHOT": 4096,
     "skyledger.registry.compaction.LOG_TO_SNAPSHOT_RATIO": 1,
