@@ -44,12 +44,23 @@ backpressure, 2,026 started jobs were undone when the overload ended. That is R1
 
 - Handshakes were expected to sustain the simulated collapse, since real processes had 8.6 per job. The run above had 118 in all. Timeouts,
   repeated puts and the unbounded outbox suffice. A simulated store still sent bytes often enough that its connections stayed open, so
-  this scenario does not reproduce the loop of reconnections.
+  this scenario does not reproduce the loop of reconnections, even at 14 times the normal load.
 - The lasting collapse has a threshold. With 150 workers and only 40 s of overload, 1ef9322 recovered after 40 s; with 300 it stayed at 0.
 - The first invariant measured acceptance from 10 to 40 s into the overload, and a healthy leader failed it with 9.6 jobs/s. The delay from done to accepted
   grows at the onset, and a 90 s run accepted 25.1 of 24.8. The window is now longer, and is also compared with the done rate.
 - A context variable for the time of a thread's fsyncs made disks free, because `asyncio.to_thread` runs in its own context.
   The invariant now requires that the bottleneck is busy.
+
+## Random seeds
+
+Their small campaign never fills a queue for the 20 s that cause a refusal, so a fault fills the real limiter's queues instead, and 16 KiB need credit.
+Slow nodes exposed three wrong assumptions of the checkers:
+
+| Seed and source | Report | Cause | Check now |
+| --- | --- | --- | --- |
+| 3196 at 636ed97 | R9: a silent site is not stale | The status was built early enough, and then waited 0.8 s for its frozen view to commit | Silence counts until the handler starts, as in the histories |
+| 3220 at 636ed97 | An unretrieved `DialError` | The run ended in the instant in which a paused process resumed, before the task's waiter ran | A task that has just failed gets 0.1 s |
+| 2769 at 1e4d0cd | No `too_few_stores` problem | The stores were up for 0.25 s between two polls | Each start of a process is observed |
 
 ## Open
 

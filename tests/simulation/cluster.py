@@ -108,6 +108,7 @@ class SimulatedCluster:
                 self.hosts[name] = StoreHost(
                     name, self.fabric, self.monitor.files.create_disk(name), self._random
                 )
+            self.hosts[name].on_start = self._stalls.record_start
             self.hosts[name].start()
         for site in SITES:
             self.operators[site] = OperatorClient(self.connect_client(site, Role.OPERATOR), self.config)
@@ -121,6 +122,7 @@ class SimulatedCluster:
     def add_worker(self, site: str, slot_count: int) -> Host:
         name = f"{site}-worker-{len(self.list_hosts(site, Role.WORKER))}"
         host = self.hosts[name] = WorkerHost(name, self.fabric, slot_count, self._random)
+        host.on_start = self._stalls.record_start
         host.start()
         return host
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
-from collections.abc import Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from random import Random
 from typing import Any
@@ -43,6 +43,7 @@ class Host:
         self.runtime_disk = SimulatedDisk()
         self.process: SimulatedProcess | None = None
         self.network: SimulatedNetwork | None = None  # The latest process has this network.
+        self.on_start: Callable[[str], None] = lambda site: None
         self.boot_count = 0
         self.is_destroyed = False
         self.disk_hang_count = 0
@@ -56,6 +57,7 @@ class Host:
     def start(self) -> None:
         if self.process is None and not self.is_destroyed:
             process = self.process = SimulatedProcess(self.name)
+            self.on_start(self.site)
             if self.disk_hang_count:
                 process.block_threads()
             network = self.network = self._fabric.connect(self.name, Identity(self.site, self.role), process)

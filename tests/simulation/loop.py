@@ -28,6 +28,7 @@ ResultT = TypeVar("ResultT")
 
 START_TIMESTAMP = 1_800_000_000.0
 EXCEPTION_RETRIEVAL_TIMEOUT_S = 60.0
+SHUTDOWN_RETRIEVAL_TIMEOUT_S = 0.1
 SLOW_EXECUTOR_PROBABILITY = 0.01
 MAX_INSTANT_ITERATIONS = 1_000
 MAX_BUSY_ITERATIONS = 500_000
@@ -251,7 +252,13 @@ class SimulatedLoop(asyncio.BaseEventLoop):
 
     def shut_down(self) -> None:
         """Report unretrieved exceptions, then kill all processes and cancel the remaining tasks."""
-        for task, process in (self._failed_tasks | self._tasks).items():
+        tasks = self._failed_tasks | self._tasks
+        failed_tasks = {task: process for task, process in tasks.items() if task._log_traceback}
+        if failed_tasks and not self.failures:  # A task may have failed just now, and have a waiter.
+            self._timeout_s += SHUTDOWN_RETRIEVAL_TIMEOUT_S
+            self.call_later(SHUTDOWN_RETRIEVAL_TIMEOUT_S, self.stop)
+            self.run_forever()
+        for task, process in failed_tasks.items():
             self._check_retrieval(task, process)
         for _ in range(MAX_SHUTDOWN_ITERATIONS):
             if not self._tasks:

@@ -39,6 +39,7 @@ class NetworkEvent(msgspec.Struct, frozen=True):
     request: Any
     reply: Any = None
     error: RpcError | None = None
+    started_at: float = msgspec.field(default_factory=get_time)  # When the request reached its handler.
 
 
 def _encode_message(method: Method, message: object) -> bytes:

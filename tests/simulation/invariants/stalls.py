@@ -3,6 +3,7 @@
 Where the simulation knows a cause, the status must have a problem of that kind.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
 from skyledger.config.cluster import Role
@@ -33,6 +34,12 @@ class StallChecker:
         self._list_hosts = list_hosts
         self._idle_periods: dict[str, tuple[object, float]] = {}  # By site: the counts, and the start time.
         self._causes: dict[str, tuple[float, dict]] = {}  # By site: the last poll, and each cause's start.
+        self._recovery_counts: Counter[tuple[str, ProblemKind]] = Counter()
+
+    def record_start(self, site: str) -> None:
+        """A process has started, which may end a cause for less than the time between two polls."""
+        self._recovery_counts[site, ProblemKind.NO_WORKERS] += bool(self._count_processes(site, Role.WORKER))
+        self._recovery_counts[site, ProblemKind.TOO_FEW_STORES] += self._has_stores(site)
 
     def check_status(self, status: Status, term: int) -> None:
         """`term` is that of the serving leader, whose timeouts start with its election."""
@@ -55,17 +62,20 @@ class StallChecker:
         polled_at, previous_starts = self._causes.get(status.observer, (now, {}))
         self._causes[status.observer] = now, starts
         for site, kind in self._find_causes(status) if status.state == "running" else ():
-            key = term, status.campaign, site, kind
+            key = term, status.campaign, site, kind, self._recovery_counts[site, kind]
             start = starts[key] = previous_starts.get(key, now) if now - polled_at <= MAX_POLL_GAP_S else now
             is_reported = kind in kinds or now - start <= MAX_UNREPORTED_CAUSE_S
             check_rule(
                 "stall", is_reported, "no %s problem for %s since %.1f s: %s", kind, site, start, status
             )
 
-    def _find_causes(self, status: Status) -> Iterator[tuple[str, ProblemKind]]:
-        def count_processes(site: str, role: Role) -> int:
-            return sum(host.process is not None for host in self._list_hosts(site, role))
+    def _count_processes(self, site: str, role: Role) -> int:
+        return sum(host.process is not None for host in self._list_hosts(site, role))
 
+    def _has_stores(self, site: str) -> bool:
+        return self._count_processes(site, Role.STORE) >= self._fabric.cluster.get_pack_copies(site)
+
+    def _find_causes(self, status: Status) -> Iterator[tuple[str, ProblemKind]]:
         isolated_sites = self._fabric.topology.isolated_sites
         if status.observer in isolated_sites:
             yield status.observer, ProblemKind.NO_QUORUM
@@ -74,8 +84,7 @@ class StallChecker:
                 continue
             if site.stale and name in isolated_sites and not status.stale:
                 yield name, ProblemKind.SILENT_SITE
-            if not (site.stale or count_processes(name, Role.WORKER)):
+            if not (site.stale or self._count_processes(name, Role.WORKER)):
                 yield name, ProblemKind.NO_WORKERS
-            has_stores = count_processes(name, Role.STORE) >= self._fabric.cluster.get_pack_copies(name)
-            if not (site.stale or site.drain or has_stores):
+            if not (site.stale or site.drain or self._has_stores(name)):
                 yield name, ProblemKind.TOO_FEW_STORES

@@ -3,7 +3,6 @@
 from collections import Counter
 
 from skyledger.protocol.operator import Status
-from skyledger.system.clock import get_time
 from tests.simulation.invariants.ledger import LedgerChecker
 from tests.simulation.invariants.registry import RegistryChecker
 from tests.simulation.invariants.violations import check_rule
@@ -19,11 +18,11 @@ class ViewChecker:
         self._registry = registry
         self._accepted_counts: Counter[tuple[str, str]] = Counter()
 
-    def check_status(self, status: Status, sequence: int) -> None:
-        """Check a status that was served from the ledger's prefix up to `sequence`."""
+    def check_status(self, status: Status, sequence: int, started_at: float) -> None:
+        """Check a status that was built after `started_at` from the ledger's prefix up to `sequence`."""
         self.states.add(status.state)
         for site, start in self.silent_since.items():
-            if get_time() - start > MAX_UNMARKED_SILENCE_S:
+            if started_at - start > MAX_UNMARKED_SILENCE_S:
                 is_stale = status.stale if site == status.observer else status.sites[site].stale
                 check_rule("R9", is_stale, "%s does not show silent %s as stale", status.observer, site)
         if (name := status.campaign) is None:
