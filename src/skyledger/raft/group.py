@@ -25,7 +25,7 @@ MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES // 2
 APPLY_SLICE_S = 0.01  # The event loop runs between slices, and between batches.
 APPLY_BATCH_ENTRIES = 256
 APPLY_BATCH_BYTES = 8 << 20
-MAX_APPLY_BACKLOG_S = 0.25
+MAX_APPLY_BACKLOG_S = 0.5
 DEFAULT_LIMITS = Limits()
 
 ResultT = TypeVar("ResultT")
