@@ -58,3 +58,25 @@ like a rotation, or detector positions that contradict it, were already refused.
 
 Refusing a reason with a credential would turn an exclusion into a failure, so it is redacted. The detector for plans finds known names only, and a
 job's message can quote any URL, so every query is removed. Earlier exports must keep their bytes; only the server can hide their reasons.
+
+## The estimate of `--dry-run`
+
+Sampling the real matcher was considered in place of `client/reuse_estimate.py`, and not built. The matcher needs the successor's image manifests
+to match a patch job, runs on the owner's stores, and gives no reason for a job that runs. Only the image half of the estimate could have gone.
+
+## Random edits
+
+In `tests/successors`, each job returns all that it can observe. A model predicts those bytes, and a run from scratch at each end of a chain confirms
+the model. Comparing only with such runs would miss a worker that keeps an old library for both.
+
+100 seeds passed: 800 successors, of which 314 were first refused for their version; 1,776 jobs were reused and 5,726 ran.
+
+| Mutation | Seeds of ten that failed at first | With more small edits and skipped successors |
+| --- | ---: | ---: |
+| The order of tables is ignored | 5 | 3 |
+| Paths with placeholders are not covered | 1 | 0 |
+| Rejections do not carry over | 0 | 2 |
+| `version` is ignored by both `submit` and the matcher | not run | 4 |
+
+Seven of the first 16 seeds recomputed unaffected jobs. Rebalancing had moved blocks to sites without a share, which a successor does not use.
+The chains that require every possible reuse now have workers at one site.
