@@ -134,6 +134,21 @@ CASES = {
     ),
     "run_path": (FUNCTION, build_stage_file("runpy.run_path('ROOT/lib/unused.py')"), "lib/unused.py"),
     "subprocess": (FUNCTION, build_stage_file("subprocess.run(['tool', '-v'])"), "bin/tool"),
+    "computed program": (
+        FUNCTION,
+        build_stage_file("subprocess.run([f'fit-{job.band}'])") | {"bin/fit-r": SHELL},
+        "bin/fit-r",
+    ),
+    "program in a settings file": (
+        FUNCTION | {"files": ["settings.ini"]},
+        build_stage_file("subprocess.run(settings.program)") | {"pipeline/settings.ini": "program = tool"},
+        "bin/tool",
+    ),
+    "module in a parameter": (
+        FUNCTION | {"parameters": {"task": "gains.values:GAIN"}},
+        build_stage_file("pkgutil.resolve_name(job.parameters['task'])"),
+        LIBRARY,
+    ),
     "subprocess module": (
         FUNCTION,
         build_stage_file("subprocess.run([sys.executable, '-m', 'gains'])"),
@@ -192,6 +207,49 @@ def test_installed_distribution_is_edited_without_a_new_version(installation, ed
     installation.check_coverage(FUNCTION, f"lib/{edited_name}")
 
 
+@pytest.mark.parametrize(
+    ("source", "edited_name"),
+    [
+        ("subprocess.run(['tool'])", "bin/tool"),
+        ("os.system(f'{PROGRAM} -v')", "bin/console"),
+        ("import_module('gains')", LIBRARY),
+        ("entry_points(group='survey.steps')", "lib/plugin.py"),
+    ],
+)
+def test_digest_covers_what_an_installed_distribution_loads(installation, source, edited_name):
+    installation.install_distribution(
+        "host", {"host/__init__.py": source, "host/defaults.py": "PROGRAM = 'console'"}
+    )
+    installation.install_distribution("plugin", {"plugin.py": ""})
+    installation.write_files(
+        build_stage_file("import host")
+        | {"lib/plugin-1.0.dist-info/entry_points.txt": "[survey.steps]\nstep = plugin:run\n"}
+    )
+    installation.check_coverage(FUNCTION, edited_name)
+
+
+@pytest.mark.parametrize(
+    ("variable", "source", "edited_name"),
+    [
+        ("SKYLEDGER_JOB_PATH", "os.system('tool')", "opt/tool"),
+        ("SKYLEDGER_JOB_PYTHONPATH", "import gains", "opt/gains.py"),
+        ("LD_LIBRARY_PATH", "ctypes.CDLL('libfit.so.1')", "opt/libfit.so.1"),
+        ("LD_LIBRARY_PATH", "ctypes.util.find_library('fit')", "opt/libfit.so.1"),
+    ],
+)
+def test_names_are_resolved_with_the_variables_of_a_job(
+    installation, monkeypatch, variable, source, edited_name
+):
+    installation.write_files(build_stage_file(source) | {edited_name: SHELL})
+    monkeypatch.setenv(variable, str(installation.root / "opt"))
+    installation.check_coverage(SCRIPT, edited_name)
+
+
+def test_edit_of_a_large_source_library_is_detected_by_the_next_completion(installation, monkeypatch):
+    monkeypatch.setattr("skyledger.pipeline.environment.digests.MAX_SMALL_LIBRARY_FILES", 1)
+    assert installation.check_coverage({"command": ["console"]}, LIBRARY).detect_change()
+
+
 def test_other_interpreter_locates_its_own_editable_library(installation):
     venv.create(installation.root / "venv", symlinks=True)
     (site_directory,) = installation.root.glob("venv/lib/*/site-packages")
@@ -216,7 +274,7 @@ def test_digest_ignores_location_times_bytecode_and_what_the_fingerprint_covers(
             installation = Installation(tmp_path / name, patches)
             (tmp_path / name / "bin/python").symlink_to(sys.executable)
             installation.write_files(
-                build_stage_file("import gains, helper, skyledger")
+                build_stage_file("import gains, helper, skyledger\nSTEP = 'stacking'")
                 | build_wrapper_file("console >> ROOT/calls.log")
                 | {"bin/console": "#!ROOT/bin/python\nimport gains"}
                 | dict.fromkeys(("calls.log", "pipeline/helper.py", "lib/gains/__pycache__/a.pyc"), name)
@@ -264,10 +322,12 @@ def test_change_is_detected_although_it_was_reverted(installation):
         "exec apptainer exec image.sif tool",
         ". /opt/venv/bin/activate",
         "python3 -m absent",
+        "ml swarp",
+        "Rscript fit.R",
     ],
 )
 def test_software_that_only_running_would_reveal_gives_no_digest(installation, text):
-    installation.write_files(build_wrapper_file(text))
+    installation.write_files(build_wrapper_file(text) | {"bin/Rscript": SHELL})
     assert installation.measure_stage(WRAPPER).digest == ""
     assert len(installation.measure_stage(WRAPPER, environment="image@sha256:0a").digest) == 64
 

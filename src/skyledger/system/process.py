@@ -7,6 +7,7 @@ import platform
 import resource
 import signal
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 
 from skyledger.system.errors import InputError
@@ -20,6 +21,7 @@ _MALLOC_OPTIONS = {_M_MMAP_THRESHOLD: 32 << 20, _M_TRIM_THRESHOLD: 256 << 20, _M
 # The event loop must regain the interpreter lock from a job's thread for every TLS record.
 _SWITCH_INTERVAL_S = 0.0002
 _GC_THRESHOLD = 50_000  # The default of 700 costs a worker with thousands of slots 4% more CPU time.
+JOB_VARIABLE_PREFIX = "SKYLEDGER_JOB_"
 THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 _ENVIRONMENT_DEFAULTS = {
     # Parallelism comes from processes and slots; a library's own threads would only compete with them.
@@ -61,3 +63,12 @@ def pin_process(core: int) -> None:
     if core not in (allowed_cores := os.sched_getaffinity(0)):
         raise InputError(f"--core: {core} is not one of this process's cores {sorted(allowed_cores)}")
     os.sched_setaffinity(0, {core})
+
+
+def select_job_overrides(worker_variables: Mapping[str, str]) -> dict[str, str]:
+    """A job gets its worker's variables that start with `JOB_VARIABLE_PREFIX`, without that prefix."""
+    return {
+        name.removeprefix(JOB_VARIABLE_PREFIX): value
+        for name, value in worker_variables.items()
+        if name.startswith(JOB_VARIABLE_PREFIX)
+    }

@@ -17,8 +17,8 @@ from skyledger.system.errors import InputError
 logger = logging.getLogger(__name__)
 
 CHANGED_DIGEST = "changed"  # Recorded if a file changed around a job's attempt. No worker has this digest.
-# Each completion checks the files of programs and small libraries. A large library is checked at this
-# interval, except for its RECORD, which every installer replaces.
+# Each completion checks every file but those of a large installed distribution, which are checked at this
+# interval. Every installer replaces the distribution's RECORD, which each completion checks too.
 FULL_CHECK_INTERVAL_S = 10.0
 MAX_SMALL_LIBRARY_FILES = 256
 
@@ -35,9 +35,10 @@ class Environment:
         self._full_check_at = time.monotonic() + FULL_CHECK_INTERVAL_S
         lines = set(labels)
         for files in groups:
+            is_large = len(files) > MAX_SMALL_LIBRARY_FILES and files[0].path.endswith("/RECORD")
             for file in files:
                 self._signatures.setdefault(file.path, _read_signature(file.path))
-                if (len(files) <= MAX_SMALL_LIBRARY_FILES and not file.sha256) or not file.name:
+                if not (is_large or file.sha256) or not file.name:
                     self._frequent_paths.append(file.path)
                 if file.name:
                     lines.add(f"{file.name} {file.sha256 or _hash_file(file)}")

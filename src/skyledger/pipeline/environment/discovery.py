@@ -1,6 +1,6 @@
 """Follows a stage's references to programs and libraries, and theirs in turn.
 
-Covering too much only makes a job run again, so any word that names a program counts as a use of it.
+Covering too much only makes a job run again, so any word that names a program or module counts as a use.
 """
 
 import contextlib
@@ -22,24 +22,26 @@ from skyledger.pipeline.environment.libraries import (
     OpaqueEnvironmentError,
     SoftwareFile,
 )
+from skyledger.pipeline.environment.programs import ProgramIndex
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.imports import find_module_file
-from skyledger.pipeline.versions import find_stage_files
+from skyledger.pipeline.versions import find_code_files, find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
 
 _PYTHON_PROGRAM = re.compile(r"(python|pypy)[\d.]*")
+_OTHER_INTERPRETERS = ("Rscript", "idl", "java", "julia", "matlab", "octave", "perl", "ruby")
+_SYSTEM_DIRECTORIES = ("/usr/bin/", "/usr/sbin/", "/bin/", "/sbin/")
+_PYTHON_LINE = re.compile(rb"#!.*python[\d.]*")  # An installer writes its own location into this line.
 _SHARED_LIBRARY = re.compile(r"=> (/.*) \(0x")  # In the output of ldd.
 _CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".R", ".jl", ".awk", ".jar", ".so")
 _IGNORED_MODULES = sys.stdlib_module_names | {"skyledger", "__main__"}
-_DEVELOPMENT_TOOLS = {
-    "IPython",
-    "mypy",
-    "pytest",
-    "setuptools",
-    "sphinx",
-}  # Libraries have plugins for these.
+# Libraries name these tools, or have plugins for them.
+_DEVELOPMENT_TOOLS = {"IPython", "mypy", "pip", "py", "pytest", "setuptools", "sphinx"}
+# These run no program that affects a result, but their strings name programs such as `vim` and `ssh`.
+_SELF_CONTAINED_LIBRARIES = {"astropy", "matplotlib", "numpy", "packaging", "pandas", "pyarrow", "scipy"}
 _UNUSED_SOURCE = re.compile(r"/(tests?|test_\w+|testing|conftest|distutils|_examples|_pyinstaller)(/|\.py)")
 MAX_SCRIPT_BYTES = 1 << 20
+MAX_SETTINGS_BYTES = 1 << 16  # A larger file of the pipeline is data, and is not searched for names.
 
 
 class SoftwareFinder:
@@ -53,6 +55,13 @@ class SoftwareFinder:
         # The fingerprint covers these, and `reuse_versions` may waive them.
         self._stage_paths, declared_paths = find_stage_files(spec, stage_name, directory)
         self._code_paths = set(map(os.path.realpath, [*self._stage_paths, *declared_paths]))
+        self._own_names = {
+            path.parent.name if path.stem == "__init__" else path.stem
+            for path in find_code_files(spec, directory).values()
+            if path.suffix == ".py"
+        }
+        self._programs = ProgramIndex()
+        self._library_words: set[str] = set()  # A library may run or load these names.
         self._processes = contextlib.ExitStack()
         self._interpreters: dict[str, Interpreter] = {}
         self._open_site_directory = functools.cache(libraries.SiteDirectory)
@@ -61,7 +70,7 @@ class SoftwareFinder:
         self._optional_modules: set[str] = set()  # A distribution or a computed name may import these.
         self._search_directories: set[Path] = set()  # For modules and programs, besides the default paths.
         self._located_names: set[str] = set()  # The top-level modules that have been found.
-        self._binary_paths: list[str] = []
+        self._binary_paths: set[str] = set()
         self._visited: set[object] = set()
 
     def find_software(self) -> None:
@@ -77,6 +86,8 @@ class SoftwareFinder:
         }
         if missing_names := required_names - self._located_names - _IGNORED_MODULES:
             raise OpaqueEnvironmentError(f"the module {min(missing_names)} is not on a known path")
+        if self._library_words:
+            self._add_library_programs()
         if self._binary_paths and shutil.which("ldd"):
             listing = subprocess.run(["ldd", *self._binary_paths], capture_output=True, check=False).stdout
             for path in _SHARED_LIBRARY.findall(os.fsdecode(listing)):
@@ -89,10 +100,13 @@ class SoftwareFinder:
         return is_new
 
     def _add_entry_point(self) -> None:
-        words = self._parameter_words
+        words = set(self._parameter_words)
         if any("/" in word and _PYTHON_PROGRAM.fullmatch(os.path.basename(word)) for word in words):
             # Inspecting it would run a program that `allowed_pipelines` has not allowed.
             raise OpaqueEnvironmentError("a parameter names a Python interpreter")
+        for path in map(Path, self._code_paths):
+            if not _is_code_file(path) and path.stat().st_size <= MAX_SETTINGS_BYTES:
+                words |= references.list_setting_words(path.read_text(errors="replace"))
         self._sources.append((self._directory, References(words=words)))
         if self._stage.command is None:
             self._add_interpreter(sys.executable, list(map(os.path.abspath, sys.path)))
@@ -109,6 +123,8 @@ class SoftwareFinder:
         self._add_references(None, found)
 
     def _add_references(self, directory: Path | None, found: References) -> None:
+        if found.launcher:
+            raise OpaqueEnvironmentError(f"the stage selects its software with {found.launcher[0].strip()!r}")
         self._sources.append((directory, found))
         self._modules |= found.modules
         if found.changes_search_path:
@@ -121,9 +137,8 @@ class SoftwareFinder:
 
     def _add_interpreter(self, program: str, search_path: Sequence[str] = ()) -> None:
         if program not in self._interpreters:
-            interpreter = self._interpreters[program] = Interpreter(program, search_path)
-            self._processes.enter_context(interpreter.process)
-            self.labels.add(f"python {interpreter.read_reply()}")
+            self._interpreters[program] = Interpreter(program, search_path, self._processes)
+            self.labels.add(f"python {self._interpreters[program].version}")
 
     def _follow_words(self) -> None:
         """One file may hold the name of a program that another file uses."""
@@ -133,20 +148,22 @@ class SoftwareFinder:
         for directory, found in sources:
             for path in filter(os.path.isfile, _list_paths(found.sourced_words, directory)):
                 self._add_program(path)
-            words = [word for word in found.words if self._mark_visited("word", word, directory)]
-            for path in filter(_is_code_file, _list_paths(words, directory)):
+            key = directory, len(self._search_directories)
+            words = [word for word in found.words if self._mark_visited("word", word, key)]
+            paths = [*filter(_is_code_file, _list_paths(words, directory)), *self._programs.find_files(words)]
+            for item, word in product(self._search_directories, words):
+                if "/" not in word and os.access(item / word, os.X_OK):
+                    paths.append(item / word)
+            for path in paths:
                 self._add_program(path)
-            self._add_named_programs(word for word in found.words if "/" not in word)
 
-    def _add_named_programs(self, names: Iterable[str]) -> None:
-        for name in names:
-            for directory in (None, *self._search_directories):
-                if self._mark_visited("name", name, directory) and (
-                    path := shutil.which(name, path=directory)
-                ):
-                    self._add_program(Path(path).absolute())
-                    # A new file in an earlier directory of PATH would replace the program.
-                    self.groups[name] = [SoftwareFile("", f"{item}/{name}") for item in os.get_exec_path()]
+    def _add_library_programs(self) -> None:
+        """Cover what a library may run, by its own or the stage's name, without following those programs."""
+        words = self._library_words.union(*(found.words for _, found in self._sources))
+        words -= _DEVELOPMENT_TOOLS | _IGNORED_MODULES
+        for path in (*filter(_is_code_file, _list_paths(words, None)), *self._programs.find_files(words)):
+            if not _PYTHON_PROGRAM.fullmatch(path.name):
+                self._add_program_file(path)
 
     def _add_program(self, path: Path) -> None:
         if not (self._mark_visited("program", path) and os.path.isfile(path)):  # Reading a pipe would block.
@@ -154,25 +171,43 @@ class SoftwareFinder:
         if _PYTHON_PROGRAM.fullmatch(path.name):  # Its bytes may contain the installation's path.
             self._add_interpreter(str(path))
             return
+        if path.name in _OTHER_INTERPRETERS:
+            raise OpaqueEnvironmentError(f"the libraries of {path} cannot be inspected")
+        # A new file in an earlier directory of PATH would replace the program.
+        self.groups[path.name] = [
+            SoftwareFile("", f"{item}/{path.name}") for item in self._programs.directories
+        ]
+        if b"\0" in (start := self._add_program_file(path)):
+            return
+        directory, python_line = path.resolve().parent, _PYTHON_LINE.match(start)
+        if python_line or path.suffix == ".py":
+            self._search_directories.add(directory)
+            self._add_source_file(path, "")
+            start = python_line[0] if python_line else b""
+        found = references.parse_shell_text(start.decode(errors="replace"))
+        if str(path).startswith(_SYSTEM_DIRECTORIES):  # An ordinary word such as `rename` may have named it.
+            found.launcher = None
+            found.words = {word for word in found.words if os.path.basename(word) not in _OTHER_INTERPRETERS}
+        self._add_references(directory, found)
+
+    def _add_program_file(self, path: Path) -> bytes:
+        """Return the start of the file."""
         with path.open("rb") as file:
             start = file.read(MAX_SCRIPT_BYTES)
-        # An installer writes its interpreter's path into the first line of a script.
-        python_line = re.match(rb"#!.*python[\d.]*", start)
         if os.path.realpath(path) not in self._code_paths:
-            offset = python_line.end() if python_line else 0
+            offset = python_line.end() if (python_line := _PYTHON_LINE.match(start)) else 0
             self.groups[str(path)] = [SoftwareFile(path.name, str(path), offset=offset)]
         if start.startswith(b"\x7fELF"):
-            self._binary_paths.append(str(path))
-        elif b"\0" not in start:
-            directory = path.resolve().parent
-            if python_line or path.suffix == ".py":
-                self._search_directories.add(directory)
-                self._add_source_file(path, "")
-                start = python_line[0] if python_line else b""
-            self._add_references(directory, references.parse_shell_text(start.decode(errors="replace")))
+            self._binary_paths.add(str(path))
+        return start
 
     def _follow_modules(self) -> None:
         interpreters, directories = list(self._interpreters.values()), list(self._search_directories)
+        words = set[str]().union(*(found.words for _, found in self._sources))
+        # The other stage's module must not enter the digest through a word such as `patch`.
+        ignored = _DEVELOPMENT_TOOLS | self._own_names
+        self._optional_modules |= {word for word in words if word.partition(".")[0] not in ignored}
+        self._add_plugins(words)
         if any(found.computes_imports for _, found in self._sources):
             for interpreter in interpreters:
                 self._optional_modules.update(interpreter.list_modules(directories))
@@ -187,6 +222,8 @@ class SoftwareFinder:
                         self._add_module(name, location, is_optional=is_optional)
 
     def _add_module(self, module_name: str, location: Path, *, is_optional: bool) -> None:
+        if is_optional and module_name == location.name and not any(location.glob("__init__.*")):
+            return  # A word such as `data` names a directory that is not a package.
         root, names = location.parent, [*module_name.split("."), "__main__"]
         candidates = (find_module_file(".".join(names[: index + 1]), root) for index in range(len(names)))
         paths = list(filter(None, candidates))
@@ -210,7 +247,7 @@ class SoftwareFinder:
         for file in files:
             if os.path.realpath(file.path) not in self._code_paths:
                 self.groups.setdefault(str(library), []).append(file)
-        self._binary_paths += [file.path for file in files if file.path.endswith(".so")]
+        self._binary_paths |= {file.path for file in files if file.path.endswith(".so")}
         self._add_optional_references(files)
 
     def _add_source_file(self, path: Path, package: str) -> None:
@@ -233,18 +270,21 @@ class SoftwareFinder:
         if is_optional:
             return
         if not distribution.bundles_shared_libraries():
-            self._binary_paths += [file.path for file in files if file.path.endswith(".so")]
+            self._binary_paths |= {file.path for file in files if file.path.endswith(".so")}
         self._add_optional_references(files)
 
     def _add_optional_references(self, files: list[SoftwareFile]) -> None:
-        ignored = _DEVELOPMENT_TOOLS | {file.name.removesuffix("/__init__.py") for file in files}
-        for file in files:
-            if _is_used_source(file):
-                found = references.parse_installed_file(file.path)
-                self._optional_modules |= {
-                    name for name in found.modules if name.partition(".")[0] not in ignored
-                }
-                self._add_named_programs(found.words)
+        packages = {file.name.removesuffix("/__init__.py") for file in files}
+        ignored = _DEVELOPMENT_TOOLS | packages
+        found = references.parse_library([file.path for file in files if _is_used_source(file)])
+        self._optional_modules |= {name for name in found.modules if name.partition(".")[0] not in ignored}
+        self._add_plugins(found.words)
+        if not packages & _SELF_CONTAINED_LIBRARIES:
+            self._library_words |= found.words
+
+    def _add_plugins(self, groups: set[str]) -> None:
+        for interpreter in self._interpreters.values():
+            self._optional_modules |= {module for group, module in interpreter.plugins if group in groups}
 
 
 def _list_paths(words: Iterable[str], directory: Path | None) -> list[Path]:

@@ -8,10 +8,12 @@ import os
 import re
 import subprocess
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from skyledger.pipeline.command_files import list_files
+from skyledger.pipeline.environment.programs import read_job_variables
 
 MAX_LIBRARY_FILES = 50_000
 MAX_LIBRARY_BYTES = 4 << 30
@@ -21,9 +23,11 @@ MAX_REHASHED_BYTES = 1 << 20  # A larger file that is as old as its RECORD has t
 _LOCATOR_SCRIPT = """
 import sys
 sys.path[:] = sys.argv[1:] or filter(None, sys.path)
-import importlib.machinery, importlib.util, json, os, pkgutil
+import importlib.machinery, importlib.metadata, importlib.util, json, os, pkgutil
 standard_paths = [os.path.dirname(os.__file__) + suffix for suffix in ("", "/lib-dynload")]
-print(json.dumps(sys.version.split()[0]), flush=True)
+points = [point for item in importlib.metadata.distributions() for point in item.entry_points]
+plugins = [(point.group, point.value.split(":")[0]) for point in points if point.group != "console_scripts"]
+print(json.dumps([sys.version.split()[0], plugins]), flush=True)
 for line in sys.stdin:
     name, *directories = json.loads(line)
     if name:
@@ -53,17 +57,21 @@ class SoftwareFile(NamedTuple):
 class Interpreter:
     """A child process that locates top-level modules, on `search_path` or else on its default path."""
 
-    def __init__(self, program: str, search_path: Sequence[str] = ()) -> None:
+    def __init__(self, program: str, search_path: Sequence[str], processes: ExitStack) -> None:
         self._program = program
-        self.process = subprocess.Popen(
-            [program, "-c", _LOCATOR_SCRIPT, *search_path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        self._process = subprocess.Popen(
+            [program, "-c", _LOCATOR_SCRIPT, *search_path],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=read_job_variables(),
         )
+        processes.enter_context(self._process)
+        self.version, self.plugins = self._read_reply()  # Each plugin is an entry point's group and module.
 
-    def read_reply(self) -> Any:
-        """The first reply is the Python version."""
-        assert self.process.stdout is not None
+    def _read_reply(self) -> Any:
+        assert self._process.stdout is not None
         try:
-            return json.loads(self.process.stdout.readline())
+            return json.loads(self._process.stdout.readline())
         except ValueError:
             raise OpaqueEnvironmentError(f"{self._program} cannot locate its modules") from None
 
@@ -75,10 +83,10 @@ class Interpreter:
         return self._send_query("", directories)
 
     def _send_query(self, name: str, directories: list[Path]) -> list[str]:
-        assert self.process.stdin is not None
-        self.process.stdin.write(json.dumps([name, *map(str, directories)]).encode() + b"\n")
-        self.process.stdin.flush()
-        return list(self.read_reply())
+        assert self._process.stdin is not None
+        self._process.stdin.write(json.dumps([name, *map(str, directories)]).encode() + b"\n")
+        self._process.stdin.flush()
+        return list(self._read_reply())
 
 
 class Distribution:

@@ -1,16 +1,18 @@
 """Extracts the names of modules and programs from source code."""
 
 import ast
-import os
 import re
 from dataclasses import dataclass, field
 from pathlib import Path
+from string import Template
 from typing import TypeGuard
 
-from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
+from skyledger.pipeline.environment.programs import read_job_variables
 from skyledger.pipeline.imports import parse_imports, parse_nodes
 
+MAX_WHOLLY_SCANNED_MODULES = 32
 _WORD = re.compile(r"[\w./+@~-]{1,255}")
+_COMMENT = re.compile(r"(?:^|\s)#(?!!).*", re.MULTILINE)
 _ASSIGNMENT = re.compile(r"""(\w+)=["']?(/[\w./+@-]+)""")
 _IMPORT = r"(?:from +(\w[\w.]*) +import +\(?\s*(\w*)|import +(\w[\w., ]*))"
 _IMPORT_LINE = re.compile(rf"\n[ \t]*{_IMPORT}")
@@ -21,18 +23,30 @@ _SOURCED_FILE = re.compile(rf"{_COMMAND_START}(?:source|\.)\s+([^;&|\n]+)", re.M
 # These select software by rules that only running them would reveal.
 _LAUNCHER = re.compile(
     rf"bin/activate|{_COMMAND_START}(?:\S*/)?"
-    r"(?:apptainer|conda|docker|(?:micro)?mamba|module|pixi|podman|poetry|setup|shifter|singularity|spack|uvx?)\s",
+    r"(?:apptainer|conda|docker|(?:micro)?mamba|ml|module|pixi|podman|poetry|setup|shifter|singularity|spack"
+    r"|uvx?)\s",
     re.MULTILINE,
 )
 _EXECUTES_FILES = re.compile(
-    r"subprocess|ctypes|runpy|from_file_location|\b(?:system|popen|exec(?:[lv]p?e?)?|posix_spawnp?)\("
+    r"subprocess|ctypes|runpy|from_file_location|\b(?:system|popen|dlopen|exec(?:[lv]p?e?)?|posix_spawnp?)\("
 )
+_LOADING_CALLS = (
+    "subprocess",
+    "os.system(",
+    "popen(",
+    "DLL(",
+    "LoadLibrary(",
+    "entry_points",
+    "import_module(",
+)
+_QUOTED_NAME = re.compile(
+    r"""["']([\w./+-]+)(?:["':{]| [-{%"'])"""
+)  # Alone, or before a command's arguments.
 _LITERAL_PROGRAM = re.compile(r"""subprocess\.\w+\(\s*[\[(]?\s*["']([\w./+-]+)""")
+_LITERAL_MODULE = re.compile(r"""import_module\(\s*["']([\w.]+)""")
+_SHORT_LIBRARY_NAME = re.compile(r"""_library\(\s*["'](?:lib)?([\w+-]+)""")  # As in `find_library`.
 _COMPUTED_IMPORT = re.compile(
     r"""\b(?:import_module|__import__)\((?!\s*["'][\w.]+["']\s*[,)])|entry_points\("""
-)
-_NAMED_PACKAGE = re.compile(
-    r"""\b(?:files|get_data|resources\.\w+|run_module)\(\s*["']([A-Za-z_][\w.]*)["']"""
 )
 
 
@@ -46,6 +60,7 @@ class References:
     computes_imports: bool = False
     changes_search_path: bool = False
     uses_own_path: bool = False
+    launcher: re.Match[str] | None = None
 
 
 def list_words(text: str) -> set[str]:
@@ -53,12 +68,17 @@ def list_words(text: str) -> set[str]:
     return set(_WORD.findall(re.sub(r"\$\{?\w+(:?-)?", " ", text)))
 
 
+def list_setting_words(text: str) -> set[str]:
+    """Omit the comments and numbers of a settings file, and all of a binary file."""
+    words = set() if "\0" in text else list_words(_COMMENT.sub("", text))
+    return {word for word in words if not word.lstrip("+-.")[:1].isdigit()}
+
+
 def parse_shell_text(text: str) -> References:
     """`text` is a command line, or a script in any language but Python."""
-    text = os.path.expandvars(re.sub(r"(?m)(?:^|\s)#(?!!).*", "", text))
+    text = Template(_COMMENT.sub("", text)).safe_substitute(read_job_variables())
     for name, value in _ASSIGNMENT.findall(text):
         text = value.join(re.split(rf"\${name}\b|\$\{{{name}\}}", text))
-    _check_launchers(text)
     return References(
         modules={*_find_imports(_INLINE_IMPORT, text), *_MODULE_OPTION.findall(text)},
         required_modules=set(re.findall(rf"python[\d.]*\s+{_MODULE_OPTION.pattern}", text)),
@@ -67,6 +87,7 @@ def parse_shell_text(text: str) -> References:
         executes_files=True,
         computes_imports=bool(re.search(r"""python.*\s-m\s*\S*[${]""", text)),
         changes_search_path="PATH=" in text or bool(re.search(r"\bcd\s", text)),
+        launcher=_LAUNCHER.search(text),
     )
 
 
@@ -74,35 +95,37 @@ def parse_python_file(path: Path, package: str) -> References:
     source = path.read_bytes()
     nodes, text = parse_nodes(source), source.decode(errors="replace")
     imports = {name.removesuffix(".*") for name in parse_imports(path, package) if name}
-    _check_launchers("".join(f"{program}\n" for program in _LITERAL_PROGRAM.findall(text)))
+    variables = read_job_variables()
     docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
     constants = [node.value for node in nodes if isinstance(node, ast.Constant) and node not in docstrings]
     # A string may name the environment variable that holds a path.
-    strings = " ".join(f"{item} {os.getenv(item, '')}" for item in constants if _is_printable_text(item))
+    strings = " ".join(f"{item} {variables.get(item, '')}" for item in constants if _is_printable_text(item))
     return References(
-        modules={
-            *imports,
-            *_MODULE_OPTION.findall(strings),
-            *_NAMED_PACKAGE.findall(text),
-        },
+        modules={*imports, *_MODULE_OPTION.findall(strings)},
         required_modules=imports if "sys.path" in text else set(),
-        words=list_words(strings if nodes else text),
+        words=list_words(strings if nodes else text) | _find_library_names(text),
         executes_files=bool(_EXECUTES_FILES.search(text)),
         computes_imports=bool(_COMPUTED_IMPORT.search(text)),
         changes_search_path="sys.path" in text or "addsitedir" in text,
         uses_own_path="__file__" in text,
+        launcher=_LAUNCHER.search("".join(f"{program}\n" for program in _LITERAL_PROGRAM.findall(text))),
     )
 
 
-def parse_installed_file(path: str) -> References:
-    """A regular expression takes a small fraction of the time of parsing a library as large as astropy."""
-    text = "\n" + Path(path).read_text(errors="replace")
-    return References(_find_imports(_IMPORT_LINE, text), set(_LITERAL_PROGRAM.findall(text)))
+def parse_library(paths: list[str]) -> References:
+    """Regular expressions take a small fraction of the time of parsing a library as large as astropy."""
+    texts = ["\n" + Path(path).read_text(errors="replace") for path in paths]
+    loaders = [text for text in texts if any(call in text for call in _LOADING_CALLS)]
+    is_small = len(texts) <= MAX_WHOLLY_SCANNED_MODULES
+    # All strings of a large library would name most programs of the operating system.
+    text = "".join(texts if loaders and is_small else loaders)
+    words = {*_QUOTED_NAME.findall(text), *_find_library_names(text)}
+    named_modules = words if is_small and "import_module(" in text else _LITERAL_MODULE.findall(text)
+    return References(modules={*_find_imports(_IMPORT_LINE, "".join(texts)), *named_modules}, words=words)
 
 
-def _check_launchers(commands: str) -> None:
-    if launcher := _LAUNCHER.search(commands):
-        raise OpaqueEnvironmentError(f"the stage selects its software with {launcher[0].strip()!r}")
+def _find_library_names(text: str) -> set[str]:
+    return {f"lib{name}.so" for name in _SHORT_LIBRARY_NAME.findall(text)}
 
 
 def _is_printable_text(value: object) -> TypeGuard[str]:

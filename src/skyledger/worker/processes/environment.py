@@ -3,9 +3,8 @@
 import os
 from collections.abc import Mapping
 
-from skyledger.system.process import THREAD_COUNT_VARIABLES
+from skyledger.system.process import JOB_VARIABLE_PREFIX, THREAD_COUNT_VARIABLES, select_job_overrides
 
-JOB_VARIABLE_PREFIX = "SKYLEDGER_JOB_"  # A job gets these variables of its worker without the prefix.
 _WITHHELD_PREFIXES = ("AWS_", "SKYLEDGER_CLUSTER", "OLDPWD", JOB_VARIABLE_PREFIX)
 # Without these, an S3 client would find the worker's credentials in the home directory or the machine's role.
 _NO_DEFAULT_CREDENTIALS = {
@@ -22,9 +21,5 @@ def build_job_environment(worker_environment: Mapping[str, str], core_count: int
         **_NO_DEFAULT_CREDENTIALS,
         **dict.fromkeys(THREAD_COUNT_VARIABLES if core_count else (), str(core_count)),
         "SKYLEDGER_CORES": str(core_count or 1),
-        **{
-            name.removeprefix(JOB_VARIABLE_PREFIX): value
-            for name, value in variables
-            if name.startswith(JOB_VARIABLE_PREFIX)
-        },
+        **select_job_overrides(worker_environment),
     }
