@@ -117,3 +117,18 @@ async def test_only_the_worker_repeats_a_report_whose_result_is_unknown(cluster:
     assert response.error.code is ErrorCode.UNAVAILABLE
     await cluster.wait_until(lambda: count_done_jobs(cluster), "the job is done")
     assert count_starts_of_first_job(cluster) == 1
+
+
+@mock.patch("skyledger.frontend.workers.HEARTBEATS_PER_S", 0.05)  # As in a large fleet, `hold_s` is 20 s.
+@simulate_cluster(**LONG_JOBS)
+async def test_a_new_leader_learns_of_a_lease_that_no_poll_lists_yet(cluster: SimulatedCluster) -> None:
+    cluster.add_worker(LYRA, 1)
+    await cluster.submit_campaign()
+    await cluster.wait_for_event(lambda event: event.method is POLL_WORK and event.request.campaign)
+    await cluster.wait_until(lambda: cluster.pipeline.start_counts, "the job is running")
+    cluster.find_leader(LYRA).kill()
+    with mock.patch("skyledger.worker.service.uniform", return_value=0.0):
+        cluster.add_worker(LYRA, 100)
+        await asyncio.sleep(30)
+    assert len(cluster.pipeline.start_counts) > 1
+    assert set(cluster.pipeline.start_counts.values()) == {1}

@@ -4,8 +4,11 @@ import heapq
 import itertools
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+from pyroaring import BitMap
+
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, RelayedPoll, RelayedReply, WorkerStatus
-from skyledger.protocol.work import MIN_HOLD_S, PollReply, PollRequest, compute_worker_timeout
+from skyledger.protocol.work import MIN_HOLD_S, HeldLease, PollReply, PollRequest, compute_worker_timeout
 
 HEARTBEATS_PER_S = 250  # All workers together then cost the front end about 3% of a core.
 MAX_HOLD_S = 20.0
@@ -25,6 +28,24 @@ class WorkerRecord:
         if self.is_silent:
             return WorkerStatus.LATE if self.is_connected else WorkerStatus.LOST
         return WorkerStatus.ANSWERED if self.reply else WorkerStatus.WAITING
+
+    def build_poll(self) -> PollRequest:
+        """Add the leases of `reply`. A new leader must know them before the worker's next poll lists them."""
+        if self.reply is None:
+            return self.request
+        granted = (
+            HeldLease(
+                lease.lease_id,
+                lease.block,
+                lease.epoch,
+                lease.jobs,
+                BitMap().serialize(),
+                0.0,
+                lease.resources,
+            )
+            for lease in self.reply.leases
+        )
+        return replace(self.request, leases=(*self.request.leases, *granted))
 
 
 class WorkerTable:
@@ -94,7 +115,7 @@ class WorkerTable:
         polls = []
         for name in list(itertools.islice(self.changed_at, MAX_BATCH_SIZE)):
             record = self.records[name]
-            polls.append(RelayedPoll(record.request, record.status, now - record.received_at))
+            polls.append(RelayedPoll(record.build_poll(), record.status, now - record.received_at))
             record.request = record.request.remove_events()
             del self.changed_at[name]
             self.unsent_workers.discard(name)
