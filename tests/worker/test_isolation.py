@@ -7,6 +7,8 @@ import tempfile
 import textwrap
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 import uvloop
 
@@ -96,6 +98,8 @@ def test_job_leaves_no_process(install_function, tmp_path, definition):
         ("pass", 1),
         ("asyncio.create_task(asyncio.sleep(100))", 3),
         ("threading.Thread(target=time.sleep, args=[100]).start()", 3),
+        ("await asyncio.to_thread(time.sleep, 0)", 1),
+        ("asyncio.get_running_loop().run_in_executor(None, time.sleep, 100)", 3),
     ],
 )
 def test_child_is_reused_unless_a_job_leaves_work_running(
@@ -104,6 +108,37 @@ def test_child_is_reused_unless_a_job_leaves_work_running(
     body = f"(DIRECTORY / f'{{os.getpid()}}.pid').touch(); {statement}"
     run_jobs(install_function(body, "async def", "import threading"), 3, slot_count=1)
     assert len(list(tmp_path.glob("*.pid"))) == process_count
+
+
+def test_child_of_an_async_patch_function_is_reused(install_function, tmp_path):
+    site = install_function("(DIRECTORY / f'{os.getpid()}.pid').touch()", "async def", stage="patch")
+    run_jobs(site, 3, PATCH_BLOCK, slot_count=1)
+    assert len(list(tmp_path.glob("*.pid"))) == 1
+
+
+@parametrize_definitions
+def test_files_beside_an_input_belong_to_one_job(install_function, tmp_path, definition):
+    body = f"""
+        path = job.inputs[0].get_path("image").with_name("weights")
+        path.touch(exist_ok=False)
+        {"await asyncio.sleep(0.01)" if definition != "def" else "assert not any(map(os.path.exists, PATHS))"}
+        PATHS.append(path)"""
+    run_jobs(site := install_function(body, definition, "PATHS = []", "patch"), 6, PATCH_BLOCK)
+    assert not site.failures, site.failures[0].message
+    assert len(site.list_done_jobs(PATCH_BLOCK)) == 6
+
+
+@parametrize_definitions
+def test_table_keeps_its_values_when_the_next_job_reuses_its_array(install_function, definition):
+    body = """
+        VALUES[0] = job.detector
+        return {"image": pa.table({"detector": VALUES}), "mask": b"%d" % job.detector}"""
+    site = install_function(body, definition, "import numpy; VALUES = numpy.zeros(1)")
+    assert_jobs_succeed(site, site.plan.graph.job_counts[IMAGE_BLOCK])
+    site.seal_block(IMAGE_BLOCK)
+    files, masks = (site.read_outputs(IMAGE_BLOCK, name) for name in ("image", "mask"))
+    detectors = [pq.ParquetFile(pa.BufferReader(file)).read()["detector"][0].as_py() for file in files]
+    assert detectors == list(map(int, masks))
 
 
 def test_multiprocessing_works_in_every_job_under_a_long_tmpdir(install_function, tmp_path, monkeypatch):
@@ -162,7 +197,7 @@ def test_full_disk_uses_no_attempt(install_function, caplog, body, keys):
 
 def test_job_that_ignores_a_failed_copy_does_not_count(install_function, caplog):
     body = """
-        skyledger.pipeline.inputs.InputCopies.directory = "absent"
+        skyledger.pipeline.inputs.InputCopies.parent_directory = "absent"
         try: job.inputs[0].get_path("image")
         except OSError: pass"""
     run_jobs(site := install_function(body, stage="patch"), 1, PATCH_BLOCK)
@@ -223,3 +258,23 @@ def test_children_share_a_library_unless_it_has_state(
     monkeypatch.syspath_prepend(library_directory)
     body = f"assert (optics.IMPORTER_PID != os.getpid()) == {is_shared}"
     assert_jobs_succeed(install_function(body, header="import optics"), 2)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.environ['GAIN'] = '2'",
+        "GAIN = os.environ.setdefault('GAIN', '2')",
+        "sensor.GAIN = '2'",
+        "if True: setattr(sensor, 'GAIN', '2')",
+    ],
+)
+def test_library_is_imported_after_the_statement_that_configures_it(
+    install_function, tmp_path, monkeypatch, statement
+):
+    (package := tmp_path / "site-packages/sensor").mkdir(parents=True)
+    (package / "__init__.py").write_text("import os\nGAIN, IMPORTER_PID = '1', os.getpid()")
+    (package / "model.py").write_text("import os, sensor\nGAIN = os.environ.pop('GAIN', sensor.GAIN)")
+    monkeypatch.syspath_prepend(package.parent)
+    body = "assert sensor.model.GAIN == '2' and sensor.IMPORTER_PID != os.getpid()"
+    assert_jobs_succeed(install_function(body, header=f"import sensor\n{statement}\nimport sensor.model"), 1)

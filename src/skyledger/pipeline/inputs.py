@@ -5,7 +5,7 @@ network and cannot fail, in a child process or on the event loop. Inputs are fre
 """
 
 import contextlib
-import os
+import shutil
 import tempfile
 import threading
 from collections.abc import Iterator, Mapping, Sequence
@@ -23,17 +23,17 @@ from skyledger.plan.arrays import IntArray
 
 MAX_BATCH_INPUTS = 4096
 MAX_BATCH_BYTES = 16 << 20
-COPY_PREFIX = "skyledger-input-"
 
 
 class InputCopies:
     """The input files of one job. No other job has them, so it may change them."""
 
-    directory: ClassVar[str | None] = None  # None means TMPDIR.
+    parent_directory: ClassVar[str | None] = None  # None means TMPDIR.
 
     def __init__(self) -> None:
         self.error: OSError | None = None  # The reason why a file could not be created.
         self._paths: dict[tuple[InputColumn, int], Path] = {}
+        self._directory = ""  # A job may write further files beside those of `get_path`.
         self._lock = threading.Lock()
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -48,9 +48,8 @@ class InputCopies:
         try:
             with self._lock:
                 if (column, image) not in self._paths:
-                    descriptor, path = tempfile.mkstemp(prefix=COPY_PREFIX, dir=self.directory)
-                    os.close(descriptor)
-                    self.create_file(column, image, Path(path))
+                    self._directory = self._directory or tempfile.mkdtemp(dir=self.parent_directory)
+                    self.create_file(column, image, Path(self._directory, f"input-{len(self._paths)}"))
         except OSError as error:
             self.error = error
             raise
@@ -61,6 +60,9 @@ class InputCopies:
             (column, image), path = self._paths.popitem()
             with contextlib.suppress(OSError):  # The job may have removed it.
                 column.reclaim_copy(image, path)
+        if self._directory:
+            shutil.rmtree(self._directory, ignore_errors=True)
+            self._directory = ""
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -87,7 +87,9 @@ class _FunctionCall(Call):
     def _copy_value(self, name: str, value: Any) -> Any:
         if isinstance(value, Path):
             return read_output_file(self._stage.config, self.group.batch.stage_name, name, value)
-        return bytes(value) if type(value) in _MUTABLE_BUFFERS else value
+        if isinstance(value, pa.Table):  # Its columns may be views of numpy arrays.
+            return _copy_table(value)
+        return bytes(value) if isinstance(value, _MUTABLE_BUFFERS) else value
 
     def _read_batch_files(self, returned: Any) -> BatchResult:
         result = returned if isinstance(returned, BatchResult) else BatchResult(returned)
@@ -167,8 +169,9 @@ class AsyncCall(_FunctionCall, SlotCall):
             try:
                 outputs = await self._call_job(index)
                 if isinstance(outputs, Mapping) and any(isinstance(item, Path) for item in outputs.values()):
-                    outputs = await asyncio.to_thread(self._copy_outputs, outputs)
-                returned.append(self._copy_outputs(outputs))
+                    returned.append(await asyncio.to_thread(self._copy_outputs, outputs))
+                else:
+                    returned.append(self._copy_outputs(outputs))
             except BaseException as error:
                 _reraise_interruption(error)
                 self._hooks.report_error(error)
@@ -195,6 +198,15 @@ class AsyncCall(_FunctionCall, SlotCall):
         if isinstance(self.group.batch, PatchBatch):
             return await asyncio.to_thread(convert, *arguments)
         return convert(*arguments)
+
+
+def _copy_table(table: pa.Table) -> pa.Table:
+    """Keep the chunks, because the bytes of a Parquet file depend on them."""
+    columns = [
+        pa.chunked_array([pa.concat_arrays([chunk]) for chunk in column.chunks], column.type)
+        for column in table.columns
+    ]
+    return pa.table(columns, schema=table.schema)
 
 
 def _reraise_interruption(error: BaseException) -> None:

@@ -62,7 +62,7 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     signal.signal(signal.SIGTERM, lambda *_: None)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     numpy.random.seed()  # Every child inherits the same state.
-    InputCopies.directory = os.path.dirname(os.getcwd())
+    InputCopies.parent_directory = os.path.dirname(os.getcwd())
     channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     setup: Setup = channel.read_message()
     stage = load_function(setup.stage_name, setup.config)

@@ -3,6 +3,7 @@
 Each child imports the pipeline's own modules, so that it has its own random generators, files and threads.
 """
 
+import ast
 import contextlib
 import gc
 import importlib
@@ -14,9 +15,10 @@ import sys
 import sysconfig
 import tempfile
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from pathlib import Path, PurePath
-from typing import NamedTuple
+from types import FrameType
+from typing import Any, NamedTuple
 
 import numpy.random
 import pyarrow as pa
@@ -59,27 +61,64 @@ class Preload(NamedTuple):
         serve_requests(serve_calls)  # It returns at once if the socket has closed meanwhile.
 
     def _list_libraries(self) -> list[str]:
-        """Import the pipeline in a temporary process, and return the installed modules that it needed."""
+        """Import the pipeline in a temporary process, and return the installed modules that it needed.
+
+        The import ends at the first side effect outside those modules, which may configure later ones.
+        """
+
+        def is_library(name: str, path: object) -> bool:
+            return name.partition(".")[0] not in self.own_packages and bool(_LIBRARY_PATH.search(str(path)))
 
         def write_names() -> None:
+            for name, module in list(sys.modules.items()):
+                if name not in known_names and is_library(name, getattr(module, "__file__", "")):
+                    print(name, file=file, flush=True)
+            os._exit(0)
+
+        def trace_frame(frame: FrameType, event: str, _argument: object) -> Any:
+            path = frame.f_code.co_filename
+            if event == "call":
+                name = frame.f_globals.get("__name__", "")
+                if path != frame.f_globals.get("__file__") or name in known_names or is_library(name, path):
+                    return None
+            elif frame.f_lineno in _find_side_effects(path):
+                write_names()
+            return trace_frame
+
+        def import_pipeline() -> None:
             os.setsid()
             signal.setitimer(signal.ITIMER_REAL, self.timeout_s)
             for target in (sys.stdin, sys.stdout, sys.stderr):
                 os.dup2(os.open(os.devnull, os.O_RDWR), target.fileno())
-            known_names = set(sys.modules)
+            sys.settrace(trace_frame)
             with contextlib.suppress(BaseException):  # A child reports the error.
                 importlib.import_module(self.module_name)
-            for name, module in list(sys.modules.items()):
-                is_library = name not in known_names and name.partition(".")[0] not in self.own_packages
-                if is_library and _LIBRARY_PATH.search(str(getattr(module, "__file__", ""))):
-                    print(name, file=file, flush=True)
+            write_names()
 
+        known_names = set(sys.modules)
         with open(os.memfd_create("libraries"), "r+") as file:
-            os.waitpid(pid := fork_process(write_names), 0)
+            os.waitpid(pid := fork_process(import_pipeline), 0)
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(pid, signal.SIGKILL)
             file.seek(0)
             return file.read().split()
+
+
+@cache
+def _find_side_effects(path: str) -> set[int]:
+    """Return the numbers of lines such as `os.environ[...] = ...` and `sys.path.insert(...)`."""
+    line_numbers = set()
+    for node in ast.walk(ast.parse(Path(path).read_bytes())):
+        match node:
+            case (
+                ast.Expr(value=ast.Call())
+                | ast.With()
+                | ast.Subscript(ctx=ast.Store() | ast.Del())
+                | ast.Attribute(ctx=ast.Store() | ast.Del())
+                | ast.Attribute(attr="setdefault")
+            ):
+                line_numbers.add(node.lineno)
+    return line_numbers
 
 
 def _import_libraries(names: list[str], directory_name: str) -> bool:

@@ -1,9 +1,17 @@
 """What a job can leave behind in a function's process: files, processes and threads."""
 
+import concurrent.futures.thread
 import os
+import sys
 import threading
+import time
 
 from skyledger.worker.processes.supervisor import adopt_orphans, has_children
+
+# An executor's thread sets its result shortly before it becomes idle.
+THREAD_CHECK_COUNT = 20
+THREAD_CHECK_INTERVAL_S = 0.0002
+_EXECUTOR_LOOP = concurrent.futures.thread._worker.__code__
 
 
 class SharedWorkspaceError(Exception):
@@ -38,10 +46,7 @@ class Workspace:
 
         Libraries such as `multiprocessing` remember their directories and processes, and fail without them.
         """
-        has_threads = threading.active_count() > 1 and any(
-            not thread.daemon and thread not in self._import_threads for thread in threading.enumerate()
-        )
-        self.is_reusable &= not has_threads and not has_children()
+        self.is_reusable &= not self._has_busy_threads() and not has_children()
         try:
             os.chdir(self._directory)
             for name in os.listdir(self._directory):
@@ -49,3 +54,16 @@ class Workspace:
         except OSError:  # Unlinking a subdirectory raises this too.
             self.is_reusable = False
         return self.is_reusable
+
+    def _has_busy_threads(self) -> bool:
+        """The idle threads of an executor, such as that of `asyncio.to_thread`, run no code of a job."""
+        if threading.active_count() == 1:
+            return False
+        threads = set(threading.enumerate()) - self._import_threads
+        thread_ids = {thread.ident for thread in threads if not thread.daemon}
+        for _ in range(THREAD_CHECK_COUNT):
+            frames = sys._current_frames().items()
+            if all(frame.f_code is _EXECUTOR_LOOP for thread_id, frame in frames if thread_id in thread_ids):
+                return False
+            time.sleep(THREAD_CHECK_INTERVAL_S)
+        return True
