@@ -1,9 +1,12 @@
 """R17.5: a successor inherits only the catalog schema of leaves that it can reuse."""
 
+from unittest import mock
+
 from msgspec.structs import replace
 
 from skyledger.config.reuse import RerunConfig
 from skyledger.protocol.control import UpdatePipeline
+from skyledger.registry.campaign import SiteCampaign
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA
@@ -12,7 +15,6 @@ from tests.simulation.test_successors import (
     FAST,
     list_patch_inputs,
     run_campaign,
-    set_site_pauses,
     start_first_campaign,
 )
 
@@ -26,8 +28,7 @@ async def test_reverted_code_inherits_the_schema_of_its_own_leaves(cluster: Simu
     plan = await start_first_campaign(cluster)
     add_catalog_column(cluster)
     await run_campaign(cluster, "b", build_variant_plan(cluster, patch_code="b"), reuse_from="a")
-    await set_site_pauses(cluster, is_paused=True)
-    await submit_plan(cluster, "c", plan, reuse_from="b")
+    assert await run_campaign(cluster, "c", plan, reuse_from="b") == set()
     campaigns = cluster.find_leader(LYRA).node.registry.ledger.campaigns
     assert campaigns["c"].catalog_schema == campaigns["a"].catalog_schema != campaigns["b"].catalog_schema
 
@@ -47,3 +48,23 @@ async def test_rerun_of_every_leaf_can_change_the_schema(cluster: SimulatedClust
     add_catalog_column(cluster)
     jobs = await run_campaign(cluster, "b", plan, reuse_from="a", rerun=RerunConfig(stage="patch"))
     assert jobs == list_patch_inputs(plan).keys()
+
+
+@simulate_cluster(**FAST)
+async def test_new_environment_can_change_the_schema(cluster: SimulatedCluster) -> None:
+    plan = await start_first_campaign(cluster)
+    add_catalog_column(cluster)
+    cluster.pipeline.describe_environment = lambda _, stage_name: (
+        "new" if stage_name == "patch" else "initial"
+    )
+    await submit_plan(cluster, "b", plan, reuse_from="a")
+    await cluster.wait_for_acceptance()
+    campaigns = cluster.find_leader(LYRA).node.registry.ledger.campaigns
+    assert campaigns["b"].catalog_schema not in (None, campaigns["a"].catalog_schema)
+
+
+@simulate_cluster(**FAST)
+async def test_reused_leaf_fixes_the_schema_without_a_sealed_block(cluster: SimulatedCluster) -> None:
+    plan = await start_first_campaign(cluster)
+    with mock.patch.object(SiteCampaign, "find_sealed_schema", return_value=None):
+        assert await run_campaign(cluster, "b", plan, reuse_from="a") == set()

@@ -151,7 +151,7 @@ class OperatorClient:
         contents, owners, succession = await asyncio.gather(
             asyncio.to_thread(encode_plan, plan),
             asyncio.to_thread(ancestry.assign_blocks, plan, shares),
-            asyncio.to_thread(ancestry.build_succession, config, plan, reuse),
+            asyncio.to_thread(ancestry.build_succession, config, plan),
         )
         spec = CampaignSpec(
             config.name,

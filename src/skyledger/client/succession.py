@@ -75,7 +75,7 @@ class Ancestry:
             sources, tuple(origins), reuse_versions, None if rules == sources[0].rerun else rules
         )
 
-    def build_succession(self, config: CampaignConfig, plan: Plan, reuse: ReuseSpec | None) -> Succession:
+    def build_succession(self, config: CampaignConfig, plan: Plan) -> Succession:
         ancestors = [] if config.keep_exclusions is False else [*self.sources[:1], self.superseded]
         predecessors = list({ancestor.name: ancestor for ancestor in ancestors if ancestor}.values())
         return Succession(
@@ -84,7 +84,6 @@ class Ancestry:
             exclusion_counts={
                 item.name: len(list_operator_exclusions(item.records.actions)) for item in predecessors
             },
-            schema_source=_find_schema_source(self.sources, reuse, plan) if reuse else None,
         )
 
     def assign_blocks(self, plan: Plan, shares: Mapping[str, float]) -> list[str]:
@@ -160,33 +159,3 @@ def _validate_rule(rule: RerunRule, plan: Plan, origins: Sequence[Origin]) -> No
     for exposure_id in rule.exposures:
         if exposure_id not in known_ids:
             raise InputError(f"rerun.exposure: {exposure_id!r} is not in the exposure table")
-
-
-def _find_schema_source(ancestors: Sequence[Ancestor], reuse: ReuseSpec, plan: Plan) -> str | None:
-    """R17.5: return the nearest source with reusable leaves. Another's schema could fail every patch job."""
-    pipeline = plan.pipeline
-    if pipeline.patch.catalog_columns or not reuse.list_reusable_versions(pipeline, "image"):
-        return None
-    versions = set(reuse.list_reusable_versions(pipeline, "patch"))
-    for ancestor, source in zip(ancestors, reuse.sources, strict=True):
-        if ancestor.expander.plan.patch_order == plan.patch_order and _has_reusable_leaves(
-            ancestor, versions, source.list_rules("patch")
-        ):
-            return ancestor.name
-    return None
-
-
-def _has_reusable_leaves(
-    ancestor: Ancestor, versions: set[tuple[str, str]], rules: Sequence[RerunRule]
-) -> bool:
-    """A seal does not say which of its versions made the leaves, so all of them must be reusable."""
-    for record in ancestor.records.blocks:
-        if record.seal and record.seal.catalog_row_count:
-            origins = ancestor.list_origins(record.seal)
-            if origins <= versions and not any(
-                not rule.exposures and rule.matches_origin(record.owner, version)
-                for rule in rules
-                for _, version in origins
-            ):
-                return True
-    return False

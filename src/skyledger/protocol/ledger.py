@@ -31,7 +31,7 @@ class Succession(Message, frozen=True):
         AuditRecord
     ] = []  # Operators' earlier ones, with the new campaign's job numbers (R17.3).
     exclusion_counts: dict[str, int] = {}  # By campaign: how many such actions the submitter has read.
-    schema_source: str | None = None  # The source whose catalog schema the campaign inherits.
+    schema_source: str | None = None  # Only before version 3: the source that supplies the catalog schema.
 
 
 class CreateCampaign(Message, frozen=True, tag="create"):

@@ -12,6 +12,7 @@ from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.reuse import MatchRequest, MatchSource, SourceBlock, SourceQuery
 from skyledger.protocol.work import Completion
 from skyledger.registry.campaign import SiteCampaign
@@ -52,6 +53,8 @@ class Reuser:
         self._candidates: dict[int, None] = {}  # Blocks that may have become ready, oldest first.
         self._running: set[tuple[str, int, int]] = set()  # Campaign, block and epoch.
         self._failures: dict[int, _Failure] = {}
+        # By campaign: the schema of its first reused leaf, which it inherits (R17.5).
+        self.reused_schemas: dict[str, CatalogSchema] = {}
         self._changed: EventSource[()] = EventSource()
         context.problem_sources.append(self._find_problems)
 
@@ -192,6 +195,7 @@ class Reuser:
         schema = self._context.machine.ledger.campaigns[completion.reused.manifest.campaign].catalog_schema
         if schema is None or not completion.catalog_schema_ids:
             return replace(completion, catalog_schema_ids=())
+        self.reused_schemas.setdefault(campaign.name, schema)
         if (final := campaign.ledger.catalog_schema) and final.digest == schema.digest:
             return replace(completion, catalog_schema_ids=(final.schema_id,))
         return replace(completion, catalog_schema_ids=(schema.schema_id,), candidate_schema=schema)

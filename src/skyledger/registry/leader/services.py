@@ -82,7 +82,7 @@ class LeaderServices:
         external_inputs.start()
         DocumentFetcher(context, replicator).start()
         node_health.start()
-        SchemaProposer(context, link).start()
+        SchemaProposer(context, link, self.reuser).start()
         JobExcluder(context, self.dispatcher, self.reporter).start()
         Reassigner(context, link, peers, self.dispatcher, self.reporter).start()
         relocation.start_relocation(context)
