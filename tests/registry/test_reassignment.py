@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from skyledger.protocol.control import DrainSite, FenceSite, Pause
 from skyledger.protocol.ledger import Reassign, Rejoin
@@ -12,7 +13,18 @@ from skyledger.registry.scheduling.reassignment import (
     WithholdBlocks,
 )
 from skyledger.registry.scheduling.silence import SilentSlots
-from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, WESTHAVEN, LedgerHarness
+from tests.ledger.fixtures import (
+    BORDER,
+    CAMPAIGN,
+    GRAPH,
+    I0,
+    I1,
+    LYRA,
+    NORTHMOOR,
+    P0,
+    WESTHAVEN,
+    LedgerHarness,
+)
 from tests.registry.fixtures import SiteHarness
 
 ALL_BLOCKS = range(5)
@@ -24,8 +36,8 @@ NO_WORKERS = Capacity(is_known=True)
 class ReassigningSite(SiteHarness):
     """Northmoor, which hears an idle Lyra."""
 
-    def __init__(self, owner=NORTHMOOR):
-        super().__init__(LedgerHarness([owner] * 5, fence_after_s=100, reassign="all"))
+    def __init__(self, owner=NORTHMOOR, graph=GRAPH):
+        super().__init__(LedgerHarness([owner] * 5, graph, fence_after_s=100, reassign="all"))
         self.reassigner = ReassignmentMachine(self.machine)
 
     def observe_sites(self, now, capacity=LARGE, is_ledger_fresh=True, **silent_seconds):
@@ -81,6 +93,16 @@ def test_rebalancing_withholds_then_commits_then_proposes(is_job_done_first):
     site.apply_entry(entry)
     expected = [] if is_job_done_first else [Reassign(CAMPAIGN, MoveReason.REBALANCE, NORTHMOOR, entry.moves)]
     assert site.reassigner.handle_event(MovesCommitted(CAMPAIGN), 0) == expected
+
+
+def test_shard_is_not_rebalanced_until_an_input_has_reused_nothing(monkeypatch):
+    only_borders = replace(GRAPH, readers=[(), (), *[GRAPH.readers[BORDER]] * 3])
+    site = ReassigningSite(graph=only_borders)
+    unmatched_blocks = set(ALL_BLOCKS)
+    monkeypatch.setattr(type(site.campaign), "awaits_reuse", lambda _, block: block in unmatched_blocks)
+    assert site.observe_sites(0, SMALL) is None
+    unmatched_blocks.remove(BORDER)
+    assert isinstance(site.observe_sites(0, SMALL), PendingReassignment)
 
 
 def test_drained_site_keeps_only_the_shard_that_it_has_started():

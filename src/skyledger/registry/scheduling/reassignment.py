@@ -222,7 +222,7 @@ class ReassignmentMachine:
             demand = scheduler.queue.demands.get_initial_demand(block)
             if demand != NO_RESOURCES and not reports[recipient].capacity.can_hold(demand):
                 return False
-            if campaign.can_match(block):  # Its results may be at this site.
+            if _may_reuse_results(campaign, block):  # Its results may be at this site.
                 return False
             return block not in campaign.progress  # A move would reset its failed attempts.
 
@@ -239,6 +239,19 @@ class ReassignmentMachine:
         ]
         reason = MoveReason.DRAIN if self._site in modes.drained else MoveReason.REBALANCE
         return [Reassign(campaign.name, reason, self._site, moves)] if moves else []
+
+
+def _may_reuse_results(campaign: SiteCampaign, block: int) -> bool:
+    """A patch block that waits for its inputs is assumed to, unless one of them has reused nothing."""
+
+    def is_recomputed(input_block: int) -> bool:
+        if seal := campaign.ledger.records[input_block].seal:
+            return not seal.reused_job_count
+        return not campaign.awaits_reuse(input_block) and input_block not in campaign.progress
+
+    return campaign.can_match(block) or (
+        campaign.awaits_reuse(block) and not any(map(is_recomputed, campaign.graph.inputs[block]))
+    )
 
 
 def _find_started_blocks(scheduler: Scheduler, now: float) -> set[int]:
