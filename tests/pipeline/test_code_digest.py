@@ -1,5 +1,6 @@
 import hashlib
 import shutil
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -60,6 +61,16 @@ def test_installed_copy_has_the_same_digest_without_other_libraries(directory, t
     (root / "digest_plugin.py").write_text("")
     with pytest.raises(CodeMismatchError):
         InstalledCode(spec, directory).verify_digest()
+
+
+def test_first_file_of_an_empty_directory_is_detected(directory):
+    (directory / "config/overrides").mkdir()
+    code = InstalledCode(pin_pipeline(SPEC, directory), directory)
+    code.verify_digest()
+    time.sleep(0.02)  # The kernel's file timestamps advance in ticks.
+    (directory / "config/overrides/r.cfg").touch()
+    with pytest.raises(CodeMismatchError):
+        code.verify_digest()
 
 
 def test_version_1_digest_still_matches(directory):

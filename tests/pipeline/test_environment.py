@@ -345,3 +345,5 @@ def test_declaration_replaces_inspection(installation):
         installation.measure_stage(FUNCTION, environment="absent.lock")
     with pytest.raises(msgspec.ValidationError, match="a tag may name another image"):
         installation.measure_stage(FUNCTION, environment="image:latest")
+    with pytest.raises(msgspec.ValidationError, match="must be an absolute path"):
+        installation.measure_stage(FUNCTION, environment="../conda.lock")

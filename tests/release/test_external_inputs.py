@@ -44,12 +44,14 @@ def test_passes_over_key_ranges_find_exactly_the_changed_file(changed_rank):
         ("/{band}-{detector}", True),
     ],
 )
-def test_only_inputs_that_two_jobs_can_share_are_compared(path, is_shared):
+def test_large_plan_compares_only_the_inputs_that_two_jobs_can_share(monkeypatch, path, is_shared):
     plan = build_small_plan(0)
     indexes = np.arange(plan.exposure_count)
     rows = compress_rows(
         {"night": (indexes // 5).tolist(), "number": (indexes % 5).tolist()}, indexes[:, None]
     )
     image = replace(plan.pipeline.image, external_inputs={"file": ExternalInputSpec(path)})
-    names = list_shared_inputs(dataclasses.replace(plan, rows=rows), [replace(plan.pipeline, image=image)])
-    assert names == ["file"] * is_shared
+    plan, pipelines = dataclasses.replace(plan, rows=rows), [replace(plan.pipeline, image=image)]
+    assert list_shared_inputs(plan, pipelines) == ["file"]
+    monkeypatch.setattr("skyledger.release.external_inputs.MAX_PASS_ENTRIES", 8)
+    assert list_shared_inputs(plan, pipelines) == ["file"] * is_shared

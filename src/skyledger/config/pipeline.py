@@ -211,6 +211,10 @@ def _set_environment(stage: StageSpec, defaults: PipelineConfig) -> StageSpec:
             f'environment = {environment!r} must be a container digest, as in "name@sha256:HEX", '
             "or the path of a lock file; a tag may name another image later"
         )
+    if environment and not environment.startswith("/") and ".." in environment.split("/"):
+        raise ValueError(
+            f"environment = {environment!r} must be an absolute path, or a relative one without '..'"
+        )
     accepted = stage.reuse_environments or defaults.reuse_environments
     return replace(stage, environment=environment, reuse_environments=accepted)
 

@@ -4,6 +4,7 @@ import hashlib
 import importlib.util
 from collections.abc import Iterable, Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -82,7 +83,9 @@ class InstalledCode:
             files = find_code_files(self._spec, self._directory)
         except InputError as error:
             raise CodeMismatchError(str(error)) from error
-        new_stats = {path: _stat_file(path) for path in _list_covered_paths(files, self._directory)}
+        new_stats = {
+            path: _stat_file(path) for path in _list_covered_paths(self._spec, files, self._directory)
+        }
         is_verified = (
             stats and files == self.files and all(new_stats[path] == stats[path] for path in files.values())
         )
@@ -94,10 +97,16 @@ class InstalledCode:
         self.files, self._verified_stats = files, new_stats
 
 
-def _list_covered_paths(files: Mapping[str, Path], directory: Path | None) -> set[Path]:
+def _list_covered_paths(spec: PipelineSpec, files: Mapping[str, Path], directory: Path | None) -> set[Path]:
     """Return the paths of `find_code_files`, and the directories in which a new file may be covered too."""
     paths = set(files.values())
     parents = {path.parent for path in paths}
+    if directory:  # A covered directory may be empty.
+        names = [
+            _list_command_paths(spec, key, directory) for key, stage in spec.stages.items() if stage.command
+        ]
+        for name in chain(spec.list_files(), *names):
+            parents.update(path for path in (directory / name).glob("**") if ".git" not in path.parts)
     ancestors = {
         item for path in parents for item in path.parents if directory and item.is_relative_to(directory)
     }

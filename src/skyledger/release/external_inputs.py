@@ -37,10 +37,15 @@ MAX_UNMERGED_REPLIES = 128
 
 
 def list_shared_inputs(plan: Plan, pipelines: Iterable[PipelineSpec]) -> list[str]:
-    """Blocks. Omit the inputs that give each job its own file, since raw files would need 100 passes."""
+    """Blocks. A large plan omits the inputs that give each job its own file, which would need 100 passes.
+
+    A small plan compares them too, because one job's raw file may be another's template.
+    """
     are_rows_distinct = functools.cache(plan.rows.are_distinct)
 
     def is_shared(spec: ExternalInputSpec) -> bool:
+        if sum(plan.graph.job_counts) <= MAX_PASS_ENTRIES:
+            return True
         names = {name for path in spec.list_paths() for name in list_placeholders(path)}
         columns = tuple(sorted(name.removeprefix("row.") for name in names if name.startswith("row.")))
         has_detector = plan.camera.detector_count == 1 or bool(names & {"detector", "detector_name"})

@@ -114,7 +114,9 @@ class Distribution:
                 continue
             status, sha256 = os.stat(path), ""
             is_intact = status.st_mtime_ns <= installed_at and str(status.st_size) == size
-            is_trusted = is_intact and (is_optional or status.st_size > MAX_REHASHED_BYTES)
+            is_trusted = is_intact and (
+                is_optional or "/tests/" in name or status.st_size > MAX_REHASHED_BYTES
+            )
             if is_trusted and re.fullmatch(r"sha256=[\w-]{43}", checksum):
                 sha256 = base64.urlsafe_b64decode(checksum.removeprefix("sha256=") + "=").hex()
             yield SoftwareFile(name, path, sha256)
