@@ -57,4 +57,28 @@ requires an unchanged campaign to be reused found it.
 
 Memory is bounded by covering one range of keys in each pass. 415M raw files would need 100 passes, so an input is skipped if the plan
 proves that each job has its own path. For 2.2M rows that proof takes 0.9 to 1.0 s. Merging 2.2M files that four blocks each read takes 3.4 to
-3.6 s, with one step of 1 s, which is why it runs in a thread. One repeated row defeats the proof; that case has not been run at full size.
+3.6 s, with one step of 1 s, which is why it runs in a thread. At first one repeated row defeated the proof. Now only the blocks of
+repeated rows are compared; that case has not been run at full size. A plan that needs one pass anyway compares everything, across inputs too.
+
+## Review
+
+Ten changes were each forced on a running cluster, with the same `version`. Only the plain import was detected. The successor kept the old
+values for: a program that an installed library runs, named in the call (a swapped argument discarded those names) or in another module; a plugin;
+a module that a framework imports by a string; a program on `SKYLEDGER_JOB_PATH`, in a settings file or named `fit-{band}`; a Perl module; and
+`CDLL("libgain.so")`. All ten now run again, and an unchanged campaign is still reused, except for the Perl stage.
+
+| Option | Outcome |
+| --- | --- |
+| Observe each attempt, and record no digest if it loaded an uncovered file | A command needs ptrace or an injected library. Lazy imports of skyledger and pyarrow would deny reuse to ordinary functions |
+| Cover all of `sys.path` and `PATH` by size and time | About 100 lines, but a fix to the patch stage's library would recompute every image |
+| Look up every word as a program, shared library, module and plugin group | Chosen. It remains a heuristic; a new `version` is the safeguard that needs none |
+
+The strings of astropy and pyarrow named `vim`, `ssh`, `curl` and `git`, so a routine system update would have discarded all results. The programs of
+a few such libraries are ignored.
+
+`submit` chose the schema to inherit, but cannot know whether a leaf is reusable. After a library fix, an integer column stayed `double`, and a
+new column failed every patch job. The registry that reuses the first leaf now proposes its schema. A shard of new leaves can finish earlier and fix
+another one, as in a campaign from scratch.
+
+An unchanged successor reused 4 of 6 jobs in most runs, and 1ef9322 all 6. While a site's workers measured their environment, rebalancing moved
+the shards whose inputs are all borders. A shard now stays until one of its inputs has reused nothing.

@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.formats.file_index import ENTRY_DTYPE, FileIndex
+from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.rows import compress_rows
 from skyledger.protocol.release import MAX_KEY, FileEntries
-from skyledger.release.external_inputs import list_shared_inputs
+from skyledger.release.external_inputs import plan_comparisons
 from skyledger.specs.pipeline import ExternalInputSpec
 from tests.simulation.settings import build_small_plan
 
@@ -35,23 +36,28 @@ def test_passes_over_key_ranges_find_exactly_the_changed_file(changed_rank):
 
 
 @pytest.mark.parametrize(
-    ("path", "is_shared"),
+    ("path", "sharing_exposures"),
     [
-        ("/{exposure_id}-{detector}", False),
-        ("/{row.night}/{row.number}/{detector_name}", False),
-        ("/{row.night}/{detector}", True),
-        ("/{row.night}/{row.number}", True),
-        ("/{band}-{detector}", True),
+        ("/{exposure_id}-{detector}", []),
+        ("/{row.night}/{row.number}/{detector_name}", []),
+        ("/{row.file}/{detector}", [0, 1]),
+        ("/{row.night}/{detector}", range(24)),
+        ("/{row.night}/{row.number}", range(24)),
+        ("/{band}-{detector}", range(24)),
     ],
 )
-def test_large_plan_compares_only_the_inputs_that_two_jobs_can_share(monkeypatch, path, is_shared):
-    plan = build_small_plan(0)
-    indexes = np.arange(plan.exposure_count)
-    rows = compress_rows(
-        {"night": (indexes // 5).tolist(), "number": (indexes % 5).tolist()}, indexes[:, None]
-    )
+def test_large_plan_compares_only_the_blocks_whose_jobs_can_share_a_file(
+    monkeypatch, path, sharing_exposures
+):
+    indexes = np.arange((plan := build_small_plan(0)).exposure_count)
+    columns = {"night": indexes // 5, "number": indexes % 5, "file": indexes.clip(1)}
+    rows = compress_rows({name: column.tolist() for name, column in columns.items()}, indexes[:, None])
     image = replace(plan.pipeline.image, external_inputs={"file": ExternalInputSpec(path)})
     plan, pipelines = dataclasses.replace(plan, rows=rows), [replace(plan.pipeline, image=image)]
-    assert list_shared_inputs(plan, pipelines) == ["file"]
+    assert plan_comparisons(plan, pipelines) == {frozenset(range(plan.graph.block_count)): ["file"]}
+
     monkeypatch.setattr("skyledger.release.external_inputs.MAX_PASS_ENTRIES", 8)
-    assert list_shared_inputs(plan, pipelines) == ["file"] * is_shared
+    (blocks,), expander = plan_comparisons(plan, pipelines), PlanExpander(plan)
+    for block in range(plan.graph.shard_count, plan.graph.block_count):
+        is_shared = np.isin(expander.expand_image_block(block).exposure_index, sharing_exposures).any()
+        assert (block in blocks) == is_shared

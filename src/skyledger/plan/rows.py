@@ -39,9 +39,10 @@ class ExposureRows:
             return np.zeros(len(detector), np.uint64)
         return self._row_hashes[self._locate_rows(exposure_index, detector)]
 
-    def are_distinct(self, names: tuple[str, ...]) -> bool:
-        """Return whether no two rows have the same values in the columns `names`."""
-        return set(names) <= set(self.names) and bool(np.diff(np.sort(self._hash_columns(names))).all())
+    def find_repeated_exposures(self, names: tuple[str, ...]) -> IntArray:
+        """Return the indexes of the exposures with a row that equals another in the columns `names`."""
+        _, codes, counts = np.unique(self._hash_columns(names), return_inverse=True, return_counts=True)
+        return np.unique(np.flatnonzero(counts[codes] > 1) // self.rows_per_exposure)
 
     def select_rows(
         self, exposure_index: IntArray, detector: NDArray[np.int16]

@@ -18,7 +18,7 @@ from skyledger.release.collection.model import (
     list_table_names,
 )
 from skyledger.release.collection.schemas import choose_schema
-from skyledger.release.external_inputs import find_stored_conflict, list_shared_inputs
+from skyledger.release.external_inputs import find_campaign_conflict
 from skyledger.release.leaf_index import index_tables, merge_leaf_records
 from skyledger.release.operations import build_operations
 from skyledger.release.ownership import build_ownership
@@ -64,9 +64,8 @@ async def _check_external_inputs(stores: StoreClient, request: BuildRequest) -> 
     records = request.records
     if any(pipeline.list_external_inputs() for pipeline in records.list_pipelines()):
         plan = await _read_plan(stores, request)
-        names = await asyncio.to_thread(list_shared_inputs, plan, records.list_pipelines())
-        query = FileQuery(list_accepted_blocks(records), names, request.stale_sites)
-        if cause := await find_stored_conflict(stores, query):
+        query = FileQuery(list_accepted_blocks(records), [], request.stale_sites)
+        if cause := await find_campaign_conflict(stores, plan, records.list_pipelines(), query):
             raise ReleaseRefusedError([str(describe_file_conflict(cause))], is_permanent=True)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from pathlib import Path
@@ -18,6 +19,7 @@ from skyledger.formats.manifest import Manifest
 from skyledger.formats.row_groups import RowGroups
 from skyledger.formats.rows_header import Records
 from skyledger.plan.arrays import IntArray
+from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.protocol.release import (
     INDEX_FILES,
@@ -28,7 +30,7 @@ from skyledger.protocol.release import (
 from skyledger.release.accepted import BATCH_BYTES, group_by_holders, read_manifests
 from skyledger.release.fanout import StoreTask, run_store_tasks
 from skyledger.release.leaf_index import INDEX_TIMEOUT_S
-from skyledger.specs.pipeline import ExternalInputSpec, PipelineSpec
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
 
@@ -36,28 +38,47 @@ MAX_PASS_ENTRIES = 1 << 22
 MAX_UNMERGED_REPLIES = 128
 
 
-def list_shared_inputs(plan: Plan, pipelines: Iterable[PipelineSpec]) -> list[str]:
-    """Blocks. A large plan omits the inputs that give each job its own file, which would need 100 passes.
+def plan_comparisons(plan: Plan, pipelines: Iterable[PipelineSpec]) -> dict[frozenset[int], list[str]]:
+    """Blocks. Return the inputs' names, by the blocks in which two jobs may have read one file."""
+    blocks_by_name: defaultdict[str, frozenset[int]] = defaultdict(frozenset)
+    find_blocks = functools.cache(functools.partial(_find_sharing_blocks, plan))
+    for name, spec in (item for pipeline in pipelines for item in pipeline.list_external_inputs()):
+        blocks_by_name[name] |= find_blocks(frozenset(list_placeholders(" ".join(spec.list_paths()))))
+    comparisons = defaultdict(list)
+    for name, blocks in blocks_by_name.items():
+        comparisons[blocks].append(name)
+    return comparisons
 
-    A small plan compares them too, because one job's raw file may be another's template.
-    """
-    are_rows_distinct = functools.cache(plan.rows.are_distinct)
 
-    def is_shared(spec: ExternalInputSpec) -> bool:
-        if sum(plan.graph.job_counts) <= MAX_PASS_ENTRIES:
-            return True
-        names = {name for path in spec.list_paths() for name in list_placeholders(path)}
-        columns = tuple(sorted(name.removeprefix("row.") for name in names if name.startswith("row.")))
-        has_detector = plan.camera.detector_count == 1 or bool(names & {"detector", "detector_name"})
-        if "patch" in names or ("exposure_id" in names and has_detector):
-            return False
-        return not (
-            columns and (has_detector or plan.rows.rows_per_exposure > 1) and are_rows_distinct(columns)
-        )
-
-    return sorted(
-        {name for pipeline in pipelines for name, spec in pipeline.list_external_inputs() if is_shared(spec)}
+def _find_sharing_blocks(plan: Plan, placeholders: frozenset[str]) -> frozenset[int]:
+    """A year's raw files would need 100 passes, so a large plan omits the jobs that have their own file."""
+    all_blocks, detector_count = frozenset(range(plan.graph.block_count)), plan.camera.detector_count
+    if sum(plan.graph.job_counts) <= MAX_PASS_ENTRIES:  # One job's raw file may be another's template.
+        return all_blocks
+    has_detector = detector_count == 1 or bool(placeholders & {"detector", "detector_name"})
+    if "patch" in placeholders or ("exposure_id" in placeholders and has_detector):
+        return frozenset()
+    columns = tuple(name for name in plan.rows.names if f"row.{name}" in placeholders)
+    if not (columns and (has_detector or plan.rows.rows_per_exposure > 1)):
+        return all_blocks
+    exposures = plan.rows.find_repeated_exposures(columns)
+    if len(exposures) * detector_count > MAX_PASS_ENTRIES:
+        return all_blocks
+    detectors = np.tile(np.arange(detector_count), len(exposures))
+    return frozenset(
+        PlanExpander(plan).find_image_blocks(exposures.repeat(detector_count), detectors).tolist()
     )
+
+
+async def find_campaign_conflict(
+    stores: StoreClient, plan: Plan, pipelines: Iterable[PipelineSpec], query: FileQuery
+) -> str:
+    """Run `find_stored_conflict` for each of `plan_comparisons`. `query.names` is ignored."""
+    for blocks, names in (await asyncio.to_thread(plan_comparisons, plan, pipelines)).items():
+        selected = [item for item in query.blocks if item.block in blocks]
+        if conflict := await find_stored_conflict(stores, replace(query, blocks=selected, names=names)):
+            return conflict
+    return ""
 
 
 async def find_stored_conflict(stores: StoreClient, query: FileQuery) -> str:

@@ -38,7 +38,7 @@ from skyledger.release.collection.directory import (
 from skyledger.release.collection.model import Collection
 from skyledger.release.collection.parquet import is_other_encoding
 from skyledger.release.exclusions import ExclusionEncoder
-from skyledger.release.external_inputs import find_exported_conflict, list_shared_inputs
+from skyledger.release.external_inputs import find_exported_conflict, plan_comparisons
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.sources import DirectorySource
 from skyledger.store.concurrency import split_batches
@@ -119,10 +119,10 @@ def _audit_files(
         for result in results:
             auditor.add_result(result)
     auditor.check_totals()
-    paths = {block: directory / path for block, path in auditor.manifest_paths.items()}
-    names = list_shared_inputs(plan, auditor.operations.pipelines)
-    if names and (conflict := find_exported_conflict(paths, names, executor)):
-        raise VerificationError(conflict)
+    for blocks, names in plan_comparisons(plan, auditor.operations.pipelines).items():
+        paths = {block: directory / path for block, path in auditor.manifest_paths.items() if block in blocks}
+        if conflict := find_exported_conflict(paths, names, executor):
+            raise VerificationError(conflict)
     for table in collection.tables.values():
         for path, size in table.list_archive_sizes().items():  # The audit has hashed each leaf in it.
             check_value(f"the size of {path}", (directory / path).stat().st_size, size)

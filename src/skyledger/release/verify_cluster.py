@@ -1,6 +1,5 @@
 """Verifies a release where it is stored. Each shard is one task, which a store near its files runs."""
 
-import asyncio
 from collections.abc import Callable
 
 import msgspec
@@ -29,7 +28,7 @@ from skyledger.release.audit.release import (
     parse_root_digest,
 )
 from skyledger.release.candidate import load_release_root
-from skyledger.release.external_inputs import find_stored_conflict, list_shared_inputs
+from skyledger.release.external_inputs import find_campaign_conflict
 from skyledger.release.fanout import StoreTask, run_store_tasks
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
@@ -98,9 +97,8 @@ async def verify_stored_release(
             prepare_request=_sort_holders,
         )
         auditor.check_totals()
-        names = await asyncio.to_thread(list_shared_inputs, plan, auditor.operations.pipelines)
-        query = FileQuery(list(blocks.values()), names, stale_sites)
-        if conflict := await find_stored_conflict(client.stores, query):
+        query = FileQuery(list(blocks.values()), [], stale_sites)
+        if conflict := await find_campaign_conflict(client.stores, plan, auditor.operations.pipelines, query):
             raise VerificationError(conflict)
         report = VerificationReport([], summary)
     except VerificationError as error:
