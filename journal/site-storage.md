@@ -54,6 +54,8 @@ The sums differ by less than the noise. Keeping them saves a read from the devic
 549 CPU-seconds, without an input cache, and stores 260, with 12 GB crossing links. The targets are 60 s and 400. A handoff into site storage is still written twice,
 because pieces are assembled on the store's disk.
 
+Later changes: [one host's view](storage-views.md) and [overload](storage-overload.md).
+
 ## Left
 
 - A store's restart makes the registry read the header of every file at the site, because the store may have found damage just before it stopped.

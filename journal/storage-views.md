@@ -1,0 +1,45 @@
+# One host's view of site storage
+
+**Problem.** A store whose reads returned wrong bytes moved intact files to `quarantine/`, whose size limit then deleted them. A worker
+that mounted an old copy of the storage found the marker there, and reported jobs whose packs the site did not have. Reading the code showed
+two more cases of the kind: one store's not-found answers proved a loss, and a store on an old copy could seal blocks and give receipts.
+
+## Wrong bytes
+
+| Option | Result |
+| --- | --- |
+| Move the file after a second store agrees, and move it back if it reads well | Not built. It needs a scrub of the quarantine, and two faulty hosts could still hide a file from a good one |
+| Write a note beside the file | Not built. Each check would cost a second request |
+| **Never move it. Each store remembers the read that failed, and repeats it in each check** | A repair overwrites the file atomically. A search needs two hosts to report absence, and any store that reads the file wins. `move_blob` is gone |
+
+A check reads only the header, so a store that never tried the corrupt range would keep counting the file. The finder therefore repeats the
+read through the other stores, as an ordinary client. That also tells it whether its own host is at fault.
+
+## Old copies
+
+| Option | Result |
+| --- | --- |
+| A worker reads a store's latest probe once, or every few seconds | Not enough alone. It misses a switch to a copy made since the last probe, and the jobs of that interval are lost |
+| A store writes a new probe after each worker's write | Not built. Exact, but it adds two fsyncs or a PUT |
+| **A worker reads the probe before each write, and a store opens the files after it** | Two calls to a store. It makes one storage request per file plus one, where the marker checks made two per file |
+| A worker with an old copy writes through the stores | Not built. The wrong mount would go unnoticed, and the stores' cores would bound that machine |
+
+Stores have no authority to ask, so they vote. With a plain majority, two stores that restart on an old copy would expel the one that never stopped,
+and two stores could only tie. A store that has passed a comparison and still finds its own probe therefore outweighs any number of others.
+A store that runs alone is trusted, because one store must be able to serve a site.
+
+| Fault in the first version | Found by | Fix |
+| --- | --- | --- |
+| A store's upload to a fresh copy was refused by its witness, but the retry found the file in the store's own view and gave a receipt | The simulation's check of R6 | An unconfirmed file is confirmed before a check counts it |
+| Stores that were out of service stopped answering each other's comparisons, so a total disagreement would never have ended | Reading, after a change to the dispatcher | That call is answered regardless, with a test |
+
+Every comparison relies on close-to-open consistency, and none has run on real NFS.
+
+## Smaller decisions
+
+| Case | Choice | Alternative |
+| --- | --- | --- |
+| A pruned campaign's intermediate packs that another site's block reuses | The site that wrote them reads the reusing manifests' footers, wherever those are | Copying the packs to the new owner would send intermediates across links |
+| A versioned bucket | Stores delete the versions, and report it if they may not | Refusing the bucket would stop sites that already use one |
+| A group's directory without setgid | New entries get their parent's group | A failing `cluster check` would also reject one user with mode 775 and umask 022 |
+| Expired credentials | Any exception of boto3 is a storage error, and a refusal reloads the credentials | Listing exception types is what had missed `RuntimeError` |
