@@ -11,6 +11,7 @@ from skyledger.net.retries import MAX_TOKENS, TOKENS_PER_S
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, REPAIR_PIECES
+from skyledger.store.local_inventory import LocalInventory
 from skyledger.system.clock import get_time
 from tests.simulation.connection import KEEPALIVE_TIMEOUT_S
 from tests.store.harness import LOCAL, SITES, make_file, measure_duration, simulate_test, start_cluster
@@ -109,3 +110,16 @@ async def test_search_skips_a_silent_store_if_another_has_the_file():
     cluster.processes[ranking[0]].pause()
     durations = [(await measure_duration(client.read_file(file)))[0] for _ in range(10)]
     assert sum(durations) < 1.5 * KEEPALIVE_TIMEOUT_S
+
+
+@simulate_test
+async def test_one_dead_store_does_not_make_a_slow_site_silent(monkeypatch):
+    async def read_with_delay(inventory, requests):
+        await asyncio.sleep(8)
+        return await read_ranges(inventory, requests)
+
+    cluster, read_ranges = await start_cluster(sites=SITES[:2]), LocalInventory.read_ranges
+    files = await cluster.put_many_files(4, 200_000)
+    cluster.processes[cluster.list_holders(files[0])[0]].kill()
+    monkeypatch.setattr(LocalInventory, "read_ranges", read_with_delay)
+    assert set(await cluster.ensure_replicas("westhaven", files)) == {Availability.HELD}

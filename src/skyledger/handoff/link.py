@@ -26,7 +26,6 @@ from skyledger.system.clock import get_time, wait_for_event
 
 logger = logging.getLogger(__name__)
 
-SILENCE_TIMEOUT_S = 3.0  # Transfers end if calls fail, and no store of the site answers, for this long.
 MAX_UNWRITTEN_BYTES = 64 << 20
 EAGER_CONNECTION_COUNT = 3  # For each other site.
 
@@ -132,7 +131,7 @@ class InboundLink:
         for store in self._health.outages:
             if store in self._scheduler.sources and not self._health.is_store_down(store):
                 self._tasks.create_task(self._peers.probe_store(store))
-        if now - self._health.failing_since >= SILENCE_TIMEOUT_S:
+        if self._scheduler.is_silent(now):
             self._health.is_unreachable = True
             self.cancel_downloads(lambda _: True)
 

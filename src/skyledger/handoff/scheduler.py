@@ -13,6 +13,7 @@ from skyledger.store.lanes import choose_lane
 
 # Counts the cost of a file on disk and on the wire, and keeps a request under MAX_REQUEST_FILES.
 MIN_EXTENT_BYTES = 2048
+SILENCE_TIMEOUT_S = 3.0
 LANE_COUNT = 32
 REQUESTS_PER_LANE = 2  # At most 2 MiB. TCP's default window is about 2.5 MB.
 
@@ -45,9 +46,15 @@ class LinkScheduler:
         self.queue = DownloadQueue()
         self.sources: defaultdict[str, Source] = defaultdict(Source)
         self.window = Window()
+        self._requests: dict[Request, None] = {}  # In flight, oldest first.
         self._health = health
         self._credit_bytes = math.inf
         self.required_credit_bytes = 0  # For the next request, if only this site's cap prevents it.
+
+    def is_silent(self, now: float) -> bool:
+        """Return whether calls fail, and no store of the site has answered or kept a request open."""
+        oldest_sent_at = next((request.sent_at for request in self._requests), now)
+        return self._health.failing_since <= now - SILENCE_TIMEOUT_S < oldest_sent_at
 
     def plan_requests(self, now: float, backlog_bytes: int, credit_bytes: float = math.inf) -> list[Request]:
         """Fill the window with the most urgent chunks, up to `credit_bytes` in all."""
@@ -83,6 +90,7 @@ class LinkScheduler:
             request.is_on_open_lane = request.lane in source.open_lanes
             request.window_state = window.get_state()
             source.lane_bytes[request.lane] += request.size
+            self._requests[request] = None
         return requests
 
     def _choose_store(self, download: Download) -> str:
@@ -142,6 +150,7 @@ class LinkScheduler:
         self.sources[request.store].open_lanes.clear()
 
     def _release_request(self, request: Request) -> None:
+        del self._requests[request]
         source = self.sources[request.store]
         self.window.in_flight_bytes -= request.size
         source.in_flight_bytes -= request.size
