@@ -162,8 +162,9 @@ class RecordingNetwork:
 def _describe_request(request: object) -> dict[str, Any]:
     match request:
         case work.PollRequest():
-            fields = _select_fields(request, "campaign", "unreadable_blocks", "pipeline_version")
-            return {"lease_count": len(request.leases), **fields}
+            fields = _select_fields(request, "campaign", "unreadable_blocks", "pipeline_version", "machine")
+            lease_ids = [sample.lease_id for sample in request.samples]
+            return {"lease_count": len(request.leases), "succeeded_lease_ids": lease_ids, **fields}
         case work.ReportRequest():
             return {
                 "completions": list(map(describe_completion, request.completions)),

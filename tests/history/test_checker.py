@@ -93,6 +93,12 @@ def edit_request(name: str, **fields: object) -> Callable[[Example], object]:
     return lambda example: example.requests[name].update(fields)
 
 
+def grant_job_after_successful_probe(example: Example) -> None:
+    example.replies["second attempt"]["leases"].append(build_lease(0, 1) | {"is_probe": True, "lease_id": 7})
+    example.requests["exhausted poll"]["succeeded_lease_ids"] = [7]
+    example.replies["exhausted poll"]["leases"] = [build_lease(1, 2, attempt=3)]
+
+
 def edit_fault(**fields: object) -> Callable[[Example], object]:
     return lambda example: example.fault.update(fields)
 
@@ -240,6 +246,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
     "check_exhausted_leases": {
         "lease without retry": edit_reply("exhausted poll", leases=[build_lease(1, 2, attempt=3)]),
         "retry of another job": edit_request("retry", jobs=[[1, [1]]]),
+        "lease after a successful probe": grant_job_after_successful_probe,
     },
     "check_exhausted_jobs": {
         "exhausted after one attempt": edit_reply("running jobs", exhausted=[[1, [0]]]),

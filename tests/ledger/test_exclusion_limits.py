@@ -2,7 +2,7 @@ import pytest
 
 from skyledger.ledger.exclusion_limits import find_excess_failures
 from skyledger.protocol.sites import SiteReport
-from tests.ledger.fixtures import CAMPAIGN, I0, NORTHMOOR, LedgerHarness
+from tests.ledger.fixtures import CAMPAIGN, I0, I1, NORTHMOOR, LedgerHarness
 from tests.registry.fixtures import build_strip_graph
 
 
@@ -21,3 +21,16 @@ def test_only_the_default_limit_tolerates_100_jobs(fraction, failed_count, done_
         exhausted_blocks=((I0, 1, failed_count),),
     )
     assert bool(find_excess_failures(harness.machine.ledger.campaigns[CAMPAIGN], [report])) == is_excess
+
+
+@pytest.mark.parametrize(("excluded_count", "is_excess"), [(999, False), (1000, True)])
+def test_earlier_successes_do_not_hide_a_site_whose_current_blocks_mostly_fail(excluded_count, is_excess):
+    harness = LedgerHarness(graph=build_strip_graph(2, 50_000), on_exhausted="exclude")
+    report = SiteReport(
+        NORTHMOOR,
+        campaign=CAMPAIGN,
+        done_blocks=((I0, 1, 50_000), (I1, 1, excluded_count + 900)),
+        excluded_blocks=((I1, 1, excluded_count),),
+        exhausted_blocks=((I1, 1, 1),),
+    )
+    assert bool(find_excess_failures(harness.campaign, [report])) == is_excess

@@ -88,11 +88,12 @@ class SiteHarness:
     def observe_duration(self, block, slot_seconds):
         self.scheduler.durations.add_sample(DurationSample(block, slot_seconds, 100))
 
-    def lose_worker(self, name):
+    def lose_worker(self, name, now=0.0):
         """Return the attempts that the loss uses."""
         worker = self.leases.workers[name]
-        failures = self.scheduler.losses.record_loss(worker, 0.0)
-        self.scheduler.remove_worker(worker, 0.0)
+        self.leases.mark_late(worker, now)
+        failures = self.scheduler.losses.record_loss(worker, now)
+        self.scheduler.remove_worker(worker, now)
         self.leases.remove_worker(worker)
         for failure in failures:
             self.apply_entry(failure)

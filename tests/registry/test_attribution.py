@@ -5,13 +5,16 @@ from collections import Counter
 import pytest
 
 from skyledger.protocol.control import RetryJobs
+from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import DurationSample
 from skyledger.registry.failure_queries import describe_waiting_jobs
-from skyledger.registry.failures import ExhaustedState
+from skyledger.registry.failures import ExhaustedState, names_infrastructure_fault
+from skyledger.registry.scheduling.attribution import IDLE_PROBES_PER_JOB
 from skyledger.registry.scheduling.machines import ABSENCE_TIMEOUT_S
 from tests.ledger.fixtures import I1, LedgerHarness
 from tests.registry.fixtures import SiteHarness, decode_jobs
 from tests.registry.test_failures import commit_action, select_jobs
+from tests.registry.test_time_limits import leave_one_job
 
 BAD_JOB = (I1, 3)
 IMAGE_JOB_COUNT = 220
@@ -124,12 +127,66 @@ def test_a_stage_without_a_success_proves_nothing():
 
 
 @pytest.mark.parametrize(
-    "message", ["OSError: [Errno 28] No space left on device", "exit\ncp: Stale file handle"]
+    ("message", "expected"),
+    [
+        ("OSError: [Errno 28] No space left on device", True),
+        ("exit\ncp: Stale file handle", True),
+        ("FileNotFoundError: [Errno 2] No such file or directory: '/raw/7.fits'", True),
+        ("sh exited with code 1\ncat: /raw/7.fits: Permission denied", True),
+        ("FileNotFoundError: no raw image for exposure 7", True),
+        ("URLError: <urlopen error [Errno 111] Connection refused>", True),
+        ("external_inputs.raw: /raw/7.fits changed while the job ran", True),
+        ("FileNotFoundError: [Errno 2] No such file or directory: 'work/psf.fits'", False),
+        ("FileNotFoundError: [Errno 2] No such file or directory: '/tmp/skyledger-job-1/psf.fits'", False),
+        ("ValueError: /raw/7.fits has no WCS", False),
+    ],
 )
-def test_a_storage_error_proves_nothing(message):
+def test_messages_that_name_the_infrastructure(message, expected):
+    assert names_infrastructure_fault(message) == expected
+
+
+def test_a_storage_error_proves_nothing_and_the_job_resumes_after_it():
     site = RunningSite()
-    site.run_rounds(["a", "b"], is_bad_job, message=message)
+    site.run_rounds(["a", "b"], is_bad_job, message="cat: /raw/7.fits: No such file or directory")
     assert site.list_states() == {ExhaustedState.INFRASTRUCTURE: [BAD_JOB]}
+    assert site.failure_counts.total() == 2 + 6  # After delays of 0, 1, 2, 4, 8 and 16 s.
+    site.run_rounds(["a", "b"], lambda *_: False)
+    assert site.count_done_jobs() == IMAGE_JOB_COUNT
+
+
+def exhaust_last_job():
+    site = RunningSite(max_attempts=1)
+    leave_one_job(site)
+    site.fail_jobs(I1, [0], 1)
+    return site
+
+
+def test_confirmations_that_end_their_workers_become_rare():
+    site, loss_count = exhaust_last_job(), 0
+    for now in range(600):
+        if site.poll_work("a", 1, now=now, samples=[DurationSample(I1, 1.0, 1)]):
+            site.lose_worker("a", now)
+            loss_count += 1
+    assert (loss_count, site.list_states()) == (10, {ExhaustedState.INFRASTRUCTURE: [(I1, 0)]})
+
+
+def test_one_bad_job_starts_few_probes_on_many_idle_machines():
+    site = exhaust_last_job()
+    assert sum(len(site.poll_work(str(index), 1)) for index in range(100)) == IDLE_PROBES_PER_JOB
+
+
+def test_pilots_with_time_for_one_success_can_prove_a_job():
+    site = exhaust_last_job()
+    site.observe_duration(I1, 600)
+    for name, now in (("a", 0), ("b", 1000)):
+        fields = {"resources": Resources(time_limit_s=1000), "remaining_s": 1000}
+        (confirmation,) = site.poll_work(name, 1, now=now, **fields)
+        assert not confirmation.is_probe
+        site.fail_jobs(I1, [0], confirmation.attempt, worker=name)
+        (probe,) = site.poll_work(name, 1, now=now + 10, **fields)
+        site.poll_work(name, 0, now=now + 610, samples=[DurationSample(I1, 600, 1, probe.lease_id)], **fields)
+        site.lose_worker(name, now + 980)
+    assert site.list_states() == {ExhaustedState.PROVEN: [(I1, 0)]}
 
 
 def test_a_machine_counts_for_a_while_after_it_has_left():

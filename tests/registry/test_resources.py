@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import MemoryRequest
+from skyledger.registry.scheduling.attribution import RETURN_EXPIRY_S
 from tests.ledger import fixtures
 from tests.ledger.fixtures import BORDER, I0, I1, P0
 from tests.registry.fixtures import SiteHarness, decode_jobs
@@ -70,16 +71,20 @@ def test_job_with_raised_memory_waits_for_a_larger_worker_and_survives_a_failove
     assert [lease.resources for lease in poll_work(site, "large", 4)] == [retry.resources]
 
 
-def test_job_that_is_given_back_twice_for_a_fault_is_a_problem_until_it_is_done():
-    site, problem_counts = SiteHarness(), []
+def test_job_that_is_given_back_twice_for_a_fault_is_deferred_and_a_problem_until_it_is_done():
+    site, outcomes = SiteHarness(), []
     (lease,) = site.poll_work("a", 1)
     for _ in range(2):
         site.poll_work("a", 0, problem="TMPDIR is too small")
-        assert [item.jobs for item in site.poll_work("a", 1)] == [lease.jobs]
-        problem_counts.append(len(problems := list(site.scheduler.attributor.find_returned_jobs(10.0))))
-    assert problem_counts == [0, 1] and "a: TMPDIR is too small" in problems[0].cause
+        (following,) = site.poll_work("a", 1)
+        problems = list(site.scheduler.attributor.find_returned_jobs())
+        outcomes.append((following.jobs == lease.jobs, len(problems)))
+    assert outcomes == [(True, 0), (False, 1)] and "a: TMPDIR is too small" in problems[0].cause
+    assert [item.jobs for item in site.poll_work("a", 1, now=RETURN_EXPIRY_S)] == [lease.jobs]
+    site.poll_work("a", 0, now=RETURN_EXPIRY_S, problem="TMPDIR is too small")
+    assert list(site.scheduler.attributor.find_returned_jobs())
     site.complete_jobs(lease.block, decode_jobs(lease))
-    assert not list(site.scheduler.attributor.find_returned_jobs(10.0))
+    assert not list(site.scheduler.attributor.find_returned_jobs())
 
 
 @pytest.mark.parametrize(

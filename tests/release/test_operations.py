@@ -7,7 +7,14 @@ from pyroaring import BitMap
 from skyledger.client.lookup import find_image_jobs
 from skyledger.formats.rows_header import encode_rows
 from skyledger.plan.expansion import PlanExpander
-from skyledger.protocol.control import AuditRecord, DrainSite, ExcludeJobs, JobSet, UpdatePipeline
+from skyledger.protocol.control import (
+    AuditRecord,
+    DrainSite,
+    ExcludeJobs,
+    JobSet,
+    RaiseExclusionLimit,
+    UpdatePipeline,
+)
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
@@ -47,13 +54,21 @@ def test_release_has_versions_the_audit_log_and_who_excluded_each_job(plan, tmp_
         build_record(build_exclusion(*first), "dead amplifier"),
         build_record(build_exclusion(*second), "too late"),
         build_record(DrainSite("northmoor")),
+        build_record(RaiseExclusionLimit(1.0)),
     ]
     directory = campaign.publish_and_export(tmp_path / "release")
     assert verify_release(directory).problems == []
     operations = json.loads((directory / "operations.json").read_text())
     assert operations["pipelines"][1]["code_digest"] == "ab" * 32
-    assert [entry.get("job_count") for entry in operations["audit_log"]] == [None, 1, None, None]
-    assert [entry.get("unaffected_job_count") for entry in operations["audit_log"]] == [None, None, 1, None]
+    assert [entry.get("job_count") for entry in operations["audit_log"]] == [None, 1, None, None, None]
+    assert [entry.get("unaffected_job_count") for entry in operations["audit_log"]] == [
+        None,
+        None,
+        1,
+        None,
+        None,
+    ]
+    assert operations["audit_log"][-1]["max_excluded_fraction"] == 1.0
     rows = map(json.loads, (directory / "exclusions.jsonl").read_text().splitlines())
     assert [row["exposure_id"] for row in rows if row["excluded_by"] == "operator"] == [10]
 

@@ -25,6 +25,9 @@ logger = logging.getLogger(__name__)
 OPERATOR_INTERVAL_S = 10.0
 PARTIAL_FAULT_SCALE = 5  # Such a fault must outlast a job's attempts and confirmations.
 PREEMPTION_GRACE_S = 0.2
+TRACKING_INTERVAL_S = 0.25
+MAX_REPORT_DELAY_S = 3.0
+MISSING_FILE_ERROR = OSError(errno.ENOENT, os.strerror(errno.ENOENT), "/raw/image.fits")
 
 
 @contextlib.contextmanager
@@ -35,7 +38,7 @@ def fail_jobs(
 
     def check_machine(key: JobKey) -> None:
         if is_affected(get_current_process().name, key):
-            raise (error or FileNotFoundError("no such mount")).with_traceback(None)
+            raise (error or RuntimeError("no such mount")).with_traceback(None)
 
     cluster.pipeline.machine_checks.append(check_machine)
     try:
@@ -49,14 +52,32 @@ class MachineFaults:
         self._cluster = cluster
         self._random = Random(f"machine-faults-{cluster.settings.seed}")
         self._start_times: dict[tuple[str, str], float] = {}  # Of the latest job, by campaign and worker.
+        self._recovery_deadline = 0.0  # Retry delays double, so recovery takes at most as long as a fault.
+        self._started_stages: set[tuple[str, bool]] = set()  # Sites, each with whether the job was a patch's.
+        self._no_success_times: dict[str, float] = {}  # By site: when it last lacked a success of a stage.
         cluster.pipeline.crash_hooks.append(self._record_start)
 
     def draw_faults(self) -> list[Callable]:
-        faults = (self.remove_mount, self.remove_partial_mount, self.fill_tmpdir, self.preempt_workers)
-        return self._random.choices(faults, (3, 2, 2, 1), k=self._random.randint(0, 5))
+        faults = (self.remove_mount, self.remove_partial_mount, self.remove_site_mount, self.fill_tmpdir)
+        return self._random.choices(
+            (*faults, self.preempt_workers), (3, 2, 2, 2, 1), k=self._random.randint(0, 5)
+        )
+
+    def may_be_blocked(self) -> bool:
+        """R20 allows that only during a fault of machines, or while a site has no success of a stage."""
+        return get_time() < self._recovery_deadline or any(map(self._lacks_success, self._no_success_times))
 
     async def remove_mount(self, host: Host, duration_s: float) -> None:
-        await self._fail_all_jobs(host, duration_s, FileNotFoundError("no such mount"))
+        errors = MISSING_FILE_ERROR, RuntimeError("no such mount")
+        await self._fail_all_jobs(host, duration_s, self._random.choice(errors))
+
+    async def remove_site_mount(self, host: Host, duration_s: float) -> None:
+        """Every machine of the site lacks a third of the raw files."""
+        await self._fail_jobs(
+            lambda worker, key: worker.startswith(host.site) and sum(key) % 3 == 1,
+            PARTIAL_FAULT_SCALE * duration_s,
+            MISSING_FILE_ERROR,
+        )
 
     async def fill_tmpdir(self, host: Host, duration_s: float) -> None:
         errors = InfrastructureError("TMPDIR is full"), OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
@@ -73,8 +94,7 @@ class MachineFaults:
             is_recent = started_at is not None and get_time() - started_at < ABSENCE_TIMEOUT_S / 2
             return is_recent and cluster.monitor.registry.count_done_jobs(cluster.campaign, host.site) > 0
 
-        with fail_jobs(cluster, is_affected):
-            await asyncio.sleep(PARTIAL_FAULT_SCALE * duration_s)
+        await self._fail_jobs(is_affected, PARTIAL_FAULT_SCALE * duration_s)
 
     async def preempt_workers(self, host: Host, duration_s: float) -> None:
         deadline = get_time() + duration_s
@@ -86,6 +106,12 @@ class MachineFaults:
                 worker.kill()
                 worker.start()
             await asyncio.sleep(self._random.uniform(0.2, 2))
+
+    async def track_missing_successes(self) -> None:
+        while True:
+            await asyncio.sleep(TRACKING_INTERVAL_S)
+            if self._cluster.monitor.ledger.facts:
+                self._no_success_times |= dict.fromkeys(self._find_sites_without_success(), get_time())
 
     async def run_operator(self) -> None:
         """Resolve only the jobs for which no evidence can exist, and only after they have waited."""
@@ -100,12 +126,12 @@ class MachineFaults:
         operator = cluster.operators[self._random.choice(cluster.surviving_sites)]
         client = await JobsClient.connect(operator, None)
         for site, group in await client.list_failures():
-            reasons = {ExhaustedState.NO_SUCCESS, ExhaustedState.INFRASTRUCTURE} & set(group.wait_reasons)
-            if reasons:
-                waiting.add((site, group.cause))
-            if reasons and (site, group.cause) in previous:
-                logger.info("the operator resolves %s at %s: %s", group.cause, site, group.wait_reasons)
-                cluster.monitor.event_counts[f"operator for {ExhaustedState(min(reasons)).name}"] += 1
+            if ExhaustedState.NO_SUCCESS not in group.wait_reasons or not self._lacks_success(site):
+                continue
+            waiting.add((site, group.cause))
+            if (site, group.cause) in previous:
+                logger.info("the operator resolves %s at %s", group.cause, site)
+                cluster.monitor.event_counts["operator for NO_SUCCESS"] += 1
                 if PERMANENT_FAILURE in group.cause:
                     await client.exclude_jobs(merge_job_sets(group.exhausted), "unusable")
                 else:
@@ -114,8 +140,36 @@ class MachineFaults:
 
     async def _fail_all_jobs(self, host: Host, duration_s: float, error: Exception) -> None:
         prefix = self._random.choice((host.site, host.site, f"{host.site}-worker-0", f"{host.site}-worker-1"))
-        with fail_jobs(self._cluster, lambda worker, _: worker.startswith(prefix), error):
+        await self._fail_jobs(lambda worker, _: worker.startswith(prefix), duration_s, error)
+
+    async def _fail_jobs(
+        self, is_affected: Callable[[str, JobKey], bool], duration_s: float, error: Exception | None = None
+    ) -> None:
+        self._recovery_deadline = (
+            max(self._recovery_deadline, get_time() + MAX_REPORT_DELAY_S) + 2 * duration_s
+        )
+        with fail_jobs(self._cluster, is_affected, error):
             await asyncio.sleep(duration_s)
 
-    def _record_start(self, _key: JobKey) -> None:
+    def _lacks_success(self, site: str) -> bool:
+        return (
+            site in self._no_success_times and get_time() - self._no_success_times[site] < MAX_REPORT_DELAY_S
+        )
+
+    def _find_sites_without_success(self) -> list[str]:
+        """Return the sites that have started jobs of a stage, and no successful one that they can rerun."""
+        cluster, campaign = self._cluster, self._cluster.campaign
+        graph, unfinished, succeeded = campaign.spec.graph, set(), set()
+        for block, record in campaign.records.items():
+            outcomes = cluster.monitor.registry.outcomes[campaign.spec.name, block, record.epoch]
+            success_count, is_patch = sum(map(any, outcomes.values())), graph.is_patch_block(block)
+            if len(outcomes) < graph.job_counts[block]:
+                unfinished.add((record.owner, is_patch))
+            has_inputs = not is_patch or campaign.spec.policy.keep_intermediates
+            if (has_inputs and 2 * success_count >= len(outcomes)) if record.seal else success_count:
+                succeeded.add((record.owner, is_patch))
+        return sorted(site for site, _ in (unfinished & self._started_stages) - succeeded)
+
+    def _record_start(self, key: JobKey) -> None:
+        self._started_stages.add((get_current_process().name.partition("-")[0], len(key) == 1))
         self._start_times[self._cluster.campaign.spec.name, get_current_process().name] = get_time()

@@ -130,11 +130,12 @@ async def _run_campaign(cluster: SimulatedCluster) -> None:
 async def _run_with_machine_faults(
     cluster: SimulatedCluster, injector: FaultInjector, other_faults: Awaitable[None]
 ) -> None:
-    """The campaign is rightly blocked while a site's machines fail every job."""
     machines = MachineFaults(cluster)
+    cluster.monitor.view.may_be_blocked = machines.may_be_blocked
     is_transient = get_profile(cluster.settings.seed) is Profile.TRANSIENT
     faults = machines.draw_faults() if is_transient else []
     async with open_background_tasks() as start_task:
+        start_task(machines.track_missing_successes())
         start_task(machines.run_operator())
         await asyncio.gather(
             other_faults, *(injector.inject_fault(fault, CAMPAIGN_WINDOW_S) for fault in faults)

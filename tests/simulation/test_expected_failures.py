@@ -111,6 +111,18 @@ async def test_an_outage_and_a_failover_exclude_only_the_bad_job(cluster: Simula
 
 
 @simulate_cluster(policy=create_policy(0.0), pipeline={"job_seconds": 0.1})
+async def test_a_job_that_the_limit_has_withheld_runs_again_before_its_exclusion(
+    cluster: SimulatedCluster,
+) -> None:
+    with fail_jobs(cluster, lambda _, key: key == (int(cluster.plan.exposures.ids[0]), 1)):
+        await cluster.submit_campaign()
+        await wait_until_blocked(cluster)
+    await cluster.operators[LYRA].commit_action(None, RaiseExclusionLimit(0.1), "clouds")
+    await cluster.finish_campaign()
+    assert list_exclusion_reasons(cluster) == []
+
+
+@simulate_cluster(policy=create_policy(0.0), pipeline={"job_seconds": 0.1})
 async def test_a_confirmed_failure_above_the_limit_waits_until_that_is_raised(
     cluster: SimulatedCluster,
 ) -> None:

@@ -8,6 +8,8 @@ from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import SiteReport
 from skyledger.specs.reuse import STAGE_NAMES
 
+MAX_SITE_FAILURE_FRACTION = 0.5
+TOLERATED_SITE_FAILURES = 1000  # This allows for a few whole exposures.
 FAILED_JOBS_REMEDY = "see `skyledger jobs failed`, then run `jobs retry`, `jobs exclude` or `pipeline update`"
 RAISE_LIMIT_REMEDY = "run `skyledger campaign raise-limit --max-excluded-fraction FRACTION --reason TEXT`"
 
@@ -20,20 +22,20 @@ def find_excess_failures(campaign: Campaign, reports: Iterable[SiteReport]) -> d
     if campaign.spec.policy.on_exhausted != "exclude":
         return {}
     done_counts, excluded_counts = Counter[str](), Counter[str]()  # By stage.
-    exhausted_counts: dict[str, Counter[str]] = {}  # By site, then by stage.
+    reports = list(reports)
     for report in reports:
         totals = campaign.totals[report.site]
         done_counts.update(image=totals.accepted_image_job_count, patch=totals.accepted_patch_job_count)
         done_counts += _sum_by_stage(campaign, report, report.done_blocks)
         excluded_counts.update(dict(zip(STAGE_NAMES, totals.excluded_job_counts, strict=True)))
         excluded_counts += _sum_by_stage(campaign, report, report.excluded_blocks)
-        exhausted_counts[report.site] = _sum_by_stage(campaign, report, report.exhausted_blocks)
     problems = {}
-    for site, counts in exhausted_counts.items():
-        for stage, count in counts.items():
+    for report in reports:
+        site = report.site
+        for stage, count in _sum_by_stage(campaign, report, report.exhausted_blocks).items():
             if cause := _describe_excess(
                 campaign, stage, excluded_counts[stage] + count, done_counts[stage] + count
-            ):
+            ) or _describe_failing_site(campaign, report, stage, count):
                 problems[site, stage] = Problem(
                     ProblemKind.FAILED_JOBS,
                     f"{count:,} failed {stage} job(s) at {site} are not excluded automatically: {cause}",
@@ -62,6 +64,22 @@ def _sum_by_stage(
     for block, job_count in campaign.select_current_counts(report, blocks):
         counts[STAGE_NAMES[campaign.graph.is_patch_block(block)]] += job_count
     return counts
+
+
+def _describe_failing_site(
+    campaign: Campaign, report: SiteReport, stage: str, exhausted_count: int
+) -> str | None:
+    """Count only the blocks with exhausted jobs, since earlier successes dilute a late outage."""
+    blocks = {block for block, _, _ in report.exhausted_blocks}
+    failed_count, job_count = (
+        exhausted_count
+        + _sum_by_stage(campaign, report, tuple(item for item in counts if item[0] in blocks))[stage]
+        for counts in (report.excluded_blocks, report.done_blocks)
+    )
+    limit = max(campaign.max_excluded_fraction, MAX_SITE_FAILURE_FRACTION)
+    if failed_count <= TOLERATED_SITE_FAILURES or failed_count / job_count <= limit:
+        return None
+    return f"{failed_count / job_count:.0%} of their blocks' finished jobs failed, so the site may be broken"
 
 
 def _describe_excess(campaign: Campaign, stage: str, excluded_count: int, job_count: int) -> str | None:

@@ -19,8 +19,15 @@ MAX_NAMES = 16
 MAX_EXAMPLES = 5
 OTHER_CAUSES = "other causes"
 LOSS_MESSAGE = "workers were repeatedly lost while holding this job; check their memory and time limits"
-_INFRASTRUCTURE_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.ESTALE, errno.ENOTCONN)
-_INFRASTRUCTURE_MESSAGES = (LOSS_MESSAGE, *map(os.strerror, _INFRASTRUCTURE_ERRNOS))
+_STORAGE_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.ESTALE, errno.ENODEV)
+_NETWORK_ERRNOS = (errno.ENOTCONN, errno.ECONNREFUSED, errno.ECONNRESET, errno.ETIMEDOUT, errno.EHOSTUNREACH)
+_INFRASTRUCTURE_MESSAGES = (LOSS_MESSAGE, *map(os.strerror, _STORAGE_ERRNOS + _NETWORK_ERRNOS))
+_FILE_MESSAGES = (os.strerror(errno.ENOENT), os.strerror(errno.EACCES))
+_EXTERNAL_PATH = re.compile(r"(?<![\w./])/(?!\S*skyledger-job-|proc/)\w")  # Not in the attempt's directory.
+# An exception without an errno may not name its path, which must then be assumed to be external.
+_INPUT_ERROR = re.compile(
+    r"^(external_inputs\.|(FileNotFound|Permission|Connection\w*)Error: (?!\[Errno))", re.M
+)
 
 # Each alternative starts at a token boundary, so that matching is linear in the length of the message.
 _VARIABLE_PARTS = re.compile(
@@ -55,8 +62,16 @@ def normalize_cause(message: str) -> str:
 
 
 def names_infrastructure_fault(message: str) -> bool:
-    """Return whether the cause, traceback or log in `message` names a lost worker or a storage error."""
-    return any(text in message for text in _INFRASTRUCTURE_MESSAGES)
+    """Return whether the cause, traceback or log in `message` names a lost worker or a storage error.
+
+    An external file that is missing or unreadable is such an error, since only its mount may be down.
+    """
+    file_errors = (line for line in message.splitlines() if any(text in line for text in _FILE_MESSAGES))
+    return (
+        any(text in message for text in _INFRASTRUCTURE_MESSAGES)
+        or any(map(_EXTERNAL_PATH.search, file_errors))
+        or _INPUT_ERROR.search(message) is not None
+    )
 
 
 class CauseGroup(StoredArray):

@@ -51,6 +51,19 @@ class AttemptTable:
         for call, lease in history.list_job_leases():
             for attempt in self._list_attempts(call, lease):
                 attempt.polls.append(call)
+        requests = [call.request for call in history.calls["work.poll"]]
+        self._machines = {event.process: event.data.get("machine") for event in requests}
+        # Only a reply with leases certainly comes from the leader, which has then received the request.
+        succeeded_leases = {
+            (call.request.site, lease_id)
+            for call, _ in history.list_job_leases()
+            for lease_id in call.request.data.get("succeeded_lease_ids", ())
+        }
+        self._failed_probes = [
+            call.request
+            for call, lease in history.list_job_leases()
+            if lease.get("is_probe") and (call.request.site, lease["lease_id"]) not in succeeded_leases
+        ]
 
     def is_exhausted(self, job: SiteJob, epoch: int, call: Call) -> bool:
         """Return whether `job` certainly had no attempt left throughout `call`."""
@@ -64,6 +77,7 @@ class AttemptTable:
             for attempt in attempts
             if any(report.reply.precedes(call.request) for report in self._list_counted_failures(attempt))
             and all(self._get_min_length(report.request) >= reset_length for report, _ in attempt.failures)
+            and not self._may_be_refunded(attempt, call)
         ]
         return len(counted) >= self.max_attempts
 
@@ -108,6 +122,14 @@ class AttemptTable:
             )
         ]
 
+    def _may_be_refunded(self, attempt: Attempt, call: Call) -> bool:
+        """An attempt does not count if its own machine has failed a probe (R20)."""
+        machines = {self._machines.get(report.request.process) for report, _ in attempt.failures}
+        return any(
+            self._machines[probe.process] in machines and not call.reply.precedes(probe)
+            for probe in self._failed_probes
+        )
+
     def _get_min_length(self, event: Event) -> int:
         return self._log.list_possible_lengths(event, event)[0]
 
@@ -124,16 +146,11 @@ class AttemptTable:
 
 
 def check_exhausted_leases(history: History, release: Release) -> Iterator[str]:
-    """A failed probe is never reported, and gives its site's exhausted jobs another attempt (R20)."""
-    table, leases = AttemptTable(history, release), history.list_job_leases()
-    probes = [call.request for call, lease in leases if lease.get("is_probe")]
-    for call, lease in leases:
-        if any(probe.site == call.request.site and not call.reply.precedes(probe) for probe in probes):
-            continue
-        for index in lease["jobs"]:
-            if table.is_exhausted(
-                job := SiteJob(call.request.site, lease["block"], index), lease["epoch"], call
-            ):
+    table = AttemptTable(history, release)
+    for call, lease in history.list_job_leases():
+        for index in () if lease.get("is_probe") else lease["jobs"]:
+            job, epoch = SiteJob(call.request.site, lease["block"], index), lease["epoch"]
+            if table.is_exhausted(job, epoch, call):
                 yield f"{call} was granted {job} after {table.max_attempts} failed attempts"
 
 

@@ -1,6 +1,7 @@
 """R9 and P3, checked on every status that a registry serves."""
 
 from collections import Counter
+from collections.abc import Callable
 
 from skyledger.protocol.operator import Status
 from tests.simulation.invariants.ledger import LedgerChecker
@@ -14,6 +15,7 @@ class ViewChecker:
     def __init__(self, ledger: LedgerChecker, registry: RegistryChecker) -> None:
         self.silent_since: dict[str, float] = {}  # Sites that are isolated or destroyed.
         self.states: set[str] = set()
+        self.may_be_blocked: Callable[[], bool] = lambda: True
         self._ledger = ledger
         self._registry = registry
         self._accepted_counts: Counter[tuple[str, str]] = Counter()
@@ -21,6 +23,7 @@ class ViewChecker:
     def check_status(self, status: Status, sequence: int, started_at: float) -> None:
         """Check a status that was built after `started_at` from the ledger's prefix up to `sequence`."""
         self.states.add(status.state)
+        check_rule("P4", status.state != "blocked" or self.may_be_blocked(), "blocked by %s", status.problems)
         for site, start in self.silent_since.items():
             if started_at - start > MAX_UNMARKED_SILENCE_S:
                 is_stale = status.stale if site == status.observer else status.sites[site].stale

@@ -196,7 +196,7 @@ class Dispatcher:
     def _find_unrunnable_jobs(self) -> Iterator[Problem]:
         if self.scheduler and self.knows_all_leases:
             yield from self.scheduler.find_oversized_jobs()
-            yield from self.scheduler.attributor.find_returned_jobs(get_time())
+            yield from self.scheduler.attributor.find_returned_jobs()
 
     def _find_overload(self) -> Iterator[Problem]:
         context, leases = self._context, self.leases

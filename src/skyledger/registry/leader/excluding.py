@@ -1,6 +1,7 @@
 """Applies `on_exhausted = "exclude"`: has workers exclude the jobs that fail by their own fault."""
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from skyledger.ledger.exclusion_limits import find_excess_failures
 from skyledger.protocol.problems import Problem
@@ -20,6 +21,7 @@ class JobExcluder:
         self._dispatcher = dispatcher
         self._reporter = reporter
         self._problems: list[Problem] = []
+        self._withheld: dict[int, BitMap] = {}  # By block: the proven jobs that a limit keeps from exclusion.
 
     def start(self) -> None:
         context = self._context
@@ -35,16 +37,22 @@ class JobExcluder:
             or campaign.policy.on_exhausted != "exclude"
             or not any(progress.exhausted for progress in campaign.progress.values())
         ):
-            self._problems = []
+            self._problems, self._withheld = [], {}
             return None
+        if scheduler is None:
+            self._withheld = {}
+            return REVIEW_INTERVAL_S
         self._reporter.refresh_report()  # The limits must count every job that is excluded below.
         reports = [aged.report for aged in self._reporter.collect_reports().values()]
         stages = {
             stage for site, stage in find_excess_failures(campaign.ledger, reports) if site == campaign.site
         }
-        states = scheduler.attributor.classify_all_jobs() if scheduler else {}
-        proven = states.get(ExhaustedState.PROVEN, {})
-        withheld = {
+        for block, jobs in self._withheld.items():
+            # The end of an outage may have ended the excess, so these jobs must be confirmed again.
+            if block in campaign.progress and campaign.get_stage_name(block) not in stages:
+                scheduler.attributor.reset_jobs(block, jobs)
+        proven = scheduler.attributor.classify_all_jobs().get(ExhaustedState.PROVEN, {})
+        self._withheld = withheld = {
             block: proven.pop(block) for block in list(proven) if campaign.get_stage_name(block) in stages
         }
         # These problems only name the causes. Each observer derives the blocking one from its own reports.

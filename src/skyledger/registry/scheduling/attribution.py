@@ -9,10 +9,10 @@ The evidence is only in the leader's memory. A new leader excludes nothing until
 
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 
-from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.protocol.problems import Problem, ProblemKind
@@ -20,26 +20,36 @@ from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, DurationSample, Failure
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import ExhaustedState, names_infrastructure_fault
-from skyledger.registry.scheduling.demands import JobDemands
-from skyledger.registry.scheduling.failure_history import FailureHistory
+from skyledger.registry.scheduling.failure_history import PERSISTENT_FAULT_DELAY_S, FailureHistory
 from skyledger.registry.scheduling.health import BlockEpoch, MachineHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.machines import FittingMachines, MachineTable
 from skyledger.registry.scheduling.probes import ProbeSelector
+from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.stragglers import DurationEstimator
 
 MIN_PREFERENCE_S = 5.0
 MAX_BLOCKS_PER_GRANT = 16
-RETURN_EXPIRY_S = 120.0  # A job that has not been given back for this long is running elsewhere.
+RETURN_EXPIRY_S = 120.0  # Deferred jobs are queued again once no job has been deferred for this long.
+IDLE_PROBES_PER_JOB = 4
+
+
+@dataclass(slots=True)
+class _UnprovenJobs:
+    """One stage's exhausted jobs that needed further confirmations at the latest tick."""
+
+    available: dict[int, BitMap] = field(default_factory=dict)  # By block: those that can be leased.
+    counts: Counter[Resources] = field(default_factory=Counter)  # By demand.
 
 
 class FailureAttributor:
     def __init__(
-        self, campaign: SiteCampaign, leases: LeaseTable, demands: JobDemands, estimate: DurationEstimator
+        self, campaign: SiteCampaign, leases: LeaseTable, queue: RunQueue, estimate: DurationEstimator
     ) -> None:
         self._campaign = campaign
         self._leases = leases
-        self._demands = demands
+        self._queue = queue
+        self._demands = queue.demands
         self._estimate_duration = estimate
         self._is_excluding = campaign.policy.on_exhausted == "exclude"
         self.machines = MachineTable(campaign, leases)
@@ -48,9 +58,10 @@ class FailureAttributor:
         for block, progress in campaign.progress.items():
             if progress.exhausted:
                 self._histories[self._get_key(block)] = FailureHistory()
-        # By stage: the blocks whose jobs awaited a confirmation or its attribution at the latest tick.
-        self._confirming_blocks: dict[str, dict[int, None]] = {}
+        self._unproven_jobs: dict[str, _UnprovenJobs] = {}  # By stage.
+        self.idle_probes: list[MachineHealth] = []  # The machines that run a probe only to become verified.
         self._repeated_return: tuple[BlockEpoch, BitMap, str] | None = None  # The latest, with its cause.
+        self._deferred_at = 0.0
 
     def record_failure(self, failure: Failure, now: float) -> None:
         key, jobs = (failure.block, failure.epoch), BitMap.deserialize(failure.jobs)
@@ -66,9 +77,11 @@ class FailureAttributor:
                 if lease.confirmation_jobs and (failed := lease.confirmation_jobs & jobs):
                     lease.confirmation_jobs = lease.confirmation_jobs - jobs  # A report may be repeated.
                     health.probe_lease_id = None  # An earlier probe cannot detect a fault that began since.
-                    history.record_failed_confirmation(
-                        worker.machine, failed, is_infrastructure=names_infrastructure_fault(failure.message)
-                    )
+                    history.refunded -= failed
+                    if names_infrastructure_fault(failure.message):
+                        history.record_interruption(worker.machine, failed, now)
+                    else:
+                        history.record_failed_confirmation(worker.machine, failed)
         health.cause = failure.message.partition("\n")[0]
         health.record_failure(key, jobs, lease_id, last_lease_id)
         self._attribute_to_machine(
@@ -76,11 +89,21 @@ class FailureAttributor:
         )
 
     def record_success(self, worker: WorkerState, sample: DurationSample) -> None:
-        for key, jobs in self.get_health(worker, sample.block).record_success(sample.lease_id).items():
+        stage = self._campaign.get_stage_name(sample.block)
+        for key, jobs in self.machines.record_success(worker.machine, stage, sample.lease_id).items():
             if history := self._histories.get(key):
                 history.attribute_to_jobs(worker.machine, jobs)
 
+    def record_confirmation(self, lease: ActiveLease) -> None:
+        lease.confirmation_jobs = lease.jobs
+        self._histories[lease.block, lease.epoch].active |= lease.jobs
+        self._unproven_jobs[self._campaign.get_stage_name(lease.block)].available[lease.block] -= lease.jobs
+
     def record_lease_end(self, worker: WorkerState, lease: ActiveLease, now: float) -> None:
+        if lease.confirmation_jobs and (history := self._histories.get((lease.block, lease.epoch))):
+            history.active -= lease.confirmation_jobs
+            if not self.machines.can_run_jobs(worker):
+                history.record_interruption(worker.machine, lease.confirmation_jobs, now)
         if (health := self.get_health(worker, lease.block)).probe_lease_id == lease.lease_id:
             jobs = health.record_failed_probe(now, is_new_job=not lease.is_probe)
             self._attribute_to_machine(worker, lease.block, jobs)
@@ -88,7 +111,9 @@ class FailureAttributor:
     def record_local_fault(self, worker: WorkerState, lease: ActiveLease, jobs: BitMap, now: float) -> None:
         """`worker` gave `jobs` back because of its `problem`."""
         history = self._histories[key := (lease.block, lease.epoch)]
-        if repeated := jobs & history.returned:
+        if repeated := jobs & history.returned:  # These jobs may cause the fault, and must not delay others.
+            self._queue.defer_jobs(lease.block, repeated)
+            self._deferred_at = now
             self._repeated_return = key, repeated, f"{worker.name}: {worker.problem}"
         history.returned |= jobs
         history.record_failure(worker.machine, jobs, now)
@@ -107,18 +132,17 @@ class FailureAttributor:
     def handle_tick(self, now: float) -> None:
         self.machines.handle_tick(now)
         self.probes.clear_cache()
+        self.idle_probes = [item for item in self.idle_probes if item.probe_lease_id and not item.is_suspect]
+        if now - self._deferred_at >= RETURN_EXPIRY_S:
+            self._repeated_return = None
+        if self._repeated_return is None or not self._queue.can_lease():
+            self._queue.restore_deferred_jobs()
+        self._unproven_jobs = {}
         for key, history in list(self._histories.items()):
-            if not self._campaign.is_assigned(*key):
+            if self._campaign.is_assigned(*key):
+                self._review_block(key[0], history, now)
+            else:
                 del self._histories[key]
-            for machine, jobs in list(history.pending.items()):
-                if not self.machines.is_usable(machine, self._demands.get_initial_demand(key[0])):
-                    history.attribute_to_machine(machine, jobs)
-        blocks = {block for block, _ in self._histories if self._find_unproven_jobs(block)}
-        # Blocks keep their order, in which they take turns.
-        ordered_blocks = [*itertools.chain(*self._confirming_blocks.values()), *sorted(blocks)]
-        self._confirming_blocks = {}
-        for block in filter(blocks.__contains__, ordered_blocks):
-            self._confirming_blocks.setdefault(self._campaign.get_stage_name(block), {})[block] = None
 
     def get_health(self, worker: WorkerState, block: int) -> MachineHealth:
         return self.machines.get_health(worker.machine, self._campaign.get_stage_name(block))
@@ -142,9 +166,15 @@ class FailureAttributor:
         return [
             stage
             for stage in self._campaign.ledger.pipeline.stages
-            if stage in self._confirming_blocks
+            if stage in self._unproven_jobs
             or (can_avoid and self.machines.get_health(machine, stage).is_suspect)
         ]
+
+    def can_start_idle_probe(self, worker: WorkerState, stage: str) -> bool:
+        """One bad job must not make every idle machine of a large site fetch a job's inputs."""
+        counts = self._unproven_jobs.get(stage, _UnprovenJobs()).counts
+        job_count = sum(counts[demand] for demand in filter(worker.resources.can_hold, counts))
+        return len(self.idle_probes) < IDLE_PROBES_PER_JOB * job_count
 
     def has_pending_confirmation(self, machine: str, stage: str) -> bool:
         histories = map(
@@ -156,14 +186,15 @@ class FailureAttributor:
         self, machine: str, stage: str, now: float
     ) -> Iterator[tuple[int, BitMap, Resources]]:
         """Yield the exhausted jobs that `machine` may run, each set with its block and demand."""
-        health, blocks = self.machines.get_health(machine, stage), self._confirming_blocks.get(stage, {})
-        for block in list(itertools.islice(blocks, MAX_BLOCKS_PER_GRANT if health.is_verified else 0)):
-            blocks[block] = blocks.pop(block)
-            if not (unproven := self._find_unproven_jobs(block)):
+        health = self.machines.get_health(machine, stage)
+        available = self._unproven_jobs[stage].available if stage in self._unproven_jobs else {}
+        for block in list(itertools.islice(available, MAX_BLOCKS_PER_GRANT)):
+            if not (unproven := available.pop(block) & self._find_exhausted_jobs(block)):
                 continue
-            history = self._histories[key := self._get_key(block)]
-            leased = filter(None, (lease.confirmation_jobs for lease in self._leases.list_leases(*key)))
-            unproven -= BitMap.union(health.get_unattributed_jobs(key), *history.pending.values(), *leased)
+            # Both dictionaries move the block to their end, so that the blocks take turns.
+            available[block], key = unproven, self._get_key(block)
+            history = self._histories[key] = self._histories.pop(key)
+            unproven = unproven - health.get_unattributed_jobs(key)
             for demand, jobs in self._demands.split_jobs(block, unproven):
                 if self._is_excluding and not self._find_machines(block, demand).only_machine:
                     jobs = jobs - history.confirmed.get(machine, BitMap())
@@ -172,13 +203,12 @@ class FailureAttributor:
                 if jobs:
                     yield block, jobs, demand
 
-    def find_returned_jobs(self, now: float) -> Iterator[Problem]:
+    def find_returned_jobs(self) -> Iterator[Problem]:
         """Report jobs that local faults keep interrupting. They use no attempt, so nothing else does."""
         if self._repeated_return is None:
             return
         key, jobs, cause = self._repeated_return
-        is_recent = key in self._histories and now - self._histories[key].failed_at < RETURN_EXPIRY_S
-        if is_recent and self._campaign.select_needed_jobs(*key, jobs):
+        if self._campaign.select_needed_jobs(*key, jobs):
             yield Problem(
                 ProblemKind.UNRUNNABLE_JOBS,
                 f"workers at {self._campaign.site} keep giving back jobs of block {key[0]}; "
@@ -203,8 +233,10 @@ class FailureAttributor:
             return
         history, stage = self._histories[self._get_key(block)], self._campaign.get_stage_name(block)
         unproven = self._find_unproven_jobs(block)
-        yield ExhaustedState.INFRASTRUCTURE, exhausted & history.unconfirmable
-        yield ExhaustedState.PROVEN, exhausted - history.unconfirmable - unproven
+        yield ExhaustedState.PROVEN, exhausted - unproven
+        if history.retry_delay_s >= PERSISTENT_FAULT_DELAY_S:
+            yield ExhaustedState.INFRASTRUCTURE, unproven & history.interrupted
+            unproven = unproven - history.interrupted
         if not self.probes.has_probe(stage):
             yield ExhaustedState.NO_SUCCESS, unproven
             return
@@ -218,6 +250,21 @@ class FailureAttributor:
             else:
                 yield ExhaustedState.NEEDS_MACHINE, waiting
 
+    def _review_block(self, block: int, history: FailureHistory, now: float) -> None:
+        unproven = self._find_unproven_jobs(block)
+        history.interrupted &= unproven
+        history.delayed &= history.interrupted if now < history.retry_at else BitMap()
+        if not unproven:
+            return
+        demand = self._demands.get_initial_demand(block)
+        for machine in [name for name in history.pending if not self.machines.is_usable(name, demand)]:
+            history.record_interruption(machine, history.pending[machine], now)
+        stage_jobs = self._unproven_jobs.setdefault(self._campaign.get_stage_name(block), _UnprovenJobs())
+        for demand, jobs in self._demands.split_jobs(block, unproven):
+            stage_jobs.counts[demand] += len(jobs)
+        if available := unproven - history.active - history.delayed:
+            stage_jobs.available[block] = available
+
     def _find_exhausted_jobs(self, block: int) -> BitMap:
         """Unless the policy excludes jobs, only those that lost an attempt to a machine's fault count."""
         progress, history = self._campaign.progress.get(block), self._histories.get(self._get_key(block))
@@ -228,23 +275,18 @@ class FailureAttributor:
 
     def _find_unproven_jobs(self, block: int) -> BitMap:
         """Return the exhausted jobs that need further confirmations."""
-        if not (exhausted := self._find_exhausted_jobs(block)):
-            return BitMap()
+        if not (exhausted := self._find_exhausted_jobs(block)) or not self._is_excluding:
+            return exhausted
         history = self._histories[self._get_key(block)]
-        unproven = exhausted - history.unconfirmable
-        if self._is_excluding:
-            unproven -= history.confirmed_on_two_machines
-            for demand, jobs in self._demands.split_jobs(block, unproven & history.confirmed_twice):
-                if machine := self._find_machines(block, demand).only_machine:
-                    unproven -= jobs & history.confirmed.get(machine, BitMap())
+        unproven = exhausted - history.confirmed_on_two_machines
+        for demand, jobs in self._demands.split_jobs(block, unproven & history.confirmed_twice):
+            if machine := self._find_machines(block, demand).only_machine:
+                unproven -= jobs & history.confirmed.get(machine, BitMap())
         return unproven
 
     def _find_machines(self, block: int, demand: Resources) -> FittingMachines:
-        """Omit the machines whose time limits are too short for the block's jobs, unless all are."""
-        estimate = self._estimate_duration(block)
-        time_limit_s = max(demand.time_limit_s, math.ceil(estimate.p90_s) if estimate else 0)
-        if self.machines.has_fitting_worker(timed_demand := replace(demand, time_limit_s=time_limit_s)):
-            demand = timed_demand
+        if estimate := self._estimate_duration(block):
+            demand = self.machines.add_duration(demand, estimate.p90_s)
         return self.machines.find_machines(self._campaign.get_stage_name(block), demand)
 
     def _is_overdue(self, block: int, now: float) -> bool:
@@ -254,7 +296,7 @@ class FailureAttributor:
         return now - self._histories[self._get_key(block)].failed_at > timeout_s
 
     def _attribute_to_machine(self, worker: WorkerState, block: int, jobs: dict[BlockEpoch, BitMap]) -> None:
-        self.machines.track_suspect(worker.machine, self._campaign.get_stage_name(block))
+        self.machines.update_indexes(worker.machine, self._campaign.get_stage_name(block))
         for key in jobs.keys() & self._histories.keys():
             self._histories[key].attribute_to_machine(worker.machine, jobs[key])
             if self.get_health(worker, block).has_failed_probe:

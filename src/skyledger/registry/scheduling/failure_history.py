@@ -5,6 +5,9 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+MIN_RETRY_DELAY_S = 1.0
+PERSISTENT_FAULT_DELAY_S = 8.0  # Once `retry_delay_s` reaches this, `interrupted` jobs need an operator.
+
 
 @dataclass(slots=True)
 class FailureHistory:
@@ -13,13 +16,18 @@ class FailureHistory:
     failed_at: float = 0.0
     failed: dict[str, BitMap] = field(default_factory=dict)
     returned: BitMap = field(default_factory=BitMap)  # The jobs that a local fault has interrupted.
+    active: BitMap = field(default_factory=BitMap)  # The jobs with a leased or `pending` confirmation.
     pending: dict[str, BitMap] = field(default_factory=dict)  # Failed confirmations that are unattributed.
     confirmed: dict[str, BitMap] = field(default_factory=dict)  # Failed confirmations attributed to the job.
+    confirmed_once: BitMap = field(default_factory=BitMap)
     confirmed_twice: BitMap = field(default_factory=BitMap)
     confirmed_on_two_machines: BitMap = field(default_factory=BitMap)
     refunded: BitMap = field(default_factory=BitMap)  # Jobs that failed on a machine that failed a probe.
-    # The jobs whose latest confirmation failed with a message that names a fault of the infrastructure.
-    unconfirmable: BitMap = field(default_factory=BitMap)
+    # The jobs whose latest confirmation proved nothing because of a fault of the infrastructure.
+    interrupted: BitMap = field(default_factory=BitMap)
+    delayed: BitMap = field(default_factory=BitMap)  # The `interrupted` jobs that wait for `retry_at`.
+    retry_at: float = 0.0
+    retry_delay_s: float = 0.0
 
     def select_preferred_jobs(
         self, jobs: BitMap, machine: str, healthy_machines: Collection[str], *, is_overdue: bool
@@ -34,7 +42,7 @@ class FailureHistory:
             avoided, *(self.failed.get(name, BitMap()) for name in healthy_machines)
         )
         if is_overdue:
-            allowed = allowed | (avoided & _merge_other_machines(self.failed, machine))
+            allowed = allowed.union(*(avoided & self.failed[name] for name in self.failed if name != machine))
         return (jobs - avoided) | allowed
 
     def record_failure(self, machine: str, jobs: BitMap, now: float) -> None:
@@ -45,39 +53,43 @@ class FailureHistory:
         self.failed[machine] |= jobs
         self.failed_at = now
 
-    def record_failed_confirmation(self, machine: str, jobs: BitMap, *, is_infrastructure: bool) -> None:
-        self.refunded -= jobs
-        if is_infrastructure:
-            self.unconfirmable |= jobs
-        else:
-            self.pending.setdefault(machine, BitMap()).update(jobs)
+    def record_failed_confirmation(self, machine: str, jobs: BitMap) -> None:
+        self.pending.setdefault(machine, BitMap()).update(jobs)
+
+    def record_interruption(self, machine: str, jobs: BitMap, now: float) -> None:
+        """`retry_delay_s` doubles without limit, since each confirmation of a job may end a worker."""
+        self._take_pending_jobs(machine, jobs)
+        if not self.delayed:
+            self.retry_delay_s = 2 * self.retry_delay_s if self.interrupted else MIN_RETRY_DELAY_S
+            self.retry_at = now + self.retry_delay_s
+        self.active -= jobs
+        self.interrupted |= jobs
+        self.delayed |= jobs
 
     def attribute_to_jobs(self, machine: str, jobs: BitMap) -> None:
         if confirmed := self._take_pending_jobs(machine, jobs):
-            confirmed_elsewhere = confirmed & _merge_other_machines(self.confirmed, machine)
-            confirmed_here = self.confirmed.setdefault(machine, BitMap())
-            self.confirmed_on_two_machines |= confirmed_elsewhere
-            self.confirmed_twice |= confirmed_elsewhere | (confirmed & confirmed_here)
-            confirmed_here.update(confirmed)
+            repeated = confirmed & self.confirmed_once
+            self.confirmed_on_two_machines |= repeated - self.confirmed.setdefault(machine, BitMap())
+            self.confirmed_twice |= repeated
+            self.confirmed_once |= confirmed
+            self.confirmed[machine] |= confirmed
+            self.interrupted -= confirmed
 
     def attribute_to_machine(self, machine: str, jobs: BitMap) -> None:
-        self.unconfirmable -= jobs
+        self.interrupted -= jobs
         self._take_pending_jobs(machine, jobs)
 
     def reset_jobs(self, jobs: BitMap) -> None:
-        """Forget the confirmations of `jobs`, because an operator may have corrected their cause."""
+        """Forget the confirmations of `jobs`, because their cause may have been corrected."""
         for machine in list(self.pending):
             self._take_pending_jobs(machine, jobs)
-        job_sets = self.confirmed_twice, self.confirmed_on_two_machines, self.refunded, self.unconfirmable
-        for job_set in (*self.confirmed.values(), *job_sets):
+        job_sets = self.confirmed_once, self.confirmed_twice, self.confirmed_on_two_machines
+        for job_set in (*self.confirmed.values(), *job_sets, self.refunded, self.interrupted):
             job_set.difference_update(jobs)
 
     def _take_pending_jobs(self, machine: str, jobs: BitMap) -> BitMap:
         pending = self.pending.pop(machine, BitMap())
         if remaining := pending - jobs:
             self.pending[machine] = remaining
+        self.active -= pending & jobs
         return pending & jobs
-
-
-def _merge_other_machines(jobs_by_machine: dict[str, BitMap], machine: str) -> BitMap:
-    return BitMap.union(BitMap(), *(jobs for name, jobs in jobs_by_machine.items() if name != machine))

@@ -23,6 +23,7 @@ from skyledger.registry.scheduling.stragglers import DurationEstimator
 
 MAX_LEASES_PER_REPLY = 256
 MAX_SKIPPED_BLOCKS = 16
+JOBS_PER_CONFIRMATION = 3  # A success precedes the confirmation, and another follows it.
 
 
 class _Jobs(NamedTuple):
@@ -88,13 +89,17 @@ class GrantBuilder:
             stragglers.remove(straggler)
 
     def add_confirmations(self, stage: str) -> None:
-        for block, jobs, demand in self.attributor.iterate_confirmations(
-            self.worker.machine, stage, self.now
-        ):
-            if self._can_take_job(block, demand):
+        """The machine must be verified, unless it has no outcome yet and no time for an earlier job."""
+        machine = self.worker.machine
+        if (health := self.attributor.machines.get_health(machine, stage)).has_failed:
+            return
+        for block, jobs, demand in self.attributor.iterate_confirmations(machine, stage, self.now):
+            estimate = self.estimate_duration(block)
+            lacks_time = estimate and self.now + JOBS_PER_CONFIRMATION * estimate.p90_s > self.worker.deadline
+            if (health.is_verified or lacks_time) and self._can_take_job(block, demand):
                 attempt, jobs = self.campaign.progress[block].select_next_attempt(jobs)
                 jobs = jobs[: self.budget.size_lease(block, demand, len(jobs))]
-                self._add_lease(_Jobs(block, jobs, attempt, demand)).confirmation_jobs = jobs
+                self.attributor.record_confirmation(self._add_lease(_Jobs(block, jobs, attempt, demand)))
 
     def add_urgent_probe(self, stage: str) -> None:
         """Probe first if the machine is suspect, or the next queued job cannot attribute its failure."""
@@ -111,8 +116,11 @@ class GrantBuilder:
     def add_idle_probe(self, stage: str) -> None:
         """Use a free slot to make the machine eligible for confirmations."""
         health = self.attributor.machines.get_health(self.worker.machine, stage)
-        if not self.leases and (not health.is_verified or health.list_unattributed_blocks()):
+        is_eligible = health.is_verified and not health.list_unattributed_blocks()
+        if not (self.leases or is_eligible) and self.attributor.can_start_idle_probe(self.worker, stage):
             self._add_probe(stage)
+            if self.leases:
+                self.attributor.idle_probes.append(health)
 
     def add_queued_jobs(self) -> None:
         """A large job is not skipped in favour of the smaller ones that occupy its room.

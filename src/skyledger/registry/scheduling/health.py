@@ -27,9 +27,8 @@ class MachineHealth:
     """One machine's state for one stage."""
 
     cause: str = ""  # The first line of the latest failure.
-    probe_lease_id: int | None = (
-        None  # The running probe, until a success or a later failure makes it useless.
-    )
+    # The running probe, until a success or a later failure makes it useless.
+    probe_lease_id: int | None = None
     _succeeded_lease_id: int = -1  # The highest lease with a success.
     _failure_count: int = 0  # The failed jobs since the latest success.
     _failed_probe_count: int = 0  # The failed probes since the latest success.
@@ -41,7 +40,12 @@ class MachineHealth:
     @property
     def is_verified(self) -> bool:
         """Whether the latest outcome is a success."""
-        return self._succeeded_lease_id >= 0 and not (self._failure_count or self._failed_probe_count)
+        return self._succeeded_lease_id >= 0 and not self.has_failed
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether the latest outcome is a failure."""
+        return self._failure_count > 0
 
     @property
     def is_suspect(self) -> bool:

@@ -1,7 +1,7 @@
 """Which worker holds which jobs. These are hints in the leader's memory, rebuilt from polls (R3)."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from msgspec import Struct, field
@@ -85,7 +85,8 @@ class LeaseTable:
     def __init__(self) -> None:
         self.workers: dict[str, WorkerState] = {}
         self.machines: dict[str, dict[str, WorkerState]] = {}  # `workers`, by machine.
-        self.size_counts = Counter[Resources]()  # All workers. A size stays, with 0, after its last worker.
+        # Each machine's worker count. A size stays, with no machine, after its last worker has left.
+        self.machines_by_size: defaultdict[Resources, Counter[str]] = defaultdict(Counter)
         self.last_lease_id = 0
         self._join_count = 0
         self._latest_starts: dict[tuple[str, str], WorkerState] = {}  # By `restart_key`.
@@ -116,9 +117,10 @@ class LeaseTable:
             worker = WorkerState(request.worker, request.machine or request.worker, self._join_count)
             self.workers[worker.name] = self.machines.setdefault(worker.machine, {})[worker.name] = worker
             self._latest_starts[worker.restart_key] = worker
-        else:
-            self.size_counts[worker.resources] -= 1
-        self.size_counts[request.resources] += 1
+            self.machines_by_size[request.resources][worker.machine] += 1
+        elif worker.resources != request.resources:
+            self._remove_size(worker)
+            self.machines_by_size[request.resources][worker.machine] += 1
         worker.last_join_index = self._join_count
         if request.remaining_s is not None:  # A repeated or delayed poll overstates `remaining_s`.
             worker.deadline = min(worker.deadline, sent_at + request.remaining_s)
@@ -146,7 +148,7 @@ class LeaseTable:
     def remove_worker(self, worker: WorkerState) -> None:
         """Forget a worker that has no leases."""
         self._remove_from_totals(self.workers.pop(worker.name))
-        self.size_counts[worker.resources] -= 1
+        self._remove_size(worker)
         if self._latest_starts.get(worker.restart_key) is worker:
             del self._latest_starts[worker.restart_key]
         del self.machines[worker.machine][worker.name]
@@ -241,6 +243,12 @@ class LeaseTable:
         self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
         worker.unfinished_count += job_count
         self.idle_slot_count += max(0, slot_count - worker.unfinished_count)
+
+    def _remove_size(self, worker: WorkerState) -> None:
+        worker_counts = self.machines_by_size[worker.resources]
+        worker_counts[worker.machine] -= 1
+        if not worker_counts[worker.machine]:
+            del worker_counts[worker.machine]
 
     def _remove_from_totals(self, worker: WorkerState) -> None:
         slot_count = self.usable_workers.pop(worker.name, 0)

@@ -18,9 +18,8 @@ LOSSES_PER_ATTEMPT = 3
 class LossCounter:
     def __init__(self, campaign: SiteCampaign) -> None:
         self._campaign = campaign
-        self._jobs: dict[
-            tuple[int, int], list[BitMap]
-        ] = {}  # Item `n` has the jobs with more than `n` losses.
+        # Item `n` of each list has the jobs with more than `n` losses.
+        self._jobs: dict[tuple[int, int], list[BitMap]] = {}
         self._lost_at: dict[tuple[int, int], float] = {}
 
     def may_be_running(self, block: int, now: float) -> bool:

@@ -3,18 +3,22 @@
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
+
+from msgspec.structs import replace
+from pyroaring import BitMap
 
 from skyledger.protocol.resources import Resources, get_stage_resources
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import normalize_cause
-from skyledger.registry.scheduling.health import MachineHealth
+from skyledger.registry.scheduling.health import BlockEpoch, MachineHealth
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
 
 # A machine still counts for this long after its workers have left, so that a restart excludes no job.
 ABSENCE_TIMEOUT_S = 60.0
 MAX_LISTED_MACHINES = 8
+MAX_DESCRIBED_SUSPECTS = 256  # Each report describes them, and an outage makes every machine suspect.
 
 
 class FittingMachines(NamedTuple):
@@ -31,7 +35,9 @@ class MachineTable:
         self._campaign = campaign
         self._leases = leases
         self._health: dict[str, defaultdict[str, MachineHealth]] = {}  # By machine, then by stage.
-        self._suspects: dict[tuple[str, str], None] = {}  # Machines and stages; each listing prunes it.
+        # By stage: indexes of `_health`, so that no search of a large site evaluates every machine.
+        self._suspects: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        self._broken: defaultdict[str, dict[str, None]] = defaultdict(dict)
         self._departure_times: dict[tuple[str, Resources], float] = {}  # Oldest first.
         self.find_machines = functools.cache(self._find_machines)  # Each tick clears the cache.
         # An earlier leader of a started campaign may have known a machine that is now restarting.
@@ -58,27 +64,36 @@ class MachineTable:
 
     def has_fitting_worker(self, demand: Resources) -> bool:
         """Also count a worker that asks for no job at the moment."""
-        return any(
-            size.can_hold(demand) for size, worker_count in self._leases.size_counts.items() if worker_count
-        )
+        return any(size.can_hold(demand) for size, names in self._leases.machines_by_size.items() if names)
+
+    def add_duration(self, demand: Resources, duration_s: float) -> Resources:
+        """Return a demand that omits the workers whose time limits are under `duration_s`, unless all are."""
+        limits = [
+            size.time_limit_s + 1 for size in self._leases.machines_by_size if size.time_limit_s < duration_s
+        ]
+        timed_demand = replace(demand, time_limit_s=max([demand.time_limit_s, *limits]))
+        return timed_demand if self.has_fitting_worker(timed_demand) else demand
 
     def describe_suspects(self) -> Iterator[tuple[str, str]]:
-        """Yield each machine that is avoided or broken, with the reason."""
-        self._suspects = {
-            (name, stage): None
-            for name, stage in self._suspects
-            if name in self._health and self._health[name][stage].is_suspect
-        }
-        for name, stage in self._suspects:
-            health = self._health[name][stage]
-            demand = get_stage_resources(self._campaign.ledger.pipeline.stages[stage])
-            if name in self._leases.machines and (health.is_broken or self.is_avoided(name, stage, demand)):
-                yield name, f"its machine fails every {stage} job: {normalize_cause(health.cause)}"
+        """Yield machines that are avoided or broken, each with the reason."""
+        for stage, config in self._campaign.ledger.pipeline.stages.items():
+            demand = get_stage_resources(config)
+            names = filter(self._leases.machines.__contains__, self._suspects[stage])
+            for name in itertools.islice(names, MAX_DESCRIBED_SUSPECTS):
+                if (health := self._health[name][stage]).is_broken or self.is_avoided(name, stage, demand):
+                    yield name, f"its machine fails every {stage} job: {normalize_cause(health.cause)}"
 
-    def track_suspect(self, machine: str, stage: str) -> None:
-        """Call after an event that may have made the machine suspect."""
-        if self.get_health(machine, stage).is_suspect:
-            self._suspects[machine, stage] = None
+    def record_success(self, machine: str, stage: str, lease_id: int) -> dict[BlockEpoch, BitMap]:
+        self._suspects[stage].pop(machine, None)
+        self._broken[stage].pop(machine, None)
+        return self.get_health(machine, stage).record_success(lease_id)
+
+    def update_indexes(self, machine: str, stage: str) -> None:
+        """Call after each failure of the machine."""
+        if (health := self.get_health(machine, stage)).is_suspect:
+            self._suspects[stage][machine] = None
+        if health.is_broken:
+            self._broken[stage][machine] = None
 
     def record_departure(self, worker: WorkerState, now: float) -> None:
         self._departure_times.pop(key := (worker.machine, worker.resources), None)
@@ -86,6 +101,8 @@ class MachineTable:
 
     def reset_health(self) -> None:
         self._health.clear()
+        self._suspects.clear()
+        self._broken.clear()
 
     def handle_tick(self, now: float) -> None:
         self.find_machines.cache_clear()
@@ -97,23 +114,32 @@ class MachineTable:
             del times[key]
             if key[0] not in self._leases.machines:
                 self._health.pop(key[0], None)
+                for index in (*self._suspects.values(), *self._broken.values()):
+                    index.pop(key[0], None)
 
     def _find_machines(self, stage: str, demand: Resources) -> FittingMachines:
-        def is_fitting(name: str) -> bool:
-            return any(worker.resources.can_hold(demand) for worker in self._leases.machines[name].values())
+        groups = [names for size, names in self._leases.machines_by_size.items() if size.can_hold(demand)]
 
-        get_health = functools.partial(self.get_health, stage=stage)
-        names = self._list_machines(is_fitting)
+        def list_usable_machines(omitted: Container[str]) -> list[str]:
+            names = itertools.filterfalse(omitted.__contains__, itertools.chain(*groups))
+            return _list_first_machines(name for name in names if self.is_usable(name, demand))
+
+        names = _list_first_machines(itertools.chain(*groups))
         departed = (name for name, size in self._departure_times if size.can_hold(demand))
         is_alone = len(names) == 1 and not self._may_lack_machines and all(name in names for name in departed)
         return FittingMachines(
-            self._list_machines(
-                lambda name: not get_health(name).is_suspect and self.is_usable(name, demand)
-            ),
-            self._list_machines(lambda name: not get_health(name).is_broken and self.is_usable(name, demand)),
-            has_broken_machine=any(get_health(name).is_broken for name in names),
+            list_usable_machines(self._suspects[stage]),
+            list_usable_machines(self._broken[stage]),
+            has_broken_machine=not all(self._broken[stage].keys().isdisjoint(item.keys()) for item in groups),
             only_machine=names[0] if is_alone else None,
         )
 
-    def _list_machines(self, is_selected: Callable[[str], bool]) -> list[str]:
-        return list(itertools.islice(filter(is_selected, self._leases.machines), MAX_LISTED_MACHINES))
+
+def _list_first_machines(names: Iterable[str]) -> list[str]:
+    """A machine with workers of several sizes is repeated in `names`."""
+    distinct_names: dict[str, None] = {}
+    for name in names:
+        distinct_names[name] = None
+        if len(distinct_names) == MAX_LISTED_MACHINES:
+            break
+    return list(distinct_names)

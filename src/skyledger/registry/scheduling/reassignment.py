@@ -169,7 +169,7 @@ class ReassignmentMachine:
         oversized = scheduler.list_oversized_blocks() if reports[site].capacity.is_known else []
         self._oversized_since = {demand: self._oversized_since.get(demand, now) for demand, _ in oversized}
         for demand, blocks in oversized:
-            may_recover = any(size.can_hold(demand) for size in scheduler.leases.size_counts)
+            may_recover = any(size.can_hold(demand) for size in scheduler.leases.machines_by_size)
             if now - self._oversized_since[demand] <= self._compute_stall_timeout(campaign, may_recover):
                 continue
             recipients = {

@@ -58,7 +58,7 @@ class Scheduler:
         self.losses = LossCounter(campaign)
         self.leases = leases
         self._lease_ids = lease_ids
-        self.attributor = FailureAttributor(campaign, leases, self.queue.demands, self.estimate_duration)
+        self.attributor = FailureAttributor(campaign, leases, self.queue, self.estimate_duration)
         self._stragglers: list[ActiveLease] = []
         self._ownership_sequence = campaign.ledger.ownership_sequence
         self._action_count = len(campaign.ledger.actions)
