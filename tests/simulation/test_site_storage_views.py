@@ -1,21 +1,25 @@
 """R16.4: one host's view of site storage proves nothing."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.storage import Availability
+from skyledger.store import direct
 from skyledger.store.client import StoreClient
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.disk import SimulatedDisk
 from tests.simulation.mount import LOOKUP_CACHE_S
 from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, ONLY_LYRA
 from tests.simulation.test_stalls import SHORT_JOBS, finish_without_problems
-from tests.store.harness import LOCAL
+from tests.store.harness import LOCAL, make_file
 
 AT_LYRA = {"storage_sites": (LYRA,), "shares": ONLY_LYRA, "policy": Policy(fence_after_s=3600)}
 STORE, WORKER = "lyra-store-0", "lyra-worker-0"
@@ -114,6 +118,31 @@ def test_host_with_an_old_copy_is_named_and_stores_no_result(
         await cluster.wait_for_acceptance()
         filesystem.old_copies.clear()
         await finish_without_losses(cluster)
+
+    run_script()
+
+
+@pytest.mark.parametrize("fault", ["unmounted", "old_copy"])
+def test_store_confirms_no_write_after_it_lost_the_mount_that_it_shares_with_the_worker(fault: str) -> None:
+    @simulate_cluster(**AT_LYRA, worker_count=0)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        filesystem, (file, contents) = cluster.filesystems[LYRA], make_file(100)
+        await asyncio.sleep(5)
+        other_disk = SimulatedDisk() if fault == "unmounted" else filesystem.disk.copy()
+        await asyncio.sleep(6)
+
+        def change_mount(*_: object) -> object:
+            hosts = ["client", *(host.name for host in cluster.list_hosts(LYRA, Role.STORE))]
+            filesystem.old_copies = dict.fromkeys(hosts, other_disk)
+            return mock.DEFAULT
+
+        client = StoreClient(cluster.connect_client(LYRA, Role.WORKER), cluster.config)
+        with (
+            mock.patch.object(direct, "_write_files", wraps=direct._write_files, side_effect=change_mount),
+            pytest.raises(RpcError, match=r"marker is missing|does not see the files"),
+        ):
+            await client.put_files([(file, contents)])
+        assert not filesystem.disk.has_intact_copy(file)
 
     run_script()
 

@@ -142,6 +142,10 @@ class MountVerifier:
             raise RpcError(ErrorCode.UNAVAILABLE, self.write_failure or f"{self._url} has no probe yet")
         return self._probe
 
+    async def has_files(self, files: Sequence[FileRef]) -> bool:
+        await self.check_mount()
+        return await self._storage.start_read(partial(self._storage.has_files, files, self._probe))
+
     async def confirm_files(self, files: Sequence[FileRef]) -> None:
         """Raise unless another host sees the `files` that this store wrote, or no witness is in service."""
         await self.check_mount()

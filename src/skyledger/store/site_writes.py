@@ -1,7 +1,6 @@
 """Admits and confirms the writes that workers make to site storage (R15, R16.4)."""
 
 import asyncio
-from functools import partial
 from typing import NamedTuple
 
 from skyledger.net.limiter import TARGET_DELAY_S, AdmissionQueue, Permits
@@ -84,10 +83,9 @@ class WriteCoordinator:
     async def _confirm_write(self, _caller: Identity, files: list[FileRef]) -> bool:
         validate_files(files)
         had_permit = self._end_write(tuple(files))
-        await self._verifier.check_mount()
         needed_files = [file for file in files if not self._retention.is_refused(file)]
         with report_throttling(self._storage.address.url):
-            has_files = await self._storage.start_read(partial(self._storage.has_files, needed_files))
+            has_files = await self._verifier.has_files(needed_files)
         if has_files and had_permit:
             duration_s = TARGET_DELAY_S + sum(file.size for file in files) / MIN_WRITE_BYTES_PER_S
             self._queue.add_permits(1)
