@@ -62,6 +62,9 @@ Slow nodes exposed three wrong assumptions of the checkers:
 | 3220 at 636ed97 | An unretrieved `DialError` | The run ended in the instant in which a paused process resumed, before the task's waiter ran | A task that has just failed gets 0.1 s |
 | 2769 at 1e4d0cd | No `too_few_stores` problem | The stores were up for 0.25 s between two polls | Each start of a process is observed |
 
+Seed 6046 at 2275267 found a fault in the product, because stopping now takes time. A put that was running while a replaced store exited raised
+`RuntimeError` from the store's finished task group. It now answers `UNREACHABLE`.
+
 ## Open
 
 With 100 workers, where a log entry takes 50 ms on every replica, the leader is only 87% busy and does 15.8 jobs/s of an estimated 18.0, which fails

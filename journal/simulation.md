@@ -91,3 +91,4 @@ time, so a seed depended on the length of the checkout's path.
 | `secrets`, `os.urandom`, `time.monotonic` | | Seeded, or virtual |
 
 A test replays two seeds in a copy with another path, `TMPDIR`, hash seed, allocator and order of seeds.
+At 36d31b8, seeds 1 to 59 gave equal traces in that way, and seeds 1 to 8 also on another machine.

@@ -30,6 +30,7 @@ from skyledger.release.trace.extraction import RowExtractor
 from skyledger.reuse.service import ReuseService
 from skyledger.store.cleanup import Cleaner
 from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import StoreTaskGroup
 from skyledger.store.documents import DocumentCache
 from skyledger.store.layout import MONITOR_PROBE_PATH
 from skyledger.store.local_inventory import LocalInventory
@@ -59,7 +60,7 @@ async def run_store(
     report_disk_failure: Callable[[str | None], None] = lambda _: None,
 ) -> None:
     """Serve as the store `name` until cancelled. `report_disk_failure` gets None after a recovery."""
-    async with asyncio.TaskGroup() as tasks:
+    async with StoreTaskGroup() as tasks:
         registry_nodes = cluster.list_nodes(network.identity.site, Role.REGISTRY)
         disk_monitor = DiskMonitor(disk, MONITOR_PROBE_PATH)
         site_storage = await open_site_storage(name, cluster, network, disk_monitor.disk, random)

@@ -4,7 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Sequence
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.store import MAX_REQUEST_FILES
@@ -52,6 +52,17 @@ def _start_call(
         coroutine.close()
         raise RpcError(ErrorCode.UNREACHABLE, "the store is shutting down") from error
     return future
+
+
+class StoreTaskGroup(asyncio.TaskGroup):
+    """Handlers run in the network's tasks, so they may still ask for a task while the store stops."""
+
+    def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
+        try:
+            return super().create_task(coro, **options)
+        except RuntimeError as error:
+            coro.close()
+            raise RpcError(ErrorCode.UNREACHABLE, "the store is stopping") from error
 
 
 class Batcher(Generic[ItemT, ResultT]):
