@@ -78,13 +78,24 @@ def test_a_candidate_without_its_mark_does_not_verify(exports, tmp_path):
     (directory / "candidate.json").unlink()
     regenerate_checksums(directory)
     assert verify_release(directory).problems
-    summary, release_format = json.loads((directory / "release.json").read_text()), layout.FORMATS[2]
+    change_format(directory, "skyledger.release.v3")
+    assert "provenance/" in verify_release(directory).problems[0]
+
+
+def test_a_candidate_of_the_previous_format_verifies(exports, tmp_path):
+    directory = shutil.copytree(exports / "sky", tmp_path / "copy")
+    assert verify_release(directory).summary.format == "skyledger.candidate.v3"
+    change_format(directory, "skyledger.candidate.v2")
+    assert verify_release(directory).summary.is_candidate
+
+
+def change_format(directory: Path, release_format: str) -> None:
+    summary = json.loads((directory / "release.json").read_text())
     root_digest = layout.compute_root_digest(read_checksums(directory), release_format).hex()
     (directory / "release.json").write_bytes(
         layout.encode_json(summary | {"format": release_format, "root_digest": root_digest})
     )
     regenerate_checksums(directory)
-    assert "provenance/" in verify_release(directory).problems[0]
 
 
 @simulate_cluster(pipeline={"job_seconds": 0.1})

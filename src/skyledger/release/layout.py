@@ -14,9 +14,9 @@ from skyledger.protocol.release import SkyCone
 from skyledger.release import hats
 from skyledger.release.collection.model import INDEX_PREFIX, CollectionSettings
 
-VERSION = 2
-FORMATS = {version: f"skyledger.release.v{version}" for version in (1, VERSION)}
-CANDIDATE_FORMAT = f"skyledger.candidate.v{VERSION}"
+VERSION = 3
+FORMATS = {version: f"skyledger.release.v{version}" for version in range(1, VERSION + 1)}
+CANDIDATE_FORMATS = {version: f"skyledger.candidate.v{version}" for version in range(2, VERSION + 1)}
 CANDIDATE_PATH = "candidate.json"
 SUMMARY_PATH = "release.json"
 CHECKSUMS_PATH = "SHA256SUMS"
@@ -45,7 +45,7 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_candidate(self) -> bool:
-        return self.format == CANDIDATE_FORMAT
+        return self.format in CANDIDATE_FORMATS.values()
 
     @property
     def public_name(self) -> str:
@@ -87,7 +87,7 @@ def format_candidate_name(campaign: str) -> str:
 
 
 def choose_format(version: int, document_paths: Iterable[str]) -> str:
-    return CANDIDATE_FORMAT if CANDIDATE_PATH in document_paths else FORMATS[version]
+    return (CANDIDATE_FORMATS if CANDIDATE_PATH in document_paths else FORMATS)[version]
 
 
 def encode_json(value: object) -> bytes:
@@ -106,7 +106,7 @@ def is_document_path(path: str, release_format: str) -> bool:
     return (
         describes_catalog
         or path in REQUIRED_PATHS
-        or (path, release_format) == (CANDIDATE_PATH, CANDIDATE_FORMAT)
+        or (path == CANDIDATE_PATH and release_format in CANDIDATE_FORMATS.values())
     )
 
 

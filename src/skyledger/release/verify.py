@@ -83,7 +83,7 @@ def _create_executor(process_count: int) -> Executor:
 def _read_summary(directory: Path) -> ReleaseSummary:
     contents = (directory / layout.SUMMARY_PATH).read_bytes()
     summary = decode_document(layout.SUMMARY_PATH, contents, ReleaseSummary)
-    if summary.format not in (formats := [*layout.FORMATS.values(), layout.CANDIDATE_FORMAT]):
+    if summary.format not in (formats := [*layout.FORMATS.values(), *layout.CANDIDATE_FORMATS.values()]):
         raise VerificationError(
             f"{layout.SUMMARY_PATH}: format is {summary.format!r}; expected one of {formats}"
         )
