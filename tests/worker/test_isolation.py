@@ -78,6 +78,21 @@ def test_each_job_has_its_own_directory_and_parameters(install_function, definit
     assert_jobs_succeed(install_function(body, definition), 100)
 
 
+@pytest.mark.parametrize("statement", ["os.umask(0o777)", "os.chmod('.', 0o500)"])
+def test_job_inherits_no_permissions_from_the_previous_job(install_function, statement):
+    body = f"assert os.umask(0) != 0o777 and os.stat('.').st_mode & 0o200; {statement}"
+    assert_jobs_succeed(install_function(body), 4)
+
+
+def test_memory_limits_the_children_of_a_function_that_cannot_share_one(
+    install_function, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(runner, "CHILD_MEMORY_MIB", 500)
+    body = "pathlib.Path('tmp').touch(); (DIRECTORY / f'{os.getpid()}.pid').touch()"
+    run_jobs(site := install_function(body, "async def"), 20, slot_count=20)
+    assert len(site.list_done_jobs()) == 20 and len(list(tmp_path.glob("*.pid"))) == 1 + 2
+
+
 @parametrize_definitions
 def test_job_leaves_no_process(install_function, tmp_path, definition):
     async def run_lease():
@@ -180,6 +195,11 @@ def test_attempt_is_discarded_if_a_declared_file_changes(install_function, tmp_p
     body = f'os.system(f"cd {{DIRECTORY}}/settings; {script}")'
     run_jobs(site := install_function(body, definition, files=("settings",)), 1)
     assert site.cancelled_slot_seconds and not site.completions and not site.failures
+
+
+def test_worker_reports_a_job_that_hard_links_its_code(install_function):
+    run_jobs(site := install_function("os.link(__file__, DIRECTORY / 'link')"), 1)
+    assert not site.completions and any("hard-linked" in (poll.problem or "") for poll in site.polls)
 
 
 @pytest.mark.parametrize(

@@ -146,8 +146,10 @@ class FileColumn(InputColumn):
         self.copy_value(image, path)
 
     def reclaim_copy(self, image: int, path: Path) -> None:
-        if stat.S_ISREG(path.lstat().st_mode):
-            path.rename(self._get_path(image).with_suffix(SPARE_SUFFIX))
+        spare_path = self._get_path(image).with_suffix(SPARE_SUFFIX)
+        # ext4 writes a file to disk when its rename replaces another file.
+        if stat.S_ISREG(path.lstat().st_mode) and not spare_path.exists():
+            path.rename(spare_path)
 
     def _get_path(self, image: int) -> Path:
         return self._directory / str(self.file_numbers[image])

@@ -20,6 +20,10 @@ from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileVersion, read_file_version
 
 
+class FileVersionError(CodeMismatchError):
+    """A file has the expected contents again. A job that causes this would cause it in every attempt."""
+
+
 class CallStyle(enum.Enum):
     SYNC = enum.auto()
     ASYNC = enum.auto()
@@ -62,7 +66,9 @@ class Pipeline:
         self.code.verify_digest()
         for path, version in self.file_versions.items():
             if read_file_version(path) != version:
-                raise CodeMismatchError(f"the pipeline's file {path} was changed, linked or replaced")
+                raise FileVersionError(
+                    f"the pipeline's file {path} was rewritten, hard-linked or given another mode"
+                )
 
 
 def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None) -> Pipeline:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
 
-from skyledger.pipeline.loader import Pipeline
+from skyledger.pipeline.loader import FileVersionError, Pipeline
 from skyledger.pipeline.versions import CodeMismatchError
 from skyledger.protocol.resources import NO_RESOURCES, WorkerCapacity
 from skyledger.system.clock import get_time
@@ -72,7 +72,11 @@ class SlotPool:
         self._listener = listener
         self._tasks = asyncio.TaskGroup()
         self.runner = AttemptRunner(
-            self._tasks, outbox.reserve_capacity, context.slot_count, is_load_test=context.is_load_test
+            self._tasks,
+            outbox.reserve_capacity,
+            context.slot_count,
+            memory_mib=context.resources.memory_mib,
+            is_load_test=context.is_load_test,
         )
         self._urgent_queue: deque[JobGroup] = deque()
         self._normal_queue: deque[JobGroup] = deque()
@@ -189,6 +193,8 @@ class SlotPool:
         except CodeMismatchError as error:
             logger.warning("discarding an attempt: %s", error)
             self._listener.reject_pipeline(group.pipeline)
+            if isinstance(error, FileVersionError):  # The reload succeeds, so it reports no problem.
+                self._context.faults.suspend_worker(str(error))
         except InfrastructureError as error:
             self._context.faults.suspend_worker(str(error))
         except OSError as error:

@@ -25,7 +25,10 @@ class ChildCall(IsolatedCall):
 
     async def run(self) -> list[IntArray]:
         await self._check_start()
-        return await self._run_rows(np.arange(len(self.group.indexes)), self._pool.get_process(self.group))
+        async with self._pool.get_call_limit(self.group):
+            return await self._run_rows(
+                np.arange(len(self.group.indexes)), self._pool.get_process(self.group)
+            )
 
     async def _check_reply(self, reply: Reply) -> None:
         if reply.error:

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import weakref
 from collections import defaultdict
+from contextlib import AbstractAsyncContextManager, nullcontext
 
 from skyledger.protocol.resources import Resources
 from skyledger.worker.calls import JobGroup
@@ -14,7 +15,8 @@ MAX_BISECTING_PROCESSES = 32
 
 
 class FunctionPool:
-    def __init__(self, context: ProcessContext, *, shares_processes: bool) -> None:
+    def __init__(self, context: ProcessContext, *, shares_processes: bool, max_unshared_calls: int) -> None:
+        self._unshared_limit = asyncio.Semaphore(max_unshared_calls)
         self._shares_processes = shares_processes
         self._unshared_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
         self._context = context
@@ -23,6 +25,11 @@ class FunctionPool:
         self._shared_processes: dict[ProcessKey, FunctionProcess] = {}
         self._successors = weakref.WeakKeyDictionary[FunctionProcess, list[FunctionProcess | None]]()
         self._bisection_limit = asyncio.Semaphore(MAX_BISECTING_PROCESSES)
+
+    def get_call_limit(self, group: JobGroup) -> AbstractAsyncContextManager[None]:
+        """A stage that has stopped sharing may have more slots than the worker has memory for children."""
+        is_unshared = (group.pipeline.spec.version, group.batch.stage_name) in self._unshared_stages
+        return self._unshared_limit if is_unshared else nullcontext()
 
     def get_process(self, group: JobGroup) -> FunctionProcess:
         """Return a process for one call. It comes back to the pool when it is idle again."""

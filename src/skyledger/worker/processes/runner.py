@@ -15,6 +15,7 @@ from skyledger.worker.processes.functions import ProcessContext, ReserveCapacity
 from skyledger.worker.processes.pool import FunctionPool
 
 MAX_UNSHARED_SLOTS = 64  # With more slots, the calls of an async function try to share one child.
+CHILD_MEMORY_MIB = 20  # About twice what a child and its supervisor use before their first job.
 
 
 class AttemptRunner:
@@ -24,6 +25,7 @@ class AttemptRunner:
         reserve_capacity: ReserveCapacity,
         slot_count: int,
         *,
+        memory_mib: int = 0,
         is_load_test: bool = False,
         is_interactive: bool = False,
         keeps_logs: bool = False,
@@ -34,7 +36,11 @@ class AttemptRunner:
         self._hasher = FileHasher()
         fork_server = ForkServer(is_interactive=is_interactive)
         self._context = ProcessContext(fork_server, reserve_capacity, tasks, keeps_logs)
-        self._pool = FunctionPool(self._context, shares_processes=slot_count > MAX_UNSHARED_SLOTS)
+        self._pool = FunctionPool(
+            self._context,
+            shares_processes=slot_count > MAX_UNSHARED_SLOTS,
+            max_unshared_calls=max(MAX_UNSHARED_SLOTS, memory_mib // CHILD_MEMORY_MIB),
+        )
 
     def close(self) -> None:
         """Call this after `tasks` has ended."""

@@ -1,6 +1,7 @@
 """What a job can leave behind in a function's process: files, processes and threads."""
 
 import concurrent.futures.thread
+import contextlib
 import os
 import sys
 import threading
@@ -24,6 +25,7 @@ class Workspace:
     def __init__(self) -> None:
         adopt_orphans()
         self._directory = os.getcwd()
+        self._mode, self._umask = os.stat(".").st_mode, 0
         self._import_threads: set[threading.Thread] = set()
         self.is_reusable = True
 
@@ -32,27 +34,33 @@ class Workspace:
         os.chdir(self._directory)
         self.is_reusable = not os.listdir() and not has_children()
         self._import_threads = set(threading.enumerate())
+        os.umask(umask := os.umask(0o077))
+        self._umask = umask
         os.utime(self._directory, (0, 0))  # Creating or removing an entry changes that.
 
     def is_untouched(self) -> bool:
         try:
-            has_changed = os.getcwd() != self._directory or os.stat(self._directory).st_mtime != 0
+            status = os.stat(".")
+            is_unchanged = (os.getcwd(), status.st_mtime, status.st_mode) == (self._directory, 0, self._mode)
         except OSError:
             return False
-        return self.is_reusable and not has_changed and not has_children()
+        return self.is_reusable and is_unchanged and not has_children()
 
     def clean_directory(self) -> bool:
         """Return whether another job may run in this process. If not, its supervisor cleans up.
 
         Libraries such as `multiprocessing` remember their directories and processes, and fail without them.
         """
-        self.is_reusable &= not self._has_busy_threads() and not has_children()
-        try:
-            os.chdir(self._directory)
-            for name in os.listdir(self._directory):
-                os.unlink(f"{self._directory}/{name}")
-        except OSError:  # Unlinking a subdirectory raises this too.
+        os.umask(self._umask)
+        if self._has_busy_threads():
             self.is_reusable = False
+        elif not self.is_untouched():
+            with contextlib.suppress(OSError):  # Unlinking a subdirectory raises this too.
+                os.chdir(self._directory)
+                for name in os.listdir(self._directory):
+                    os.unlink(f"{self._directory}/{name}")
+                os.utime(self._directory, (0, 0))
+            self.is_reusable = self.is_untouched()
         return self.is_reusable
 
     def _has_busy_threads(self) -> bool:
