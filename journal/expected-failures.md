@@ -50,4 +50,4 @@ In `scenarios/flood.toml`, an image is an input of 10.0 patches, while its block
 - R4 binds a result to the sealed manifests that it read. Reading an unsealed block needs a second binding for each job, and a handoff
   of unsealed rows for border blocks.
 
-The majority test for each site was later replaced by [confirmations](machine-health.md).
+The majority test for each site now tolerates 1,000 jobs, and only backs up the [confirmations](machine-health.md).

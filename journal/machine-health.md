@@ -59,6 +59,34 @@ grace period, and their confirmations came after that. A restart now ends the gr
 `flood.toml` on one eight-core machine, alternating with the commit before this design, took 89.9 to 95.4 s (median 91.8) against
 82.5 to 97.3 s (median 90.6), in five runs each.
 
+## Independent review
+
+The first three cases ran on real processes, with 962 jobs and one three-slot worker per site.
+
+| Case | Before | After |
+| --- | --- | --- |
+| The mount with every 16th raw file is down at all sites for 20 s, and one file never exists | 8 excluded | 0. The job without a file waits for an operator |
+| Four jobs always fail with `ENOSPC` | They stayed first in the queue, and kept the worker suspended: 371 done after 77 s | They are deferred: all 762 runnable jobs done |
+| One job kills its worker, with `max_attempts = 1` | Its confirmations never ended, and the campaign was never blocked | Blocked after 9 kills, and then ever rarer attempts |
+| Good jobs share a worker with that job | Exhausted with it | Each is confirmed apart. With `"block"` they still wait for an operator, which keeps the number of kills fixed |
+| One bad job and many idle machines | Every machine ran a probe, which for a patch reads 1,700 inputs | Four probes for each unproven job |
+| Pilots have time for one job each | A pilot was verified only when it had no time left, so probes never ended | It may confirm before its first success |
+| An outage ends while the limit withholds proven jobs | New successes ended the excess, and the stale evidence excluded the jobs | They are confirmed again |
+| 40,000 machines | Each poll merged all leases of 16 blocks, and each report visited every suspect machine | Both use indexes |
+
+No test of machines can tell an absent file from an absent mount that holds only some files. These were compared:
+
+| Rule for a missing file | Verdict |
+| --- | --- |
+| The job's fault | Loses good jobs |
+| The job's fault if its directory has other files | Wrong while a copy to the site is in progress, and the worker would block on a hung mount |
+| Never the job's fault, unless the path is the attempt's own | Chosen. A pipeline knows which files may be absent, and can raise `ExcludeJob` |
+
+One confirmation with such a message used to need an operator for good, which the wider rule would have made common. It is now repeated with a
+doubling delay. Messages cannot cover a library's own wording, so the site's majority test is back for outages of over 1,000 jobs.
+
+Requeueing one failed job still merges all leases of its block, as it did before this design. That dominates the leader's cost when thousands of one-slot workers fail at once.
+
 ## Time limits
 
 Idle workers got work oldest first, which under churn is the pilot nearest to its end: 0 of 8 jobs finished in 100 starts. With the latest

@@ -170,6 +170,19 @@ def test_confirmations_that_end_their_workers_become_rare():
     assert (loss_count, site.list_states()) == (10, {ExhaustedState.INFRASTRUCTURE: [(I1, 0)]})
 
 
+def test_jobs_that_shared_their_workers_with_one_that_ends_them_need_no_operator():
+    site = RunningSite(max_attempts=1)
+    for now in range(200):
+        leases = site.poll_work("a", 4, now=now, samples=[DurationSample(I1, 1.0, 1)])
+        if any(lease.block == I1 and BAD_JOB[1] in decode_jobs(lease) for lease in leases):
+            site.lose_worker("a", now)
+        else:
+            for lease in leases:
+                site.complete_jobs(lease.block, decode_jobs(lease))
+    assert site.count_done_jobs() == IMAGE_JOB_COUNT - 1
+    assert site.list_states() == {ExhaustedState.INFRASTRUCTURE: [BAD_JOB]}
+
+
 def test_one_bad_job_starts_few_probes_on_many_idle_machines():
     site = exhaust_last_job()
     assert sum(len(site.poll_work(str(index), 1)) for index in range(100)) == IDLE_PROBES_PER_JOB

@@ -19,7 +19,7 @@ from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, DurationSample, Failure
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.failures import ExhaustedState, names_infrastructure_fault
+from skyledger.registry.failures import LOSS_MESSAGE, ExhaustedState, names_infrastructure_fault
 from skyledger.registry.scheduling.failure_history import PERSISTENT_FAULT_DELAY_S, FailureHistory
 from skyledger.registry.scheduling.health import BlockEpoch, MachineHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
@@ -66,6 +66,8 @@ class FailureAttributor:
     def record_failure(self, failure: Failure, now: float) -> None:
         key, jobs = (failure.block, failure.epoch), BitMap.deserialize(failure.jobs)
         history = self._histories[key]
+        if failure.message == LOSS_MESSAGE:
+            history.lost |= jobs
         if (worker := self._leases.workers.get(failure.worker)) is None:
             return
         history.record_failure(worker.machine, jobs, now)
@@ -183,9 +185,10 @@ class FailureAttributor:
         return any(history and machine in history.pending for history in histories)
 
     def iterate_confirmations(
-        self, machine: str, stage: str, now: float
+        self, worker: WorkerState, stage: str, now: float
     ) -> Iterator[tuple[int, BitMap, Resources]]:
-        """Yield the exhausted jobs that `machine` may run, each set with its block and demand."""
+        """Yield the exhausted jobs that `worker` may run, each set with its block and demand."""
+        machine = worker.machine
         health = self.machines.get_health(machine, stage)
         available = self._unproven_jobs[stage].available if stage in self._unproven_jobs else {}
         for block in list(itertools.islice(available, MAX_BLOCKS_PER_GRANT)):
@@ -200,6 +203,9 @@ class FailureAttributor:
                     jobs = jobs - history.confirmed.get(machine, BitMap())
                 if not self._is_overdue(block, now):
                     jobs = self.select_preferred_jobs(machine, block, jobs, demand, now)
+                if lost := jobs & history.lost:  # One of these may end the worker, so each runs apart.
+                    is_confirming = any(lease.confirmation_jobs for lease in worker.leases.values())
+                    jobs = jobs - lost if is_confirming else lost[:1]
                 if jobs:
                     yield block, jobs, demand
 

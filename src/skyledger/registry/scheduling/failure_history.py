@@ -22,7 +22,8 @@ class FailureHistory:
     confirmed_once: BitMap = field(default_factory=BitMap)
     confirmed_twice: BitMap = field(default_factory=BitMap)
     confirmed_on_two_machines: BitMap = field(default_factory=BitMap)
-    refunded: BitMap = field(default_factory=BitMap)  # Jobs that failed on a machine that failed a probe.
+    refunded: BitMap = field(default_factory=BitMap)  # The jobs that lost an attempt to a machine's fault.
+    lost: BitMap = field(default_factory=BitMap)  # The jobs for which lost workers have used an attempt.
     # The jobs whose latest confirmation proved nothing because of a fault of the infrastructure.
     interrupted: BitMap = field(default_factory=BitMap)
     delayed: BitMap = field(default_factory=BitMap)  # The `interrupted` jobs that wait for `retry_at`.

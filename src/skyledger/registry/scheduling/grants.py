@@ -93,7 +93,7 @@ class GrantBuilder:
         machine = self.worker.machine
         if (health := self.attributor.machines.get_health(machine, stage)).has_failed:
             return
-        for block, jobs, demand in self.attributor.iterate_confirmations(machine, stage, self.now):
+        for block, jobs, demand in self.attributor.iterate_confirmations(self.worker, stage, self.now):
             estimate = self.estimate_duration(block)
             lacks_time = estimate and self.now + JOBS_PER_CONFIRMATION * estimate.p90_s > self.worker.deadline
             if (health.is_verified or lacks_time) and self._can_take_job(block, demand):
