@@ -66,6 +66,7 @@ Ten changes were each forced on a running cluster, with the same `version`. Only
 values for: a program that an installed library runs, named in the call (a swapped argument discarded those names) or in another module; a plugin;
 a module that a framework imports by a string; a program on `SKYLEDGER_JOB_PATH`, in a settings file or named `fit-{band}`; a Perl module; and
 `CDLL("libgain.so")`. All ten now run again, and an unchanged campaign is still reused, except for the Perl stage.
+Unit tests found two more: `~/opt/fit`, and a path joined from a directory and a name.
 
 | Option | Outcome |
 | --- | --- |

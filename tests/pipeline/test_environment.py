@@ -37,6 +37,7 @@ class Installation:
     def __init__(self, root, monkeypatch):
         self.root = root
         self.write_files(COMMON_FILES)
+        monkeypatch.setenv("HOME", str(root))
         monkeypatch.setenv("PYTHONPATH", str(root / "lib"))
         monkeypatch.setenv("PATH", f"{root}/bin:{os.path.dirname(sys.executable)}:{os.defpath}")
         monkeypatch.setattr(sys, "path", [str(root / "lib"), *sys.path, str(root / "pipeline")])
@@ -139,6 +140,12 @@ CASES = {
         build_stage_file("subprocess.run([f'fit-{job.band}'])") | {"bin/fit-r": SHELL},
         "bin/fit-r",
     ),
+    "joined path": (
+        FUNCTION,
+        build_stage_file("subprocess.run([Path('ROOT/opt') / 'bin' / 'fit'])") | {"opt/bin/fit": SHELL},
+        "opt/bin/fit",
+    ),
+    "home directory": (WRAPPER, build_wrapper_file("~/opt/fit") | {"opt/fit": SHELL}, "opt/fit"),
     "program in a settings file": (
         FUNCTION | {"files": ["settings.ini"]},
         build_stage_file("subprocess.run(settings.program)") | {"pipeline/settings.ini": "program = tool"},
@@ -284,6 +291,21 @@ def test_digest_ignores_location_times_bytecode_and_what_the_fingerprint_covers(
                     installation.edit_file(path)
             digests.add(installation.measure_stage(stage).digest)
     assert [len(digest) for digest in digests] == [64]
+
+
+def test_interpreter_in_a_directory_from_a_parameter_is_not_run(installation):
+    installation.write_files(build_wrapper_file('"$1"/python') | {"opt/python": f"{SHELL}touch ROOT/started"})
+    stage = WRAPPER | {"parameters": {"prefix": f"{installation.root}/opt"}}
+    assert installation.measure_stage(stage).digest == ""
+    assert not (installation.root / "started").exists()
+
+
+def test_example_in_a_library_does_not_cover_the_other_stage(installation):
+    installation.install_distribution("host", {"host.py": '"""\nimport stacking\n"""'})
+    installation.write_files(build_stage_file("import host"))
+    digest = installation.measure_stage(FUNCTION).digest
+    installation.edit_file("pipeline/stacking.py")
+    assert installation.measure_stage(FUNCTION).digest == digest != ""
 
 
 def test_pipe_on_the_path_is_not_read(installation):

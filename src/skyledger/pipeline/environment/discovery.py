@@ -34,7 +34,7 @@ _SYSTEM_DIRECTORIES = ("/usr/bin/", "/usr/sbin/", "/bin/", "/sbin/")
 _PYTHON_LINE = re.compile(rb"#!.*python[\d.]*")  # An installer writes its own location into this line.
 _SHARED_LIBRARY = re.compile(r"=> (/.*) \(0x")  # In the output of ldd.
 _CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".R", ".jl", ".awk", ".jar", ".so")
-_IGNORED_MODULES = sys.stdlib_module_names | {"skyledger", "__main__"}
+_IGNORED_MODULES = sys.stdlib_module_names | {"skyledger", "__main__", "__pycache__"}
 # Libraries name these tools, or have plugins for them.
 _DEVELOPMENT_TOOLS = {"IPython", "mypy", "pip", "py", "pytest", "setuptools", "sphinx"}
 # These run no program that affects a result, but their strings name programs such as `vim` and `ssh`.
@@ -55,7 +55,8 @@ class SoftwareFinder:
         # The fingerprint covers these, and `reuse_versions` may waive them.
         self._stage_paths, declared_paths = find_stage_files(spec, stage_name, directory)
         self._code_paths = set(map(os.path.realpath, [*self._stage_paths, *declared_paths]))
-        self._own_names = {
+        # The other stage's module must not enter the digest through a word such as `patch`.
+        self._ignored_names = _DEVELOPMENT_TOOLS | {
             path.parent.name if path.stem == "__init__" else path.stem
             for path in find_code_files(spec, directory).values()
             if path.suffix == ".py"
@@ -130,9 +131,8 @@ class SoftwareFinder:
         if found.changes_search_path:
             paths = filter(os.path.isdir, _list_paths(found.words | self._parameter_words, directory))
             # Under the root directory, a name such as `data` would be taken for a namespace package.
-            self._search_directories |= {Path(os.path.normpath(path)) for path in paths} - {
-                Path("/"),
-                Path("//"),
+            self._search_directories |= {
+                Path(path) for path in map(os.path.normpath, paths) if path.strip("/")
             }
 
     def _add_interpreter(self, program: str, search_path: Sequence[str] = ()) -> None:
@@ -156,12 +156,23 @@ class SoftwareFinder:
                     paths.append(item / word)
             for path in paths:
                 self._add_program(path)
+        for path in self._find_joined_paths():
+            if _PYTHON_PROGRAM.fullmatch(path.name) and str(path) not in self._interpreters:
+                raise OpaqueEnvironmentError(f"the stage may run {path}, but does not name it")
+            self._add_program(path)
+
+    def _find_joined_paths(self) -> list[Path]:
+        """Return the programs whose directory is one word, and whose name is another."""
+        names = {os.path.basename(word) for _, found in self._sources for word in found.words}
+        roots = {path for directory, found in self._sources for path in _list_paths(found.words, directory)}
+        return [path for root in roots for path in self._programs.find_programs_under(root, names)]
 
     def _add_library_programs(self) -> None:
         """Cover what a library may run, by its own or the stage's name, without following those programs."""
         words = self._library_words.union(*(found.words for _, found in self._sources))
         words -= _DEVELOPMENT_TOOLS | _IGNORED_MODULES
-        for path in (*filter(_is_code_file, _list_paths(words, None)), *self._programs.find_files(words)):
+        paths = [*filter(_is_code_file, _list_paths(words, None)), *self._programs.find_files(words)]
+        for path in paths + self._find_joined_paths():
             if not _PYTHON_PROGRAM.fullmatch(path.name):
                 self._add_program_file(path)
 
@@ -204,9 +215,7 @@ class SoftwareFinder:
     def _follow_modules(self) -> None:
         interpreters, directories = list(self._interpreters.values()), list(self._search_directories)
         words = set[str]().union(*(found.words for _, found in self._sources))
-        # The other stage's module must not enter the digest through a word such as `patch`.
-        ignored = _DEVELOPMENT_TOOLS | self._own_names
-        self._optional_modules |= {word for word in words if word.partition(".")[0] not in ignored}
+        self._optional_modules |= {word for word in words if word.split(".")[0] not in self._ignored_names}
         self._add_plugins(words)
         if any(found.computes_imports for _, found in self._sources):
             for interpreter in interpreters:
@@ -275,7 +284,7 @@ class SoftwareFinder:
 
     def _add_optional_references(self, files: list[SoftwareFile]) -> None:
         packages = {file.name.removesuffix("/__init__.py") for file in files}
-        ignored = _DEVELOPMENT_TOOLS | packages
+        ignored = self._ignored_names | packages
         found = references.parse_library([file.path for file in files if _is_used_source(file)])
         self._optional_modules |= {name for name in found.modules if name.partition(".")[0] not in ignored}
         self._add_plugins(found.words)
@@ -291,6 +300,8 @@ def _list_paths(words: Iterable[str], directory: Path | None) -> list[Path]:
     """A word that starts with a slash may follow an expression for its script's own `directory`."""
     paths = []
     for word in words:
+        if word.startswith("~/"):
+            paths.append(Path(os.path.expanduser(word)))
         if word.startswith("/"):
             paths.append(Path(word))
         if directory:

@@ -1,15 +1,18 @@
 """Resolves the names of programs and shared libraries as a job would."""
 
 import contextlib
+import functools
 import os
 import shutil
 import sys
 import sysconfig
 from collections.abc import Iterable, Iterator
+from itertools import islice
 from pathlib import Path
 
 from skyledger.system.process import select_job_overrides
 
+MAX_LISTED_ENTRIES = 2_000  # A larger directory holds data.
 _LIBRARY_DIRECTORIES = (
     f"{sys.prefix}/lib",
     "/usr/local/lib",
@@ -32,6 +35,7 @@ class ProgramIndex:
             *_LIBRARY_DIRECTORIES,
         ]
         self.directories = {item for path in self._search_paths for item in path.split(os.pathsep)}
+        self._list_entries = functools.cache(_list_entries)
         self._names: set[str] = set()
         for directory in self.directories.union(self._library_directories):
             with contextlib.suppress(OSError):
@@ -47,3 +51,18 @@ class ProgramIndex:
             if ".so" in name:
                 candidates = (Path(directory, name) for directory in self._library_directories)
                 yield from list(filter(os.path.isfile, candidates))[:1]
+
+    def find_programs_under(self, root: Path, names: set[str]) -> Iterator[Path]:
+        """Search `root` and its bin, but no directory of PATH, which `find_files` searches in order."""
+        for directory in (root, root / "bin") if "bin" in self._list_entries(root) else (root,):
+            paths = [directory / name for name in self._list_entries(directory) & names]
+            if paths and os.path.realpath(directory) not in map(os.path.realpath, self.directories):
+                yield from (path for path in paths if path.is_file() and os.access(path, os.X_OK))
+
+
+def _list_entries(directory: Path) -> set[str]:
+    with contextlib.suppress(OSError), os.scandir(directory) as entries:
+        names = {entry.name for entry in islice(entries, MAX_LISTED_ENTRIES + 1)}
+        if len(names) <= MAX_LISTED_ENTRIES:
+            return names
+    return set()

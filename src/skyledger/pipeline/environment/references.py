@@ -39,9 +39,8 @@ _LOADING_CALLS = (
     "entry_points",
     "import_module(",
 )
-_QUOTED_NAME = re.compile(
-    r"""["']([\w./+-]+)(?:["':{]| [-{%"'])"""
-)  # Alone, or before a command's arguments.
+# The name is a whole string, or precedes a command's arguments.
+_QUOTED_NAME = re.compile(r"""["']([\w./+-]+)(?:["':{]| [-{%"'])""")
 _LITERAL_PROGRAM = re.compile(r"""subprocess\.\w+\(\s*[\[(]?\s*["']([\w./+-]+)""")
 _LITERAL_MODULE = re.compile(r"""import_module\(\s*["']([\w.]+)""")
 _SHORT_LIBRARY_NAME = re.compile(r"""_library\(\s*["'](?:lib)?([\w+-]+)""")  # As in `find_library`.
