@@ -28,7 +28,7 @@ class Reply:
 
 def make_scheduler(backlog_bytes: float) -> LinkScheduler:
     scheduler = LinkScheduler(SiteHealth())
-    scheduler.window.record_round_trip(ROUND_TRIP_S)
+    scheduler.windows[False].record_round_trip(ROUND_TRIP_S)
     file = FileRef("dr1", 1, 1, FileKind.INPUT, bytes(32), FILE_BYTES)
     for _ in range(int(backlog_bytes // FILE_BYTES) + 1):
         chunks = BitMap(range(count_chunks(FILE_BYTES)))

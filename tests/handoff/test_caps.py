@@ -18,7 +18,7 @@ def set_cap(config, site, link_mbit_s):
 @for_each_end
 @pytest.mark.parametrize(("store_count", "block_count"), [(3, 20), (12, 1), (12, 25)])
 @simulate_test
-async def test_cap_holds_without_repeated_bytes(capped_site, store_count, block_count):
+async def test_cap_holds_without_detours_or_repeated_bytes(capped_site, store_count, block_count):
     cluster = await start_cluster(store_count=store_count)
     set_cap(cluster.config, capped_site, 4)
     files = await put_blocks(cluster, block_count, 100 // block_count, 100_000)

@@ -1,5 +1,7 @@
 import asyncio
 
+import pytest
+
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.store.local_inventory import LocalInventory
 from tests.simulation.loop import get_current_process
@@ -112,3 +114,14 @@ async def test_silent_replica_costs_one_silence_timeout():
     for file in files[20:]:
         assert await time_transfer(cluster, [file]) < 0.5
         await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize("is_detour_faster", [True, False])
+@simulate_test
+async def test_detour_is_kept_only_if_it_is_faster(is_detour_faster):
+    cluster = await start_cluster()
+    cluster.fabric.set_bandwidth(*LINK, MEGABYTE)
+    cluster.fabric.set_bandwidth("lyra", "northmoor", (4 if is_detour_faster else 1) * MEGABYTE)
+    await time_transfer(cluster, await cluster.put_many_files(40, MEGABYTE))
+    detour_share = cluster.fabric.byte_counts["lyra", "northmoor"] / (40 * MEGABYTE)
+    assert detour_share > 0.6 if is_detour_faster else detour_share < 0.15

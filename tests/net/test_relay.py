@@ -3,7 +3,7 @@ import random
 import pytest
 
 from skyledger.config.cluster import Role
-from skyledger.net.rpc import ErrorCode, Identity
+from skyledger.net.rpc import FIRST_DETOUR_LANE, ErrorCode, Identity
 from tests.net.harness import NOTIFY, WAIT, expect_error, run_on_loop, wait_until
 
 DIRECT_HOP = ("a-store-0", "b-store-0")
@@ -14,9 +14,8 @@ NODES = ("a-store-0", "b-store-0", "c-store-1")  # c-store-0, the other relay, i
 @run_on_loop
 async def test_relay_preserves_the_identity_and_cannot_read_the_bytes(harness):
     client, server, relay = await harness.start_processes(*NODES)
-    harness.proxy.cut_link("a", "b")
     request = random.randbytes(8 << 20)
-    await client.check_echo("b-store-0", request)
+    await client.check_echo("b-store-0", request, lane=FIRST_DETOUR_LANE)
     assert harness.proxy.connections == RELAY_HOPS
     assert (server.callers, relay.callers) == ([Identity("a", Role.STORE)], [])
     assert harness.proxy.traffic.find(request[:32]) == -1
@@ -46,9 +45,9 @@ async def test_traffic_is_relayed_while_the_direct_link_is_cut(harness, short_ti
 @run_on_loop
 async def test_relay_reports_a_stopped_target_without_trying_other_relays(harness):
     client, *_ = await harness.start_processes("a-store-0", "c-store-0", "c-store-1")
-    harness.proxy.cut_link("a", "b")
-    with expect_error(ErrorCode.UNREACHABLE, "unreachable: relay c-store-.: [^;]*502[^;]*$"):
-        await client.start_call("b-store-0")
+    with expect_error(ErrorCode.UNREACHABLE, "502"):
+        await client.start_call("b-store-0", lane=FIRST_DETOUR_LANE)
+    assert harness.proxy.dial_count == 2
 
 
 @run_on_loop

@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from itertools import chain, pairwise, starmap
 from typing import TYPE_CHECKING
 
 from skyledger.net.dispatch import ServerCall
@@ -19,7 +20,9 @@ REQUEST, REPLY = DIRECTIONS = (0, 1)
 
 
 class Connection:
-    def __init__(self, fabric: "SimulatedFabric", client: "SimulatedNetwork", target: str) -> None:
+    def __init__(
+        self, fabric: "SimulatedFabric", client: "SimulatedNetwork", target: str, is_detour: bool
+    ) -> None:
         self.client = client
         self.target = target
         self.server = fabric.endpoints.get(target)
@@ -28,6 +31,7 @@ class Connection:
         self.server_calls: dict[asyncio.Future, ServerCall] = {}  # By the client's future.
         self._fabric = fabric
         self._sites = (client.identity.site, fabric.cluster.nodes[target].site)
+        self._relay_sites = [site for site in fabric.cluster.sites if is_detour and site not in self._sites]
         self._streams = (Stream(), Stream())
         self._backlogs: tuple[deque[tuple[int, Callable[[], None]]], ...] = (deque(), deque())
         self._drops_in_flight = False
@@ -89,7 +93,8 @@ class Connection:
         if names[0] != names[1] and not self._fabric.isolated_nodes.isdisjoint(names):
             return None
         source, target = self._sites[direction], self._sites[1 - direction]
-        return self._fabric.topology.find_route(source, target)
+        hops = list(starmap(self._fabric.topology.find_route, pairwise([source, *self._relay_sites, target])))
+        return list(chain(*hops)) if all(hops) else None
 
     def _flush_backlog(self, direction: int) -> None:
         backlog = self._backlogs[direction]

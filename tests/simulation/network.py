@@ -14,7 +14,15 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.codec import decode_error, encode_error
 from skyledger.net.endpoint import Endpoint
 from skyledger.net.expiry import ExpiryTracker
-from skyledger.net.rpc import CONTROL_LANE, MAX_MESSAGE_BYTES, ErrorCode, Identity, Method, RpcError
+from skyledger.net.rpc import (
+    CONTROL_LANE,
+    FIRST_DETOUR_LANE,
+    MAX_MESSAGE_BYTES,
+    ErrorCode,
+    Identity,
+    Method,
+    RpcError,
+)
 from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline
@@ -293,7 +301,7 @@ class SimulatedFabric:
     def open_connection(self, client: SimulatedNetwork, target: str, lane: int) -> Connection:
         key = (client, target, lane)
         if key not in self._connections or self._connections[key].is_closed:
-            self._connections[key] = Connection(self, client, target)
+            self._connections[key] = Connection(self, client, target, lane >= FIRST_DETOUR_LANE)
         return self._connections[key]
 
     def update_connections(self) -> None:

@@ -10,13 +10,13 @@ from skyledger.net.health import SILENT_AFTER_S
 from skyledger.net.retries import MAX_TOKENS, TOKENS_PER_S
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
-from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, REPAIR_PIECES
+from skyledger.protocol.store import CHECK_FILES, FETCH_RANGES, PUT_PIECES, READ_RANGES, REPAIR_PIECES
 from skyledger.store.local_inventory import LocalInventory
 from skyledger.system.clock import get_time
 from tests.simulation.connection import KEEPALIVE_TIMEOUT_S
 from tests.store.harness import LOCAL, SITES, make_file, measure_duration, simulate_test, start_cluster
 
-DATA_METHODS = (PUT_PIECES, REPAIR_PIECES, READ_RANGES, CHECK_FILES)
+DATA_METHODS = (PUT_PIECES, REPAIR_PIECES, READ_RANGES, FETCH_RANGES, CHECK_FILES)
 PUBLICATION_CHECK = FetchOptions(("westhaven",), Purpose.CHECKPOINT, rereads_copy=True)
 
 
@@ -69,7 +69,7 @@ async def test_handoff_outlasts_an_overload_of_the_sending_site():
     refuse_calls(cluster, cluster.list_stores(), ErrorCode.OVERLOADED)
     duration_s, results = await measure_duration(cluster.ensure_replicas("westhaven", files))
     assert set(results) == {Availability.HELD} and 30 < duration_s < 35
-    assert {method for method, store in counts if store.startswith("lyra")} == {READ_RANGES}
+    assert {method for method, store in counts if store.startswith("lyra")} == {FETCH_RANGES}
 
 
 @simulate_test

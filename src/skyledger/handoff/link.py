@@ -15,10 +15,10 @@ from skyledger.handoff.scheduler import LinkScheduler, Request
 from skyledger.net.caps import Direction, LinkBudget, create_budgets
 from skyledger.net.health import MAX_BACKOFF_S, MIN_BACKOFF_S
 from skyledger.net.liveness import TICK_S
-from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.net.rpc import FIRST_DETOUR_LANE, ErrorCode, Network, RpcError
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.storage import FetchOptions, LinkCounters, Purpose
-from skyledger.protocol.store import FIRST_BULK_LANE, PING_STORE, READ_RANGES, FileRanges, FileState, Piece
+from skyledger.protocol.store import FETCH_RANGES, FIRST_BULK_LANE, PING_STORE, FileRanges, FileState, Piece
 from skyledger.store.peers import CALL_TIMEOUT_S, StorePeers
 from skyledger.store.receiver import FileReceiver
 from skyledger.system.backoff import Backoff
@@ -46,7 +46,7 @@ class InboundLink:
         self._budget = budget
         self._peers = peers
         self._health = peers.health[site]
-        self._scheduler = LinkScheduler(self._health)
+        self._scheduler = LinkScheduler(self._health, has_third_site=len(peers.placements) > 2)
         self._downloads: dict[FileRef, tuple[Download, asyncio.Future[bool]]] = {}
         self._counters: Counter[str] = Counter()  # By field of `LinkCounters`.
         self.relayed_bytes = 0
@@ -88,19 +88,19 @@ class InboundLink:
             download.unrequested_chunks.clear()
             self._downloads.pop(download.file)[1].set_result(is_held)
 
-    async def open_connection(self, store: str) -> None:
+    async def open_connection(self, store: str, lane: int) -> None:
         """Connect ahead of the first transfer, and measure the round trip before any queue forms."""
         backoff = Backoff(MIN_BACKOFF_S, MAX_BACKOFF_S)
         while backoff.delay_s < MAX_BACKOFF_S:
             with suppress(RpcError):
                 for _ in range(2):  # The first call includes the handshake.
                     sent_at = get_time()
-                    await self._network.call(
-                        store, PING_STORE, None, timeout_s=CALL_TIMEOUT_S, lane=FIRST_BULK_LANE
-                    )
-                is_rerouted = self._network.is_rerouted(store, FIRST_BULK_LANE)
-                self._scheduler.window.record_round_trip(get_time() - sent_at, is_rerouted=is_rerouted)
-                self._scheduler.sources[store].open_lanes.add(FIRST_BULK_LANE)
+                    await self._network.call(store, PING_STORE, None, timeout_s=CALL_TIMEOUT_S, lane=lane)
+                is_rerouted = self._network.is_rerouted(store, lane)
+                self._scheduler.windows[lane == FIRST_DETOUR_LANE].record_round_trip(
+                    get_time() - sent_at, is_rerouted=is_rerouted
+                )
+                self._scheduler.sources[store].open_lanes.add(lane)
                 return
             await asyncio.sleep(backoff.record_failure())
 
@@ -140,11 +140,13 @@ class InboundLink:
             FileRanges(extent.download.file, [extent.offset], [extent.size]) for extent in request.extents
         ]
         timer = asyncio.get_running_loop().call_later(
-            self._scheduler.window.get_overdue_delay(), self._handle_delay, request
+            self._scheduler.windows[request.is_detour].get_overdue_delay(),
+            self._handle_delay,
+            request,
         )
         try:
             reply = await self._network.call(
-                request.store, READ_RANGES, ranges, timeout_s=CALL_TIMEOUT_S, lane=request.lane
+                request.store, FETCH_RANGES, ranges, timeout_s=CALL_TIMEOUT_S, lane=request.lane
             )
         except RpcError as error:
             timer.cancel()
@@ -154,7 +156,8 @@ class InboundLink:
         else:
             timer.cancel()
             request.is_rerouted = self._network.is_rerouted(request.store, request.lane)
-            await self._handle_reply(request, reply)
+            self._scheduler.is_sender_capped |= reply.was_delayed
+            await self._handle_reply(request, reply.results)
 
     def _handle_delay(self, request: Request) -> None:
         self._scheduler.record_delay(request, self._network.retry_budget)
@@ -165,10 +168,10 @@ class InboundLink:
             await asyncio.sleep(error.retry_after_s)  # The request keeps its part of the window meanwhile.
             self._scheduler.record_refusal(request)
             return
-        self._scheduler.record_failure(request)
+        self._scheduler.record_failure(get_time(), request)
         is_final = error.code != ErrorCode.UNREACHABLE or self._health.has_failed(request.store)
         for extent in request.extents:
-            self._retry_extent(extent, request.store if is_final else None)
+            self._retry_extent(extent, request.store if is_final and not request.is_detour else None)
 
     def _retry_extent(self, extent: Extent, excluded_store: str | None) -> None:
         download = extent.download
@@ -189,7 +192,7 @@ class InboundLink:
             reply_bytes += extent.size
             if self._record_arrival(extent):
                 received.append((extent.download, Piece(extent.download.file, extent.offset, data)))
-        if request.is_rerouted:
+        if request.is_detour or request.is_rerouted:
             self.relayed_bytes += reply_bytes
         self._scheduler.record_reply(get_time(), request, reply_bytes)
         self._wakeup.set()
@@ -244,6 +247,8 @@ def start_links(
     for site in sites:
         link = links[site] = InboundLink(tasks, network, receiver, budgets[site], peers, site)
         tasks.create_task(link.run())
-        for store in peers.placements[site].rank_stores(home)[:EAGER_CONNECTION_COUNT]:
-            tasks.create_task(link.open_connection(store))
+        stores = peers.placements[site].rank_stores(home)[:EAGER_CONNECTION_COUNT]
+        for store in stores:
+            tasks.create_task(link.open_connection(store, FIRST_BULK_LANE))
+        tasks.create_task(link.open_connection(stores[0], FIRST_DETOUR_LANE))
     return links

@@ -4,11 +4,14 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from skyledger.handoff.detour import DetourPolicy
 from skyledger.handoff.queue import Download, DownloadQueue, Extent
 from skyledger.handoff.window import MIN_WINDOW_BYTES, Window, WindowState
 from skyledger.net.health import SiteHealth
 from skyledger.net.retries import RetryBudget
+from skyledger.net.rpc import FIRST_DETOUR_LANE
 from skyledger.protocol.storage import SHARED_FILE_COPIES
+from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.store.lanes import choose_lane
 
 # Counts the cost of a file on disk and on the wire, and keeps a request under MAX_REQUEST_FILES.
@@ -32,6 +35,7 @@ class Source:
 class Request:
     store: str
     sent_at: float
+    is_detour: bool
     extents: list[Extent] = field(default_factory=list)
     size: int = 0
     lane: int = 0
@@ -42,10 +46,13 @@ class Request:
 
 
 class LinkScheduler:
-    def __init__(self, health: SiteHealth) -> None:
+    def __init__(self, health: SiteHealth, *, has_third_site: bool = False) -> None:
+        self._has_third_site = has_third_site
         self.queue = DownloadQueue()
         self.sources: defaultdict[str, Source] = defaultdict(Source)
-        self.window = Window()
+        self.windows = {False: Window(), True: Window()}  # By `is_detour`.
+        self.is_sender_capped = False  # The sender's cap has delayed a request since `plan_requests`.
+        self._detour = DetourPolicy()
         self._requests: dict[Request, None] = {}  # In flight, oldest first.
         self._health = health
         self._credit_bytes = math.inf
@@ -57,9 +64,19 @@ class LinkScheduler:
         return self._health.failing_since <= now - SILENCE_TIMEOUT_S < oldest_sent_at
 
     def plan_requests(self, now: float, backlog_bytes: int, credit_bytes: float = math.inf) -> list[Request]:
-        """Fill the window with the most urgent chunks, up to `credit_bytes` in all."""
+        """Fill the windows with the most urgent chunks, up to `credit_bytes` in all."""
         self._credit_bytes, self.required_credit_bytes = credit_bytes, 0
-        window = self.window
+        requests = self._fill_window(now, backlog_bytes, is_detour=True) if self._detour.is_enabled else []
+        requests += self._fill_window(now, backlog_bytes, is_detour=False)
+        is_saturated = self.windows[False].get_free_bytes() < self.windows[False].get_request_bytes()
+        is_capped = self.is_sender_capped or self.required_credit_bytes > 0
+        if self._has_third_site:
+            self._detour.update_choice(now, backlog_bytes, is_saturated=is_saturated and not is_capped)
+        self.is_sender_capped = False
+        return requests
+
+    def _fill_window(self, now: float, backlog_bytes: int, *, is_detour: bool) -> list[Request]:
+        window = self.windows[is_detour]
         request_bytes = window.get_request_bytes()
         requests: list[Request] = []
         last_requests: dict[str, Request] = {}
@@ -76,7 +93,7 @@ class LinkScheduler:
             size = max(extent.size, MIN_EXTENT_BYTES)
             request = last_requests.get(store)
             if request is None or request.size + size > request_bytes:
-                request = last_requests[store] = Request(store, now)
+                request = last_requests[store] = Request(store, now, is_detour)
                 requests.append(request)
             request.extents.append(extent)
             request.size += size
@@ -86,7 +103,12 @@ class LinkScheduler:
         for request in requests:
             source = self.sources[request.store]
             # Requests grow with the window, so the same few connections serve it and slow-start together.
-            request.lane = choose_lane(source.lane_bytes, LANE_COUNT, REQUESTS_PER_LANE * request_bytes - 1)
+            request.lane = choose_lane(
+                source.lane_bytes,
+                LANE_COUNT,
+                REQUESTS_PER_LANE * request_bytes - 1,
+                FIRST_DETOUR_LANE if is_detour else FIRST_BULK_LANE,
+            )
             request.is_on_open_lane = request.lane in source.open_lanes
             request.window_state = window.get_state()
             source.lane_bytes[request.lane] += request.size
@@ -108,7 +130,7 @@ class LinkScheduler:
         """Return whether the credit covers the next request. If not, set `required_credit_bytes`."""
         if self._credit_bytes >= request_bytes:
             return True
-        unrequested_bytes = backlog_bytes - self.window.in_flight_bytes
+        unrequested_bytes = backlog_bytes - sum(window.in_flight_bytes for window in self.windows.values())
         required_bytes = min(request_bytes, max(unrequested_bytes, MIN_EXTENT_BYTES))
         if self._credit_bytes < required_bytes and self.queue.list_waiting_purposes():
             self.required_credit_bytes = required_bytes
@@ -117,7 +139,7 @@ class LinkScheduler:
     def record_delay(self, request: Request, retry_budget: RetryBudget) -> None:
         """Request overdue chunks from another copy too, unless all are slow: then the link is."""
         request.is_overdue = True
-        self.window.overdue_bytes += request.size
+        self.windows[request.is_detour].overdue_bytes += request.size
         self.sources[request.store].overdue_count += 1
         extents = [
             extent
@@ -131,29 +153,34 @@ class LinkScheduler:
     def record_reply(self, now: float, request: Request, reply_bytes: int) -> None:
         self._release_request(request)
         self.sources[request.store].open_lanes.add(request.lane)
-        latency_s = now - request.sent_at
-        self.window.record_round_trip(latency_s, is_rerouted=request.is_rerouted)
+        self._detour.record_reply(reply_bytes, is_detour=request.is_detour)
+        window, latency_s = self.windows[request.is_detour], now - request.sent_at
+        window.record_round_trip(latency_s, is_rerouted=request.is_rerouted)
         if request.is_on_open_lane and reply_bytes:
-            self.window.record_reply(
+            window.record_reply(
                 now, latency_s, request.size, request.window_state, is_rerouted=request.is_rerouted
             )
 
     def record_refusal(self, request: Request) -> None:
         """The sender is capped or overloaded. Queue the chunks again, and keep fewer requests waiting."""
         self._release_request(request)
-        self.window.size = max(self.window.size - request.size, MIN_WINDOW_BYTES)
+        self.is_sender_capped = True
+        window = self.windows[request.is_detour]
+        window.size = max(window.size - request.size, MIN_WINDOW_BYTES)
         for extent in request.extents:
             self.queue.requeue_chunks(extent.download, extent.chunks)
 
-    def record_failure(self, request: Request) -> None:
+    def record_failure(self, now: float, request: Request) -> None:
         self._release_request(request)
         self.sources[request.store].open_lanes.clear()
+        if request.is_detour:
+            self._detour.disable_detour(now)
 
     def _release_request(self, request: Request) -> None:
         del self._requests[request]
         source = self.sources[request.store]
-        self.window.in_flight_bytes -= request.size
+        self.windows[request.is_detour].in_flight_bytes -= request.size
         source.in_flight_bytes -= request.size
-        self.window.overdue_bytes -= request.size * request.is_overdue
+        self.windows[request.is_detour].overdue_bytes -= request.size * request.is_overdue
         source.overdue_count -= request.is_overdue
         source.lane_bytes[request.lane] -= request.size

@@ -45,17 +45,18 @@ class MessageBacklog:
 
 
 class Channel:
-    """Races a direct dial against a delayed relayed dial.
+    """Races a direct dial against a delayed relayed dial, unless `is_detour` forces the relay.
 
     If the relayed dial wins, the direct dial continues, and its connection replaces the relayed one.
     """
 
-    def __init__(self, dialer: Dialer, tasks: TaskSet, target: Node) -> None:
+    def __init__(self, dialer: Dialer, tasks: TaskSet, target: Node, *, is_detour: bool) -> None:
         self._dialer = dialer
         self._tasks = tasks
         self._target = target
-        self._fallback_site = dialer.find_relay_site(target)
-        self._health = dialer.get_health(target)
+        self._via_site = dialer.find_relay_site(target) if is_detour else None
+        self._fallback_site = None if is_detour else dialer.find_relay_site(target)
+        self._health = dialer.get_health(target, self._via_site)
         self._dials: list[asyncio.Task[None]] = []
         self._dial_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._backlog = MessageBacklog()
@@ -113,7 +114,7 @@ class Channel:
         if not self._dials and get_time() >= self._retry_at:
             self._failure_reason = "no response to connection attempts"
             self._dial_ended = asyncio.get_running_loop().create_future()
-            self._dials.append(self._tasks.start_task(self._dial_route(None, 0)))
+            self._dials.append(self._tasks.start_task(self._dial_route(self._via_site, 0)))
             if self._fallback_site is not None:
                 delay_ticks = 0 if self._health.is_suspected else RELAY_DELAY_TICKS
                 self._dials.append(self._tasks.start_task(self._dial_route(self._fallback_site, delay_ticks)))
@@ -122,7 +123,7 @@ class Channel:
     async def _wait_for_dial(self) -> None:
         """The dial outlives a caller's timeout, so even a very slow one serves a later call."""
         timeout_ticks = self._health.get_timeout_ticks(get_time())
-        if self._fallback_site:
+        if self._fallback_site or self._via_site:
             timeout_ticks += RELAY_DELAY_TICKS
         dial_ended, silence = self._dial_ended, liveness.SilenceCounter(get_time())
         while silence.count_tick(get_time(), self._health.busy_at) <= timeout_ticks:
@@ -148,7 +149,7 @@ class Channel:
                 self._failure_reason = str(error)
                 await asyncio.sleep(liveness.TICK_S)
             else:
-                self._adopt_connection(connection, is_fallback=via_site is not None)
+                self._adopt_connection(connection, is_fallback=via_site != self._via_site)
                 return
 
     def _adopt_connection(self, connection: OutboundConnection, *, is_fallback: bool) -> None:

@@ -10,6 +10,7 @@ from skyledger.net.health import SiteHealth
 from skyledger.net.retries import RetryBudget
 from skyledger.net.rpc import (
     CONTROL_LANE,
+    FIRST_DETOUR_LANE,
     FRONT_END_LANE,
     ErrorCode,
     Identity,
@@ -55,7 +56,7 @@ class Endpoint(abc.ABC):
     ) -> ReplyT:
         node, sent_at = self._get_node(target), get_time()
         remaining_s = get_deadline() - sent_at
-        is_store = node.role is Role.STORE and lane != FRONT_END_LANE
+        is_store = node.role is Role.STORE and FRONT_END_LANE < lane < FIRST_DETOUR_LANE
         try:
             if remaining_s <= 0:
                 raise TimeoutError

@@ -20,6 +20,7 @@ ReplyT = TypeVar("ReplyT")
 
 MAX_MESSAGE_BYTES = 64 << 20
 CONTROL_LANE = 0
+FIRST_DETOUR_LANE = 1000  # Lanes from this one on always pass through the third site.
 FRONT_END_LANE = -1  # From a worker to the front end of a store, which is a process of its own.
 
 

@@ -23,6 +23,7 @@ from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
 from skyledger.net.rpc import (
     CONTROL_LANE,
+    FIRST_DETOUR_LANE,
     FRONT_END_LANE,
     ErrorCode,
     Identity,
@@ -168,7 +169,9 @@ class TlsNetwork(Endpoint):
         channel = self._channels.get((target, lane))
         if channel is None:
             dialer = self._front_end_dialer if lane == FRONT_END_LANE else self._dialer
-            channel = self._channels[target, lane] = Channel(dialer, self._tasks, self._get_node(target))
+            channel = self._channels[target, lane] = Channel(
+                dialer, self._tasks, self._get_node(target), is_detour=lane >= FIRST_DETOUR_LANE
+            )
         channel.used_at = self._loop.time()
         return channel
 

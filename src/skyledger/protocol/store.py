@@ -41,6 +41,11 @@ class FileRanges(Message, frozen=True):
     sizes: list[int]
 
 
+class FetchReply(Message, frozen=True):
+    results: list[bytes | FileState]
+    was_delayed: bool  # By the sender's link cap, which also applies to a detour.
+
+
 class CheckReply(Message, frozen=True):
     states: list[FileState]
     # None until the store has its first `RetentionUpdate`: it cannot tell ABSENT from REFUSED before.
@@ -95,6 +100,7 @@ READ_RANGES = Method(
     TrafficClass.READ,
     allows_readers=True,
 )
+FETCH_RANGES = Method("store.fetch", list[FileRanges], FetchReply, (), (Role.STORE,), TrafficClass.FINISHING)
 CHECK_FILES = Method(
     "store.check",
     list[FileRef],

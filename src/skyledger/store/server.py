@@ -10,6 +10,7 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.store import (
     CHECK_FILES,
     CHUNK_BYTES,
+    FETCH_RANGES,
     MAX_READ_BYTES,
     MAX_REQUEST_FILES,
     PACK_KINDS,
@@ -18,6 +19,7 @@ from skyledger.protocol.store import (
     READ_RANGES,
     REPAIR_PIECES,
     CheckReply,
+    FetchReply,
     FileRanges,
     FileState,
     Piece,
@@ -25,6 +27,7 @@ from skyledger.protocol.store import (
 from skyledger.store.inventory import Inventory
 from skyledger.store.layout import validate_file
 from skyledger.store.receiver import FileReceiver
+from skyledger.system.clock import get_time
 
 _WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
     Role.WORKER: PACK_KINDS,
@@ -49,6 +52,7 @@ class FileServer:
         network.register_handler(PUT_PIECES, self._put_pieces)
         network.register_handler(REPAIR_PIECES, self._put_pieces)
         network.register_handler(READ_RANGES, self._read_ranges)
+        network.register_handler(FETCH_RANGES, self._fetch_ranges)
         network.register_handler(CHECK_FILES, self._check_files)
 
     async def _put_pieces(self, caller: Identity, pieces: list[Piece]) -> list[FileState]:
@@ -61,6 +65,11 @@ class FileServer:
             if piece.offset == 0:
                 self._inventory.count_if_revoked(piece.file)
         return await self._receiver.write_pieces(pieces, self._executors.get(caller.role))
+
+    async def _fetch_ranges(self, caller: Identity, requests: list[FileRanges]) -> FetchReply:
+        received_at = get_time()
+        results = await self._read_ranges(caller, requests)
+        return FetchReply(results, self._budgets[caller.role][caller.site].delayed_until > received_at)
 
     async def _read_ranges(self, caller: Identity, requests: list[FileRanges]) -> list[bytes | FileState]:
         validate_files([request.file for request in requests])
