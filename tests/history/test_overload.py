@@ -26,4 +26,6 @@ def test_overload_voids_no_job(tmp_path: Path) -> None:
     errors, coverage = run_checked_scenario(scenario, tmp_path, Workload(overloads=OVERLOADS))
     assert errors == []
     assert coverage["voided_jobs"] == 0
-    assert "northmoor-storage is overloaded" in (tmp_path / "status.jsonl").read_text()
+    statuses = (tmp_path / "status.jsonl").read_text()
+    assert "northmoor-storage is overloaded" in statuses
+    assert "leader lyra-registry" not in statuses

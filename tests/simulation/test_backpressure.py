@@ -10,7 +10,7 @@ from skyledger.net.limiter import Limiter
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.store import PUT_PIECES
-from skyledger.protocol.work import REPORT_WORK
+from skyledger.raft.group import RaftGroup
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, ONLY_LYRA
@@ -41,29 +41,43 @@ async def check_recovery(cluster: SimulatedCluster) -> None:
 
 
 @pytest.mark.parametrize(
-    ("method", "has_store_queue", "expected_cause"),
+    ("has_store_queue", "expected_cause"),
     [
-        (PUT_PIECES, True, "the stores lyra-store-0, lyra-store-1, lyra-store-2 are overloaded"),
-        (PUT_PIECES, False, "uploads at lyra are slow, although no store has a queue"),
-        (REPORT_WORK, False, "the registry leader"),
+        (True, "the stores lyra-store-0, lyra-store-1, lyra-store-2 are overloaded"),
+        (False, "uploads at lyra are slow, although no store has a queue"),
     ],
-    ids=["stores", "workers", "leader"],
+    ids=["stores", "workers"],
 )
-def test_overload_withholds_leases_and_status_names_the_component(
-    monkeypatch, method, has_store_queue, expected_cause
-) -> None:
-    monkeypatch.setattr(Limiter, "is_overloaded", has_store_queue)
-
+def test_slow_uploads_withhold_leases(monkeypatch, has_store_queue, expected_cause) -> None:
     @simulate_cluster(**SETTINGS)
     async def run_script(cluster: SimulatedCluster) -> None:
         await start_jobs(cluster)
-        cluster.fabric.refusals.append((lambda event: event.method is method, ErrorCode.OVERLOADED))
+        cluster.fabric.refusals.append((lambda event: event.method is PUT_PIECES, ErrorCode.OVERLOADED))
         await asyncio.sleep(40)
-        (cause,) = await list_overload_causes(cluster)
-        assert cause.startswith(expected_cause)
+        assert await list_overload_causes(cluster) == [
+            f"{expected_cause}: 100% of the slots wait for uploads"
+        ]
         cluster.fabric.refusals.clear()
         await check_recovery(cluster)
 
+    monkeypatch.setattr(Limiter, "is_overloaded", has_store_queue)
+    run_script()
+
+
+@pytest.mark.parametrize("max_relayed_bytes", [0, 1 << 20], ids=["direct", "relayed"])
+def test_a_slow_leader_withholds_leases(monkeypatch, max_relayed_bytes) -> None:
+    @simulate_cluster(**SETTINGS)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        await start_jobs(cluster)
+        may_commit = asyncio.Event()
+        monkeypatch.setattr(RaftGroup, "wait_for_short_backlog", lambda _: may_commit.wait())
+        await asyncio.sleep(40)
+        (cause,) = await list_overload_causes(cluster)
+        assert cause.startswith(f"the registry leader {cluster.find_leader(LYRA).name} is overloaded")
+        may_commit.set()
+        await check_recovery(cluster)
+
+    monkeypatch.setattr("skyledger.worker.outbox.MAX_RELAYED_ROW_BYTES", max_relayed_bytes)
     run_script()
 
 

@@ -30,6 +30,7 @@ class ReportRelay:
     def __init__(self, leader: LeaderClient) -> None:
         self._leader = leader
         self._queue: deque[_QueuedReport] = deque()
+        self._sent_batch: list[_QueuedReport] = []
         self._queued_bytes = 0
         self._has_leader = False
         self._has_reports = asyncio.Event()
@@ -38,7 +39,8 @@ class ReportRelay:
         self.batch_interval_s = 0.0
 
     def measure_queue_delay(self, now: float) -> float:
-        return now - self._queue[0].received_at if self._queue else 0.0
+        waiting = self._sent_batch or self._queue
+        return now - waiting[0].received_at if waiting else 0.0
 
     async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
         if len(self._queue) >= MAX_QUEUED_REPORTS or self._queued_bytes >= MAX_QUEUED_BYTES:
@@ -57,7 +59,9 @@ class ReportRelay:
     async def run(self) -> None:
         while True:
             await self._has_reports.wait()
-            await self._send_batch(self._take_batch())
+            self._sent_batch = self._take_batch()
+            await self._send_batch(self._sent_batch)
+            self._sent_batch = []
             if len(self._queue) < MAX_BATCH_SIZE:
                 await asyncio.sleep(self.batch_interval_s)
 

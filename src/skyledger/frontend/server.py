@@ -10,6 +10,7 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.frontend.reports import LEADER_TIMEOUT_S, ReportRelay
 from skyledger.frontend.workers import MAX_HOLD_S, WorkerTable
 from skyledger.net.leader import MAX_RETRY_DELAY_S, RETRY_DELAY_S, LeaderClient
+from skyledger.net.limiter import SMOOTHING_FACTOR
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, RELAY_POLLS, PollBatch, RelayedPoll
 from skyledger.protocol.work import (
@@ -43,6 +44,7 @@ class FrontEnd:
         self._held_calls: dict[str, asyncio.Future[str | None]] = {}  # By worker. A result is a refusal.
         self._has_changes = asyncio.Event()
         self._has_stores = False
+        self._loop_delay_s = 0.0
         self._leader_lost_at: float | None = -math.inf  # A store of another cluster never finds one (R13).
         network.register_handler(POLL_WORK, self._poll_work)
         network.register_handler(REPORT_WORK, self._reports.report_work)
@@ -114,6 +116,7 @@ class FrontEnd:
             # After a stall of this process, the heartbeats in its sockets must be read first.
             due_at = get_time() + EXPIRY_INTERVAL_S
             await asyncio.sleep(EXPIRY_INTERVAL_S)
+            self._loop_delay_s = max(get_time() - due_at, (1 - SMOOTHING_FACTOR) * self._loop_delay_s)
             self._workers.expire_workers(due_at)
             if self._workers.changed_at:
                 self._has_changes.set()
@@ -146,6 +149,7 @@ class FrontEnd:
             polls=polls,
             worker_timeout_s=compute_worker_timeout(workers.hold_s),
             queue_delay_s=max(poll_delay_s, self._reports.measure_queue_delay(now)),
+            loop_delay_s=self._loop_delay_s,
         )
         response = await self._leader.call_once(RELAY_POLLS, batch, timeout_s=REPORT_TIMEOUT_S)
         self._leader_lost_at, self._reports.batch_interval_s = None, response.batch_interval_s

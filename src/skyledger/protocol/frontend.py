@@ -37,6 +37,7 @@ class PollBatch(Message, frozen=True):
     polls: list[RelayedPoll]
     worker_timeout_s: float  # Its workers find another front end within this time.
     queue_delay_s: float = 0.0  # The age of its oldest poll or report that waits for the leader.
+    loop_delay_s: float = 0.0  # The recent peak delay of the front end's own event loop.
 
 
 class RelayedReply(Message, frozen=True):

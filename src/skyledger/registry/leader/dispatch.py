@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from collections.abc import Iterator
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -13,7 +14,7 @@ from skyledger.registry.entries import Entry, SlotsUsed, WorkerChange
 from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
-from skyledger.registry.leader.stores import StoreMonitor
+from skyledger.registry.leader.stores import StoreMonitor, format_stores
 from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
 from skyledger.registry.scheduling.scheduler import Scheduler
@@ -29,6 +30,7 @@ BATCH_INTERVAL_PER_WORKER_S = 25e-6
 MAX_BATCH_INTERVAL_S = 0.5
 OVERLOAD_DELAY_S = 2.0
 OVERLOAD_SLOT_SHARE = 0.1
+MAX_LOOP_DELAY_S = 0.2  # A front end with a slower event loop causes its queue itself.
 
 
 class Dispatcher:
@@ -199,17 +201,23 @@ class Dispatcher:
             yield from self.scheduler.attributor.find_returned_jobs()
 
     def _find_overload(self) -> Iterator[Problem]:
-        context, leases = self._context, self.leases
-        shares = {step: leases.backlog_slot_counts[step] / max(1, leases.slot_count) for step in Backlog}
-        if shares[Backlog.UPLOADS] > OVERLOAD_SLOT_SHARE and self._has_stores:
-            yield self._stores.explain_slow_uploads(
-                f"{shares[Backlog.UPLOADS]:.0%} of the slots wait for uploads"
-            )
-        delay_s = self._machine.sessions.max_queue_delay_s
-        if delay_s > OVERLOAD_DELAY_S or shares[Backlog.REPORTS] > OVERLOAD_SLOT_SHARE:
+        context, table = self._context, self._machine.sessions
+        share = self.leases.backlog_slot_counts[Backlog.UPLOADS] / max(1, self.leases.slot_count)
+        if share > OVERLOAD_SLOT_SHARE and self._has_stores:
+            yield self._stores.explain_slow_uploads(f"{share:.0%} of the slots wait for uploads")
+        delay_s = max(
+            table.max_queue_delay_s, get_time() - min(context.report_arrival_times, default=math.inf)
+        )
+        slow = [name for name, item in table.sessions.items() if item.loop_delay_s > MAX_LOOP_DELAY_S]
+        if slow and (delay_s > OVERLOAD_DELAY_S or self.leases.backlog_slot_counts[Backlog.REPORTS]):
             yield Problem(
                 ProblemKind.OVERLOAD,
-                f"the registry leader {context.node} is overloaded: "
-                f"workers wait for over {max(delay_s, OVERLOAD_DELAY_S):.0f} s",
+                f"the front ends {format_stores(slow)} are overloaded",
+                "give those stores' machines more cores, or add stores",
+            )
+        elif delay_s > OVERLOAD_DELAY_S:
+            yield Problem(
+                ProblemKind.OVERLOAD,
+                f"the registry leader {context.node} is overloaded: workers wait {delay_s:.0f} s",
                 "run fewer workers with more slots each, or give the registry nodes faster cores and disks",
             )

@@ -30,7 +30,11 @@ class OutcomeRecorder:
         """The reply tells a worker that this node now takes reports."""
 
     async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
-        (reply,) = await self._commit_reports([self._build_entries(request)], request.size)
+        self._context.report_arrival_times.append(arrived_at := get_time())
+        try:
+            (reply,) = await self._commit_reports([self._build_entries(request)], request.size)
+        finally:
+            self._context.report_arrival_times.remove(arrived_at)
         return reply
 
     async def relay_reports(self, _caller: Identity, requests: list[ReportRequest]) -> list[ReportResult]:

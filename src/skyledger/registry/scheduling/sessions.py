@@ -18,6 +18,7 @@ class Session:
     expires_at: float = 0.0
     is_expired: bool = False
     queue_delay_s: float = 0.0
+    loop_delay_s: float = 0.0
     replies: list[RelayedReply] = field(default_factory=list)
 
     def take_replies(self, number: int) -> list[RelayedReply]:
@@ -51,6 +52,7 @@ class SessionTable:
         if session is None or session.number != batch.session:
             raise RpcError(ErrorCode.UNAVAILABLE, f"session {batch.session} of {batch.front_end} has ended")
         session.expires_at, session.queue_delay_s = now + batch.worker_timeout_s, batch.queue_delay_s
+        session.loop_delay_s = batch.loop_delay_s
         self._await_timeout_s = max(self._await_timeout_s, batch.worker_timeout_s)
         self._first_batch_at = min(self._first_batch_at, now)
         if batch.is_complete:
