@@ -8,7 +8,6 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from skyledger.net.leader import RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
-from skyledger.net.liveness import MAX_BUSY_TICKS, TICK_S
 from skyledger.net.rpc import FRONT_END_LANE, RpcError
 from skyledger.protocol.work import (
     MIN_HOLD_S,
@@ -33,7 +32,6 @@ class Poller:
         self._sequence = 0
         self._open_poll: PollRequest | None = None
         self._target = front_end.target  # Of the open poll.
-        self._responding_target: str | None = None
         self.hold_s = MIN_HOLD_S
         self.site_accepts_results = False
         self._calls: dict[asyncio.Task[FrontEndReply], int] = {}  # The sequence of each unanswered call.
@@ -68,7 +66,6 @@ class Poller:
                 await asyncio.sleep(max(min(backoff.record_failure(), max_delay_s), error.retry_after_s))
                 continue
             backoff.reset_delay()
-            self._responding_target = self._target
             self.hold_s, self.site_accepts_results = response.hold_s, response.accepts_results
             if response.reply:
                 self._open_poll = None
@@ -119,8 +116,6 @@ class Poller:
 
     def _start_call(self, request: PollRequest) -> asyncio.Task[FrontEndReply]:
         timeout_s = self.hold_s + max(MIN_REPLY_TIMEOUT_S, self.hold_s)
-        if self._responding_target != self._target:  # The handshake may wait in a queue.
-            timeout_s += MAX_BUSY_TICKS * TICK_S
         request = replace(request, hold_s=self.hold_s)
         call = asyncio.create_task(
             self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s, lane=FRONT_END_LANE)

@@ -33,6 +33,7 @@ AUDIT_CONCURRENCY = 32
 LOST_FILE_RETRY_S = 30.0
 REPORT_AUDIT_AFTER_S = 5.0  # A shorter audit, as after a restart of a small site, is no problem.
 READ_BATCH_BYTES = 8 << 20
+BATCH_SIZE = 1024  # One-slot workers leave an entry for each job, which must not block the event loop.
 LOCAL_FETCH_OPTIONS = FetchOptions((), Purpose.REPAIR)
 SETTLED = (Availability.HELD, Availability.LOST)
 
@@ -265,12 +266,16 @@ class Repairer:
         log_indexes = [rows.log_index for rows in campaign.progress[block].rows]
         packs = []
         while log_indexes:
-            entries = await self._context.group.read_entries(log_indexes, READ_BATCH_BYTES)
+            entries = await self._context.group.read_entries(log_indexes[:BATCH_SIZE], READ_BATCH_BYTES)
+            await self._context.wait_for_batch_turn(len(entries))
             packs += [pack for data in entries for pack in decode_completion(data).packs]
             del log_indexes[: len(entries)]
-        return max(
-            await self._context.stores.ensure_replicas(packs, LOCAL_FETCH_OPTIONS), default=Availability.HELD
-        )
+        results = [Availability.HELD]
+        while batch := packs[:BATCH_SIZE]:
+            del packs[:BATCH_SIZE]
+            await self._context.wait_for_batch_turn(len(batch))
+            results += await self._context.stores.ensure_replicas(batch, LOCAL_FETCH_OPTIONS)
+        return max(results)
 
 
 def _get_seal_with_intermediates(campaign: Campaign, block: int) -> Seal | None:
