@@ -71,6 +71,10 @@ site after another stopped and restarted on the new build: one with the default 
 partition, no node exited, and both published and verified. Two messages misled, and now name the other release: `none of ... answers`,
 and `cluster upgrade`'s `does not lead ledger`. An old worker polls once a second for ever; nothing in the new build can stop it.
 
+A review upgraded the real 1ef9322 in mid-campaign, once site by site and once, in a successor, with a full stop. The campaigns had a command stage, an external input, all three
+backends and all three kinds of exclusion. None of 106 and 47 done image jobs ran again, and the earlier release kept its bytes. But new releases still claimed format 2, although
+`operations.json` had new fields, so the old `verify` reported an unknown field in an intact release. The layout files pin stored types, and nothing tied them to the release's version. It is now 3.
+
 ## Lowest dependency versions
 
 | Declared | Failure | Now |

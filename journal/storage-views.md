@@ -43,3 +43,18 @@ Every comparison relies on close-to-open consistency, and none has run on real N
 | A versioned bucket | Stores delete the versions, and report it if they may not | Refusing the bucket would stop sites that already use one |
 | A group's directory without setgid | New entries get their parent's group | A failing `cluster check` would also reject one user with mode 775 and umask 022 |
 | Expired credentials | Any exception of boto3 is a storage error, and a refusal reloads the credentials | Listing exception types is what had missed `RuntimeError` |
+
+## Independent review
+
+**A store confirmed files after it had lost its mount.** A worker and its store may share a host. If the mount disappeared after the permit, or changed to a copy of any age,
+the worker wrote there and the store found the files, so the job was done without a pack. The worker's second check of the marker had covered the first case.
+The simulation missed it because each process has its own mount point. A store now reads its own probe after the files, which adds one request to each confirmation.
+
+These held on real processes, with two stores on one host:
+
+| Fault | Backend | Result |
+| --- | --- | --- |
+| Unaccepted input packs with one flipped bit at 5 MiB, truncated, or deleted | Filesystem; versioned SeaweedFS | Recomputed, published and verified |
+| A published pack with one flipped bit at 6 MiB, also with the second store down | The same | Exported, and overwritten from another site |
+| All of `files/` deleted, with the second store down | Filesystem | The published packs were restored |
+| Eight pairs of exports to one directory, without `flock` | Filesystem | The directory always had the right bytes. In seven pairs one export failed |
