@@ -6,6 +6,7 @@ such buffers, which only the kernel copies.
 
 import asyncio
 import contextlib
+import io
 import itertools
 import pickle
 import socket
@@ -13,6 +14,7 @@ import struct
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyledger.system.disk import Buffer
 
@@ -20,17 +22,28 @@ MIN_BUFFER_BYTES = 64 << 10
 _HEADER = struct.Struct("QQ")  # The bytes that follow, and the number of parts. Each part's size comes first.
 
 
+def _reduce_array(array: NDArray[Any]) -> Any:
+    """numpy's own method pickles a `dtype` object, which is most of a small array's cost."""
+    if array.dtype.kind not in "biufU":
+        return array.__reduce__()
+    return np.ndarray, (array.shape, array.dtype.str, bytearray(array.tobytes()))
+
+
+class _Pickler(pickle.Pickler):
+    dispatch_table = {np.ndarray: _reduce_array}  # noqa: RUF012
+
+
 def encode_message(value: object) -> list[Buffer]:
     def collect_buffer(buffer: pickle.PickleBuffer) -> bool:
         view = buffer.raw()
-        # A numpy array would lose its alignment.
-        is_in_band = len(view) < MIN_BUFFER_BYTES or not isinstance(view.obj, bytes)
+        is_in_band = len(view) < MIN_BUFFER_BYTES
         if not is_in_band:
             views.append(view)
         return is_in_band
 
     views: list[memoryview] = []
-    body = pickle.dumps(value, pickle.HIGHEST_PROTOCOL, buffer_callback=collect_buffer)
+    _Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL, buffer_callback=collect_buffer).dump(value)
+    body = file.getvalue()
     sizes = [len(body), *map(len, views)]
     table = struct.pack(f"{len(sizes)}Q", *sizes)
     return [_HEADER.pack(len(table) + sum(sizes), len(sizes)) + table + body, *views]
