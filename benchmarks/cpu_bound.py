@@ -5,6 +5,7 @@ A rate is the jobs over the time from the first start to the last end, so it omi
 """
 
 import multiprocessing
+import os
 import subprocess
 import time
 from collections.abc import Callable
@@ -30,7 +31,10 @@ from skyledger.config.scenario import Scenario
 from skyledger.plan.builder import build_plan
 
 CALIBRATION_ITERATIONS = 10_000_000
-SCRIPT = 'start=$(date +%s.%N); awk "BEGIN { while (i++ < $0); }" > image; echo $start $(date +%s.%N) >> "$1"'
+SCRIPT = (  # Field 16 is the CPU time of the shell's children, in hundredths of a second.
+    'start=$(date +%s.%N); awk "BEGIN { while (i++ < $0); }" > image; '
+    'echo $start $(date +%s.%N) $(cut -d " " -f 16 /proc/$$/stat)e-2 >> "$1"'
+)
 COMMAND = (
     "sh",
     "-c",
@@ -78,11 +82,15 @@ def measure_rate(
 ) -> Metrics:
     log_path = directory / "times"
     total_s = run({"iterations": iterations, "log": str(log_path)}, job_count, slot_count, directory)
-    starts, ends = np.loadtxt(log_path, unpack=True)
+    starts, ends, cpu_s = np.loadtxt(log_path, unpack=True)
     span_s = ends.max() - starts.min()
     return {
         "jobs/min": 60 * job_count / span_s,
         "% of slot time in jobs": 100 * (ends - starts).mean() * job_count / (span_s * slot_count),
+        # Unlike the rate, this share does not vary with the speed of a shared host's processors.
+        "% of core time in jobs": 100
+        * cpu_s.sum()
+        / (span_s * min(slot_count, len(os.sched_getaffinity(0)))),
         "seconds with start-up": total_s,
     }
 

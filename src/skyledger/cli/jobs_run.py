@@ -39,7 +39,7 @@ from skyledger.pipeline.versions import InstalledCode
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.system.errors import InfrastructureError, InputError, SkyledgerError
 from skyledger.worker.local_run import ClusterInputs, configure_stage, run_job
 from skyledger.worker.results import Results
 
@@ -89,6 +89,8 @@ def run_local_job(
                 output["path"].write_bytes(results.outputs[name].data)
     except OSError as error:
         raise SkyledgerError(f"cannot write the job's files: {error}") from error
+    except InfrastructureError as error:
+        raise SkyledgerError(f"a worker would not count this attempt: {error}") from error
     (print_json if as_json else _print_answer)(answer)
     if results.failures:
         raise typer.Exit(1)

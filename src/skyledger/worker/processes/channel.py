@@ -30,7 +30,7 @@ def _reduce_array(array: NDArray[Any]) -> Any:
 
 
 class _Pickler(pickle.Pickler):
-    dispatch_table = {np.ndarray: _reduce_array}  # noqa: RUF012
+    dispatch_table = {np.ndarray: _reduce_array}
 
 
 def encode_message(value: object) -> list[Buffer]:
@@ -103,11 +103,13 @@ class AsyncChannel:
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
         self._header = (0, 0)
+        self._received = memoryview(b"")
 
-    async def send_message(self, value: object) -> None:
+    async def send_messages(self, *values: object) -> None:
         """A closed connection is reported by reads."""
+        parts = itertools.chain.from_iterable(map(encode_message, values))
         with contextlib.suppress(ConnectionError):
-            await self._loop.sock_sendall(self._socket, b"".join(encode_message(value)))
+            await self._loop.sock_sendall(self._socket, b"".join(parts))
 
     async def wait_for_message(self) -> int:
         """Return the size of the message that `read_message` returns next. Both raise `EOFError`."""
@@ -119,7 +121,12 @@ class AsyncChannel:
         return _decode_message(await self._read_bytes(byte_count), part_count)
 
     async def _read_bytes(self, byte_count: int) -> memoryview:
-        remaining = contents = _allocate_buffer(byte_count)
+        if not self._received:  # Each read takes an iteration of the event loop, so small messages share one.
+            self._received = memoryview(await self._loop.sock_recv(self._socket, MIN_BUFFER_BYTES))
+        prefix, self._received = self._received[:byte_count], self._received[byte_count:]
+        contents = _allocate_buffer(byte_count)
+        contents[: len(prefix)] = prefix
+        remaining = contents[len(prefix) :]
         while remaining:
             remaining = _skip_received(remaining, await self._loop.sock_recv_into(self._socket, remaining))
         return contents

@@ -25,6 +25,7 @@ from skyledger.worker.processes.workspace import SharedWorkspaceError
 # A process is replaced once its memory between calls exceeds twice that after its first call, plus this.
 MAX_LEAKED_BYTES = 512 << 20
 MAX_LEAKED_SHARE = 0.1  # The share of its memory limit, if it has one.
+MAX_REQUESTS_PER_WRITE = 32
 
 # Waits until outputs of the given size may be loaded, and counts them while they are.
 ReserveCapacity = Callable[[int], AbstractAsyncContextManager[object]]
@@ -133,7 +134,7 @@ class FunctionProcess:
         config, limit = self._config, f"IMPORT_TIMEOUT_S = {IMPORT_TIMEOUT_S:g}"
         try:
             async with asyncio.timeout(IMPORT_TIMEOUT_S), _block_on_disconnect():
-                await channel.send_message(
+                await channel.send_messages(
                     Setup(self.key.stage_name, config, self.key.is_shared, self.key.pipeline.uses_debugger)
                 )
                 await channel.wait_for_message()
@@ -148,11 +149,13 @@ class FunctionProcess:
 
     async def _send_requests(self, channel: AsyncChannel) -> None:
         while True:
-            request = await self._requests.get()
+            requests = [await self._requests.get()]
+            while not self._requests.empty() and len(requests) < MAX_REQUESTS_PER_WRITE:
+                requests.append(self._requests.get_nowait())
             if self._config.timeout_s:
                 self._deadline.reschedule(asyncio.get_running_loop().time() + self._config.timeout_s)
-            await channel.send_message(request)
-            del request  # It keeps the file of its inputs open.
+            await channel.send_messages(*requests)
+            del requests  # A request keeps the file of its inputs open.
 
     async def _receive_reply(self, child: ChildProcess, channel: AsyncChannel) -> None:
         byte_count = await channel.wait_for_message()
