@@ -5,6 +5,7 @@ network and cannot fail, in a child process or on the event loop. Inputs are fre
 """
 
 import contextlib
+import os
 import shutil
 import tempfile
 import threading
@@ -49,7 +50,9 @@ class InputCopies:
             with self._lock:
                 if (column, image) not in self._paths:
                     self._directory = self._directory or tempfile.mkdtemp(dir=self.parent_directory)
-                    self.create_file(column, image, Path(self._directory, f"input-{len(self._paths)}"))
+                    descriptor, path = tempfile.mkstemp(prefix="input-", dir=self._directory)
+                    os.close(descriptor)
+                    self.create_file(column, image, Path(path))
         except OSError as error:
             self.error = error
             raise
