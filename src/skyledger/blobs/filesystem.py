@@ -171,7 +171,7 @@ class SharedDisk(LocalDisk):
 
 def _grant_group_access(path: Path, mode: int) -> None:
     """Share the new `path` with a group that may write to its parent, despite any umask or primary group."""
-    with suppress(OSError):  # This user may not be a member of that group.
+    with suppress(OSError):  # The process's user may not be a member of the parent's group.
         parent_status = path.parent.stat()
         if parent_status.st_mode & stat.S_IWGRP:
             status = path.stat()

@@ -30,7 +30,8 @@ MAX_TO_INITIAL_DELAY_RATIO = 16
 CREDENTIAL_RELOAD_INTERVAL_S = 10.0
 
 _THROTTLING_CODES = ("SlowDown", "ServiceUnavailable", "RequestLimitExceeded")  # Prefixes.
-_CREDENTIAL_CODES = ("ExpiredToken", "InvalidToken", "TokenRefreshRequired")  # Their status is 400.
+# S3 returns these error codes with HTTP status 400.
+_CREDENTIAL_CODES = ("ExpiredToken", "InvalidToken", "TokenRefreshRequired")
 
 
 class S3BlobStore:

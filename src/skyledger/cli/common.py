@@ -24,7 +24,7 @@ ResultT = TypeVar("ResultT")
 DEFAULT_CLUSTER_PATH = Path("cluster.toml")
 DEFAULT_HOST = "127.0.0.1"
 MAX_DURATION_S = 366 * 24 * 3600
-MAX_COUNT = 1_000_000  # Of slots or pilots.
+MAX_COUNT = 1_000_000  # The upper bound of options that count slots or pilots.
 MAX_PROCESS_COUNT = 256
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 

@@ -50,7 +50,7 @@ def format_logs(answer: Mapping[str, Any]) -> Iterator[str]:
         if item.log is None:
             yield item.message
         else:
-            yield item.message.partition("\n")[0]  # Its other lines repeat the end of the log.
+            yield item.message.partition("\n")[0]  # The rest of `message` repeats the end of the log.
             yield f"--- log\n{item.log.rstrip()}"
         if item.log_error:
             yield f"--- the log is unreadable: {item.log_error}"

@@ -98,7 +98,8 @@ def _summarize_group(group: JobGroup, detectors: list[int | str]) -> Explanation
     """Explain the jobs of `detectors`, which are among those of `group`."""
     explanation = _convert_group(group, detectors)
     if explanation.state == "queued":
-        explanation.detail = f"at least {explanation.detail}"  # It counts up to the group's first job.
+        # The queue position in `detail` is that of the group's first job.
+        explanation.detail = f"at least {explanation.detail}"
     return explanation
 
 

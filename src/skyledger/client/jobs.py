@@ -28,7 +28,7 @@ Jobs = Mapping[int, BitMap]  # By block.
 class ExclusionCounts(msgspec.Struct):
     excluded_job_count: int = 0  # By this call.
     already_excluded_job_count: int = 0
-    done_job_count: int = 0  # They keep their outcomes.
+    done_job_count: int = 0  # Selected jobs that are already done keep their outcomes.
     unconfirmed_job_count: int = 0  # Running, or at a site that did not answer, so a result may come first.
 
 

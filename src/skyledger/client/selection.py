@@ -25,7 +25,7 @@ _HEADER_KEYS = {"patch": "patch"} | {
     for key, groups in (("exposure", COLUMN_NAMES["id"]), ("detector", COLUMN_NAMES["detector"]))
     for names in groups
     for name in names
-    if name != "id"  # It may count the rows.
+    if name != "id"  # A column named "id" may hold row numbers.
 }
 
 

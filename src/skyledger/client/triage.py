@@ -17,7 +17,7 @@ MAX_EXAMPLES = 5
 class CauseSummary(msgspec.Struct):
     id: str
     cause: str
-    message: str  # Of one of the jobs.
+    message: str  # The error message of one job with this cause.
     exhausted_job_count: int
     retrying_job_count: int
     examples: list[str]

@@ -31,7 +31,7 @@ MAX_PATCH_ORDER = 13
 # Without `max_excluded_fraction`, a stage must exceed both of these.
 DEFAULT_MAX_EXCLUDED_FRACTION = 0.1
 DEFAULT_TOLERATED_EXCLUSION_COUNT = 100
-# These two also apply to a plan of version 2, so they cannot change.
+# The two defaults also apply to a plan of version 2, so they cannot change.
 DEFAULT_CATALOG_MARGIN_ARCSEC = 5.0
 DEFAULT_CATALOG_PARTITION_MIB = 32.0
 _MAX_CATALOG_MARGIN_ARCSEC = 102_400  # At order 0: under half a patch side, so only adjacent patches matter.

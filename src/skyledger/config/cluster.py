@@ -18,7 +18,7 @@ from skyledger.system.errors import InputError
 SITE_COUNT = 3
 REGISTRY_NODE_COUNTS = (3, 5)
 MIN_PACK_COPIES = 2
-MAX_INCARNATION = (1 << 15) - 1  # It must fit in a Raft nonce.
+MAX_INCARNATION = (1 << 15) - 1  # An incarnation must fit in a Raft nonce.
 
 LinkCap = Annotated[float, msgspec.Meta(ge=1, le=1e9)]  # Mbit/s
 Incarnation = Annotated[int, msgspec.Meta(ge=0, le=MAX_INCARNATION)]
@@ -37,9 +37,10 @@ class WorkerGroup(Section, frozen=True, omit_defaults=True, dict=True):
 
     hosts: str | tuple[str, ...]
     processes: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None  # Default: 1, or all pinned cores.
-    slots: PositiveInt | None = None  # Of each process. Default: its cores.
+    slots: PositiveInt | None = None  # Slots per process. The default is the process's core count.
     pin_cores: bool = False
-    cores: CoreCount | None = None  # Of each process, like the next. Default: its share of the machine.
+    # `cores` and `memory_gb` are per process. The default is the process's share of the machine.
+    cores: CoreCount | None = None
     memory_gb: Gigabytes | None = None
 
     @cached_property

@@ -28,7 +28,7 @@ _SIGNATURE_NAME = re.compile(r"sig|.*signature|.*accesskeyid|authz?|hmac|j?sessi
 _SMALL_NUMBER = re.compile(r"\d{1,3}(\.\d*)?")
 _OPAQUE_VALUE = re.compile(r"(?=.*[0-9])[\w-]*[A-Za-z0-9]{16}[\w-]*")
 _OPAQUE_EXAMPLE = "0" * 16
-# These values say where a credential is, or that there is none.
+# A value that matches says where a credential is, or that there is none.
 _REFERENCE = re.compile(
     r"\$[{(].*|\$[A-Za-z_]\w*|`.*|\{[\w.]+\}|<[\w/| -]*>|@?(~|\.{1,2}|\{\w+\}|\$\w+|/[a-z][a-z0-9_.-]*)/.*"
     r"|(env|file):.*|[\w./-]+\.(json|pem|txt|toml|ya?ml|ini|cfg)|(Bearer|Basic)( [$`{].*)?"
@@ -105,7 +105,8 @@ def list_document_credentials(value: Any, key: str = "", name: str = "") -> Iter
             if description := find_credential(child_name):
                 yield f"a key of {key or 'the file'} contains a credential ({description})"
                 continue
-            is_entry = _is_secret_name(name) and _OPAQUE_VALUE.fullmatch(str(child))  # Of a table of secrets.
+            # `is_entry` is true if `child` is an entry in a table of secrets.
+            is_entry = _is_secret_name(name) and _OPAQUE_VALUE.fullmatch(str(child))
             child_key = f"{key}.{child_name}".lstrip(".")
             yield from list_document_credentials(child, child_key, name if is_entry else child_name)
     elif isinstance(value, list):

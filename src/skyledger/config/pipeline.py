@@ -78,7 +78,8 @@ class StageConfig(Section, frozen=True):
     tables: tuple[str, ...] = ()
     table_columns: dict[str, tuple[str, ...]] = {}
     external_inputs: Annotated[dict[str, ExternalInputSpec], Meta(max_length=32)] = {}
-    environment: Environment | None = None  # This key and the next replace those of `[pipeline]`.
+    # `environment` and `reuse_environments` replace the values in `[pipeline]`.
+    environment: Environment | None = None
     reuse_environments: tuple[EnvironmentDigest, ...] = ()
 
     def __post_init__(self) -> None:

@@ -14,7 +14,7 @@ from skyledger.config.loading import convert_document, read_toml
 from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
 from skyledger.config.storage import parse_storage_url
 
-MAX_WORKER_PROCESSES = 1000  # Of one site.
+MAX_WORKER_PROCESSES = 1000  # The limit is per site.
 
 Bandwidth = Annotated[float, Meta(ge=0.001, le=1e6)]
 
@@ -153,7 +153,7 @@ class TestbedConfig(Section, frozen=True):
 
 class Scenario(Section, frozen=True):
     campaign: CampaignConfig
-    directory: str  # Of the scenario file. Workers import pipeline modules from it.
+    directory: str  # The scenario file's directory, from which workers import pipeline modules.
     testbed: TestbedConfig = TestbedConfig()
     faults: tuple[Fault, ...] = ()
 

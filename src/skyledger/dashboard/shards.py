@@ -23,7 +23,8 @@ class ShardStates(msgspec.Struct):
 
     owners: list[int] = []  # Indexes into the cluster's sites.
     states: list[ShardState] = []
-    remaining_job_counts: list[tuple[int, int]] = []  # Of its input blocks, and its own.
+    # Each pair counts the jobs of a shard's input blocks, and then the shard's own jobs.
+    remaining_job_counts: list[tuple[int, int]] = []
 
 
 def classify_shards(campaign: Campaign, reports: Mapping[str, AgedReport]) -> ShardStates:

@@ -19,7 +19,7 @@ MAX_EXCLUSION_REASONS = 20
 
 class Throughput(msgspec.Struct):
     jobs_per_s: dict[str, float] = {}  # By site, without the sites whose counts are stale.
-    ages_s: list[float] = []  # Of the boundaries between the intervals of `history`, oldest first.
+    ages_s: list[float] = []  # The ages of the boundaries between the intervals of `history`, oldest first.
     history: dict[str, list[float]] = {}
 
 
@@ -42,8 +42,10 @@ class FailedJobs(msgspec.Struct):
 class View(msgspec.Struct):
     site: str
     registry_nodes: dict[str, NodeStatus | None] = {}  # None: the node does not answer.
-    problems: list[Problem] = []  # Those of `status`; without a leader, those that the nodes report.
-    error: str | None = None  # Of the last poll. If set, the fields below are from an earlier one.
+    # The problems in `status` or, without a leader, the problems that the nodes report.
+    problems: list[Problem] = []
+    # If the last poll failed, `error` is set and the fields below come from an earlier poll.
+    error: str | None = None
     status: Status | None = None
     next_step: str = ""
     superseded_campaign: str | None = None  # By this one.

@@ -36,7 +36,7 @@ class ProcessStatus(msgspec.Struct, frozen=True):
     exit_count: int
     log_path: str
     arguments: list[str]
-    is_refused: bool = False  # It exited with `NodeRefusedError`, and is not restarted.
+    is_refused: bool = False  # The process exited with `NodeRefusedError`, and is not restarted.
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):
@@ -94,7 +94,8 @@ def start_supervisor(cluster_path: Path, options: Sequence[str], log_path: Path)
     deadline = time.monotonic() + REPLY_TIMEOUT_S
     while True:
         has_failed = child.poll() is not None or time.monotonic() > deadline
-        if status := call_supervisor(cluster_path, ControlRequest()):  # It may be a concurrent command's.
+        # A concurrent command may have started the supervisor that answers.
+        if status := call_supervisor(cluster_path, ControlRequest()):
             return status
         if has_failed:
             child.kill()

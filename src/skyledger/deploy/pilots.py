@@ -45,7 +45,8 @@ class PilotPool:
         failed_ids = self._update_backoff(pilots, now)
         pilots = [pilot for pilot in pilots if pilot.state not in ENDED_STATES]
         self._starting_ids = {pilot.job_id for pilot in pilots if pilot.elapsed_s < STABLE_UPTIME_S}
-        live_pilots = [pilot for pilot in pilots if pilot.state != "COMPLETING"]  # Its outcome comes later.
+        # A completing pilot is not live, although its outcome is not known yet.
+        live_pilots = [pilot for pilot in pilots if pilot.state != "COMPLETING"]
         self._stopped_ids &= {pilot.job_id for pilot in live_pilots}
         active_pilots = [pilot for pilot in live_pilots if not self._is_draining(pilot)]
         del active_pilots[self._pilot_count :]

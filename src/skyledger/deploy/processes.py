@@ -37,7 +37,7 @@ class Process:
     def __init__(self, name: str, command: Sequence[str], log_path: Path, group_id: int) -> None:
         self.name = name
         self.log_path = log_path
-        self.cpu_s = 0.0  # Of the starts that have ended.
+        self.cpu_s = 0.0  # The total CPU time of the runs that have ended.
         self.peak_rss_bytes = 0
         self._command = command
         self._group_id = group_id

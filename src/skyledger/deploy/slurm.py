@@ -30,7 +30,7 @@ _DURATION = re.compile(r"(?:(?:(\d+)-)?(\d+):)?(\d+):(\d+)")
 _CLUSTERS_OPTION = re.compile(r"(?:--clusters?(?:=|$)|-M)(.*)")
 # A user's defaults for these would hide pilots, make scancel skip them, or make sbatch block or submit many.
 _IGNORED_VARIABLE = re.compile(r"SQUEUE_.*|SCANCEL_.*|SBATCH_(ARRAY_INX|WAIT)")
-# These describe the allocation in which this process runs, and sbatch would export them to each pilot.
+# These variables describe this process's own allocation, and sbatch would export them to each pilot.
 _ALLOCATION_VARIABLE = re.compile(
     r"SLURM_(MEM_PER_.*|CPUS_.*|CPU_BIND.*|TRES_.*|JOB.*|STEP.*|NTASKS.*|NPROCS)"
 )
@@ -93,7 +93,7 @@ class SlurmQueue:
             f"--cpus-per-task={settings.core_count or settings.slot_count or 1}",
             *([f"--mem={convert_to_mib(settings.memory_gb)}M"] if settings.memory_gb else []),
             f"--output={str(settings.log_directory).replace('%', '%%')}/{settings.site}-pilot-%j.log",
-            *settings.sbatch_options,  # They override the options above, but not those below.
+            *settings.sbatch_options,  # The user's options override the options above, but not those below.
             *self._cluster_options,
             f"--job-name={settings.job_name}",
             f"--time={settings.time_limit_minutes}",

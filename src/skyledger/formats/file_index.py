@@ -51,7 +51,8 @@ class FileIndex:
     def _merge_parts(self) -> None:
         entries = np.concatenate(self._parts)
         entries = entries[entries["key"] <= self.last_key]
-        entries = entries.take(entries["key"].argsort(kind="stable"))  # It merges sorted runs in linear time.
+        # The stable sort merges sorted runs in linear time.
+        entries = entries.take(entries["key"].argsort(kind="stable"))
         is_new = np.ones(len(entries), np.bool_)
         is_new[1:] = np.any(
             [entries[name][1:] != entries[name][:-1] for name in ("key", "key_suffix", "digest")], axis=0

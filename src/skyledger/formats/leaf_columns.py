@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 from skyledger.formats.columns import convert_to_arrow
 from skyledger.plan.arrays import IntArray
 
-MAX_ARRAY_BYTES = (1 << 31) - 2  # Of an Arrow array with 32-bit offsets, and of a Parquet page.
+# The size limit of an Arrow array with 32-bit offsets, and of a Parquet page.
+MAX_ARRAY_BYTES = (1 << 31) - 2
 
 _LARGE_TYPES = {pa.binary(): pa.large_binary(), pa.string(): pa.large_string()}
 _VARIABLE_SIZE_TYPE_IDS = {column_type.id for pair in _LARGE_TYPES.items() for column_type in pair}
@@ -19,7 +20,7 @@ _PARQUET_EXTENSIONS = ("arrow.uuid", "arrow.json")
 def convert_durations(table: pa.Table) -> pa.Table:
     """Turn durations into integers with a unit. Raises `ValueError` for other Arrow-only types."""
     for index, column_type in enumerate(table.schema.types):
-        if type(column_type) is pa.DataType:  # It has no parameters.
+        if type(column_type) is pa.DataType:  # A plain `DataType` has no unit and no child types.
             continue
         field = table.field(index)
         is_list = isinstance(column_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)

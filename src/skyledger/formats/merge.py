@@ -29,10 +29,10 @@ class MergedRows:
     """Every array has one item per job of the block, in job order."""
 
     sources: list[Rows]
-    source_index: NDArray[np.int32]  # Of the winning completion, in `sources`.
+    source_index: NDArray[np.int32]  # The index in `sources` of each job's winning completion.
     records: Records
     exclusions: dict[int, str]
-    packs: list[FileRef]  # Those that hold at least one byte of a winning outcome.
+    packs: list[FileRef]  # The packs that hold at least one byte of a winning outcome.
     pack_index: dict[FileKind, NDArray[np.int32]]  # NO_PACK if the job has no bytes of that kind.
     offsets: dict[str, NDArray[np.int64]]  # In the pack, by output name.
     dropped_row_counts: NDArray[np.int64]  # UNKNOWN_COUNT for rows of version 1. Empty for an image block.

@@ -24,7 +24,8 @@ from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.specs.pipeline import REFERENCE_COLUMN
 
 ROW_ID_COLUMN = "row_id"  # In place of `object_id`, so that an independent table cannot be joined by mistake.
-OBJECT_POSITION_COLUMNS = ("object_ra", "object_dec")  # Of a dependent table that has its own `ra` or `dec`.
+# A dependent table that has its own `ra` or `dec` stores the object's position under these names.
+OBJECT_POSITION_COLUMNS = ("object_ra", "object_dec")
 
 
 def encode_table_leaf(table: pa.Table, catalog: pa.Table, patch: int, order: int) -> Leaf:

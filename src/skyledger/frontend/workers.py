@@ -18,7 +18,7 @@ MAX_HOLD_S = 20.0
 class WorkerRecord:
     request: PollRequest
     received_at: float
-    deadline: float = 0.0  # Of its next poll or heartbeat.
+    deadline: float = 0.0  # The worker's next poll or heartbeat is due at this time.
     is_connected: bool = True
     is_silent: bool = False
     reply: PollReply | None = None
@@ -52,7 +52,8 @@ class WorkerTable:
     def __init__(self) -> None:
         self.records: dict[str, WorkerRecord] = {}
         self.changed_at: dict[str, float] = {}  # The workers to send to the leader, oldest first.
-        self.unsent_workers: set[str] = set()  # Those of the session's start that it has not sent yet.
+        # The workers that were known when the session started, and have not been sent in it yet.
+        self.unsent_workers: set[str] = set()
         self._deadlines: list[tuple[float, str]] = []  # A heap, with entries that have been superseded.
 
     @property

@@ -69,14 +69,15 @@ class Campaign:
         self.accepted_blocks = BitMap()
         self.held_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # By site in `BlockRecord.holders`.
         self.results = ResultTotals()
-        self.work_sequence = sequence  # Of the last change that may have made a job runnable.
+        # The sequence number of the last change that may have made a job runnable.
+        self.work_sequence = sequence
         self.creation_sequence = sequence
         self._schema_sequence = 0
         self._block_sequences: dict[int, int] = {}  # In ascending order of sequence.
         self._history_sequences: list[int] = []
         self._action_sequences: list[int] = []
         self._unreadable_blocks: dict[str, BitMap] = {}
-        self._excluded_blocks = BitMap()  # Those whose jobs are all in `exclusions`.
+        self._excluded_blocks = BitMap()  # The blocks whose jobs are all in `exclusions`.
         self._shards: defaultdict[str, BitMap] = defaultdict(BitMap)
 
     @property

@@ -9,7 +9,7 @@ from skyledger.protocol.sites import SiteReport
 from skyledger.specs.reuse import STAGE_NAMES
 
 MAX_SITE_FAILURE_FRACTION = 0.5
-TOLERATED_SITE_FAILURES = 1000  # This allows for a few whole exposures.
+TOLERATED_SITE_FAILURES = 1000  # The count allows a few whole exposures to fail.
 FAILED_JOBS_REMEDY = "see `skyledger jobs failed`, then run `jobs retry`, `jobs exclude` or `pipeline update`"
 RAISE_LIMIT_REMEDY = "run `skyledger campaign raise-limit --max-excluded-fraction FRACTION --reason TEXT`"
 

@@ -17,7 +17,7 @@ class ActionEffect:
 
     jobs: defaultdict[int, BitMap] = field(default_factory=lambda: defaultdict(BitMap))
     unaffected_jobs: defaultdict[int, BitMap] = field(default_factory=lambda: defaultdict(BitMap))
-    unconfirmed_job_count: int = 0  # Those of `jobs` whose outcome the ledger does not have.
+    unconfirmed_job_count: int = 0  # The number of `jobs` whose outcome the ledger does not have.
 
 
 def list_operator_exclusions(records: Iterable[AuditRecord]) -> list[tuple[AuditRecord, ExcludeJobs]]:

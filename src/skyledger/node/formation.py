@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 
 SEED_DIRECTORY = "seeds"  # Beside the cluster file.
 POLL_INTERVAL_S = 0.2
-MAX_POLLS_PER_S = 200  # Of all empty stores of a site.
+MAX_POLLS_PER_S = 200  # All empty stores of a site share this rate.
 STAMP_CHECK_INTERVAL_S = 5.0
 
 

@@ -37,7 +37,8 @@ class ImageJob:
     site: str
     attempt: int  # From 1.
     parameters: Mapping[str, Any]
-    row: Mapping[str, Any] = field(default_factory=dict)  # Of the exposure table, by column name.
+    # The job's row of the exposure table, by column name.
+    row: Mapping[str, Any] = field(default_factory=dict)
     detector_name: str = ""
     external_inputs: Mapping[str, str] = field(default_factory=dict)  # Paths, by name.
 

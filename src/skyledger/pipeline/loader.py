@@ -47,7 +47,7 @@ class CommandStage:
     config: StageSpec
     program: str  # An absolute path.
     arguments: list[str]  # With placeholders.
-    site_values: dict[str, str]  # Of `SITE_PLACEHOLDERS`.
+    site_values: dict[str, str]  # The values of `SITE_PLACEHOLDERS`.
 
 
 Stage = FunctionStage | CommandStage
@@ -113,7 +113,8 @@ def check_permission(name: str, config: StageSpec, allowed: Sequence[AllowedPipe
     """An allowed package includes its submodules. A command must be allowed with exactly its arguments."""
     if config.command is None:
         packages = [entry for entry in allowed if isinstance(entry, str)]
-        if not config.external_inputs:  # They would disclose the digests of the site's files.
+        # With `external_inputs`, the synthetic pipeline would disclose the digests of the site's files.
+        if not config.external_inputs:
             packages.append(SYNTHETIC_MODULE)
         is_allowed = any(f"{config.module_name}.".startswith(f"{package}.") for package in packages)
     else:

@@ -22,7 +22,8 @@ _NODES = np.cos(np.arange(1, 8, 2) * math.pi / 8)  # Chebyshev nodes in [-1, 1].
 # On a square of half side h, the interpolation error is below 2.85 * h**4 / 192 times the fourth derivative.
 # That of a face coordinate is below 32 / axis_distance**3.
 _INTERPOLATION_FACTOR = 0.5
-_ROUNDING_ERROR = 0.6 * ARCSECOND  # Of the exact projection, and of the interpolation in float32.
+# The error covers both the exact projection and the interpolation in float32.
+_ROUNDING_ERROR = 0.6 * ARCSECOND
 _BORDER_MARGIN = 10 * MAX_PADDING  # An image this far inside a zone has no box in another face.
 
 

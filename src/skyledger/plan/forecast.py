@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from skyledger.plan.workload import LinkTraffic, SiteWorkload
 
-PAYLOAD_SHARE = 0.85  # Of a congested link's rate.
+PAYLOAD_SHARE = 0.85  # The fraction of a congested link's rate that carries payload.
 # The frontier of a half-finished region, relative to its border images divided by the root of its shards.
 FRONTIER_FACTOR = 0.8
 LAG_FACTOR = 0.4  # Acceptance lags by this share of the time in which the exports and one frontier are sent.
@@ -19,7 +19,7 @@ OPEN_JOBS_PER_SLOT = 4.0  # A slot finishes these while a shard waits for its sl
 class Conditions(NamedTuple):
     """The defaults describe links that always keep up."""
 
-    slot_count: int = 0  # Of all sites.
+    slot_count: int = 0  # The total over all sites.
     duration_s: float = math.inf
     link_mbit_s: float = math.inf
 
@@ -51,7 +51,7 @@ def add_forecast(
             share = _estimate_unaccepted_share(
                 site, conditions.slot_count / job_count, capacity * max(1, len(inbound))
             )
-            # It holds about as much of the others' frontiers as of its own.
+            # A site holds about as much of the other sites' frontiers as of its own.
             border_bytes = site.sent_bytes + site.received_bytes + 2 * _estimate_frontier_bytes(site)
             size = kept_bytes + share * (site.output_bytes - site.published_bytes) + border_bytes
         site.peak_storage_bytes = round(size)

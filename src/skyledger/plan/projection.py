@@ -199,7 +199,7 @@ def _split_quads(
     is_wide, is_tall = width / max_aspect_ratio > height, height / max_aspect_ratio > width
     is_compact = ~(is_wide | is_tall)
     strips = np.concatenate([vectors[..., is_wide], np.roll(vectors[..., is_tall], 1, axis=1)], axis=-1)
-    midpoints = normalize_vectors(strips[:, ::2] + strips[:, 1::2])  # Of the long edges.
+    midpoints = normalize_vectors(strips[:, ::2] + strips[:, 1::2])  # `midpoints` bisect the long edges.
     points = np.concatenate([strips, midpoints], axis=1)
     parts = [
         _subdivide_quads(vectors.compress(is_compact, axis=-1)),

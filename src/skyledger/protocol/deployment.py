@@ -27,7 +27,7 @@ class Stamp(StoredMap, frozen=True):
 
 class FormationReport(msgspec.Struct, frozen=True):
     state: FormationState
-    stamp: Stamp  # Its cluster id is a proposal until the node has started.
+    stamp: Stamp  # `stamp.cluster_id` is a proposal until the node has started.
     cluster_version: int
 
 

@@ -26,7 +26,7 @@ JobState = Literal[
     "exhausted",
     "moving",  # To another site.
     "cancelled",
-    "unknown",  # Its owner did not answer.
+    "unknown",  # The site that owns the job did not answer.
 ]
 DONE_STATES = ("accepted", "sealed", "done")
 

@@ -25,7 +25,7 @@ FollowerLags = dict[str, dict[str, int]]  # Committed entries that a follower la
 
 
 class SubmitRequest(Message, frozen=True):
-    spec: CampaignSpec  # Its plan is already in this site's stores.
+    spec: CampaignSpec  # The plan of `spec` is already in this site's stores.
     owners: list[str]  # The first owner of each block.
     succession: Succession = Succession()
 
@@ -93,7 +93,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     routes: dict[str, Route] = {}  # By peer site.
     relayed_bytes: dict[str, int] = {}  # The part of `inbound_links` that came through the third site.
     repair_block_count: int = 0  # Accepted blocks whose copies it has yet to check or restore.
-    follower_lags: FollowerLags = {}  # Of the groups whose leader is at this site.
+    follower_lags: FollowerLags = {}  # Covers only the Raft groups whose leader is at this site.
 
 
 class Status(msgspec.Struct, kw_only=True):
@@ -112,9 +112,10 @@ class Status(msgspec.Struct, kw_only=True):
     rebalanced_job_count: int
     output_row_count: int
     catalog_row_count: int
-    excluded_job_count: int = 0  # Of the done jobs.
-    reused_job_count: int = 0  # Of the accepted jobs.
-    dropped_row_count: int | None = 0  # Of the accepted jobs, as outside their patch. None if unknown.
+    excluded_job_count: int = 0  # Excluded jobs also count as done.
+    reused_job_count: int = 0  # Reused jobs also count as accepted.
+    # The number of rows that accepted jobs produced outside their patch, or None if unknown.
+    dropped_row_count: int | None = 0
     remaining_job_counts: dict[str, int] = {}  # The jobs that are not done, by stage.
     remaining_s: float | None = None  # An estimate of the time until they are.
     underreplicated_block_count: int = 0  # Accepted blocks of any campaign that are short of copies.
@@ -141,7 +142,7 @@ class FenceCost(msgspec.Struct):
     moved_job_count: int
     lost_job_count: int  # Done and not accepted, as of the site's last report.
     lost_slot_hours: float
-    unrunnable_job_count: int  # They stay with the site, because no site in service can take them.
+    unrunnable_job_count: int  # Jobs that no site in service can take stay with the fenced site.
     report_age_s: float
 
 
@@ -169,7 +170,7 @@ class CampaignOutline(Message, frozen=True):
     pipeline: PipelineSpec  # The current version.
     pipelines: list[PipelineSpec]
     root_digest: bytes | None
-    published_campaigns: list[str] = []  # Of the whole cluster, oldest first.
+    published_campaigns: list[str] = []  # All published campaigns of the cluster, oldest first.
     origins: list[Origin] = []
 
 
@@ -194,7 +195,8 @@ class CampaignRecords(Message, frozen=True):
     history: list[OwnershipEvent]
     release: Release | None
     published_at: float | None
-    actions: list[AuditRecord] = []  # Those before the publication, so a release's audit log never changes.
+    # `actions` ends at the publication, so that a release's audit log never changes.
+    actions: list[AuditRecord] = []
     later_actions: list[AuditRecord] = []  # The publication, and what followed it.
     site_pauses: list[SitePause] = []  # The latest of the answering site. They are not ledger facts.
 

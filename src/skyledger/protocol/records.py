@@ -35,7 +35,8 @@ class CampaignSpec(Message, frozen=True):
 class CatalogSchema(Message, frozen=True):
     schema_id: int  # See `skyledger.formats.catalog.Leaf`.
     columns: bytes  # In Arrow's IPC format. Only workers decode it.
-    digest: bytes  # Of the stored names, types and units. Leaves with equal digests can share a release.
+    # `digest` covers the stored names, types and units. Leaves with equal digests can share a release.
+    digest: bytes
 
 
 class BlockRecord(Message, frozen=True):
@@ -49,7 +50,7 @@ class BlockRecord(Message, frozen=True):
 class MoveReason(enum.StrEnum):
     FENCE = "fence"  # The owner was silent, or an operator fenced it.
     REBALANCE = "rebalance"  # The owner gave up blocks that had no done job.
-    DRAIN = "drain"  # Likewise, because its operator drained it.
+    DRAIN = "drain"  # The owner gave up blocks with no done job, because an operator drained it.
     STALL = "stall"  # The owner had no workers, or too few stores, for a long time.
     LOSS = "loss"  # Every copy of an unaccepted pack was lost.
     SCHEMA = "schema"  # The blocks were started with a catalog schema that has been superseded.
@@ -67,4 +68,4 @@ class OwnershipEvent(Message, frozen=True):
 class Release(Message, frozen=True):
     root_digest: bytes
     documents: dict[str, FileRef]  # The catalog's metadata files, by path in an export.
-    version: Annotated[int, AddedIn(2)] = 1  # Of the release's format.
+    version: Annotated[int, AddedIn(2)] = 1  # The version of the release format.

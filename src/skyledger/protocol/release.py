@@ -77,7 +77,7 @@ class ExpectedBlock(Message, frozen=True):
     owner: str
     epoch: int
     manifest_digest: bytes
-    is_counted: bool  # Of the audited shards that read an image block, only the first checks its jobs.
+    is_counted: bool  # True only for the first audited shard that reads the block, which checks its jobs.
 
 
 class ShardAudit(Message, frozen=True):
@@ -96,7 +96,7 @@ class ShardAudit(Message, frozen=True):
 class AuditRequest(Message, frozen=True):
     audit: ShardAudit
     plan: FileRef
-    blocks: list[AcceptedBlock]  # Of `audit.blocks`.
+    blocks: list[AcceptedBlock]  # The ledger's records of `audit.blocks`.
 
 
 class AuditResult(msgspec.Struct, array_like=True):
@@ -119,7 +119,7 @@ class AuditResult(msgspec.Struct, array_like=True):
 
 
 _OPERATOR = (Role.OPERATOR,)
-_BUILDERS = (Role.STORE, Role.OPERATOR)  # Of a release, and of a candidate.
+_BUILDERS = (Role.STORE, Role.OPERATOR)  # A store builds a release, and an operator a candidate.
 BUILD_RELEASE = Method("release.build", BuildRequest, PublishReply, (Role.REGISTRY,), is_cancellable=True)
 INDEX_LEAVES = Method(
     "release.index_leaves",

@@ -18,7 +18,7 @@ class Capacity(Message, frozen=True):
     worker_count: int = 0
     slot_count: int = 0
     store_count: int = 0
-    can_work: bool = False  # It has slots, and enough writable stores.
+    can_work: bool = False  # The site has slots, and enough writable stores.
     is_known: bool = False  # False while a new leader waits for its workers.
     has_runnable_jobs: bool = False
     image_seconds: float | None = None  # Mean slot-seconds per job, once observed.
@@ -77,9 +77,7 @@ class SiteReport(Message, frozen=True):
     # By campaign: a roaring bitmap of the blocks that the site should hold, and has failed to restore.
     missing_blocks: dict[str, bytes] = msgspec.field(default_factory=dict)
     excluded_blocks: tuple[tuple[int, int, int], ...] = ()  # Like `done_blocks`, for the excluded jobs only.
-    exhausted_blocks: tuple[
-        tuple[int, int, int], ...
-    ] = ()  # Likewise, for the jobs that are out of attempts.
+    exhausted_blocks: tuple[tuple[int, int, int], ...] = ()  # Like `done_blocks`, for the exhausted jobs.
     routes: dict[str, Route] = msgspec.field(default_factory=dict)
     relayed_bytes: dict[str, int] = msgspec.field(default_factory=dict)
     repair_block_count: int = 0

@@ -62,9 +62,10 @@ class SealRequest(Message, frozen=True):
     plan_digest: bytes
     pipeline: PipelineSpec
     inputs: list[FileRef]
-    log_indexes: list[int]  # Of its completions, in the order in which they first committed (R3).
+    # The log indexes of the block's completions, in the order in which they first committed (R3).
+    log_indexes: list[int]
     registry_nodes: list[str]  # Where to read them, in order of preference.
-    home: int | None = None  # Of the manifest.
+    home: int | None = None  # The `FileRef.home` of the manifest.
     exclusions: list[tuple[bytes, str]] = []  # Operators' requests: a serialized `BitMap` and its reason.
 
 
@@ -106,12 +107,13 @@ class StoreHeartbeat(Message, frozen=True):
     # Random; drawn again at each start and whenever a file is found corrupt, missing or unreadable.
     # A new token makes the registry check and repair the copies of everything that the site holds.
     contents_token: int
-    ledger_sequence: int  # Of the last `RetentionUpdate` applied; 0 after a start.
+    ledger_sequence: int  # The sequence number of the last `RetentionUpdate` applied, or 0 after a start.
     is_writable: bool
     refused_file_count: int  # Files of revoked epochs, since the store started.
     links: dict[str, LinkCounters]
     incarnation: int = 0  # The leader answers REVOKED once it has heard a higher one.
-    requested_blocks: tuple[BlockKey, ...] = ()  # Of superseded campaigns; at most MAX_REQUESTED_BLOCKS.
+    # The store requests the retention of at most MAX_REQUESTED_BLOCKS blocks of superseded campaigns.
+    requested_blocks: tuple[BlockKey, ...] = ()
     disk_failure: str | None = None  # While it is set, the store fails every call as UNREACHABLE.
     unreadable_file_count: int = 0
     storage: StorageStatus | None = None
@@ -155,7 +157,7 @@ class RetentionUpdate(Message, frozen=True):
 
 MAX_REQUESTED_BLOCKS = 32
 HEARTBEAT_INTERVAL_S = 0.5
-MAX_HEARTBEATS_PER_S = 200  # Of all of a site's stores.
+MAX_HEARTBEATS_PER_S = 200  # All stores of a site share this rate.
 
 
 def compute_heartbeat_interval(store_count: int) -> float:

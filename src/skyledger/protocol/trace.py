@@ -11,7 +11,7 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.files import ExternalFile, FileRef, Message
 from skyledger.protocol.storage import SealRequest
 
-MAX_QUERY_RECORDS = 1024  # It bounds the selections of a query too.
+MAX_QUERY_RECORDS = 1024  # The same limit applies to the selections of a query.
 QUERY_TIMEOUT_S = 30.0
 
 # "provisional": the owner's result, which a reassignment may still revoke.
@@ -45,7 +45,7 @@ class JobRecord(Message, frozen=True):
     finished_at: float
     pipeline_version: str
     outputs: dict[str, OutputRecord]  # Empty for an excluded job.
-    input_count: int | None = None  # This field and the next three are set for a patch job.
+    input_count: int | None = None  # `input_count` and the next three fields are set only for a patch job.
     input_digest: bytes | None = None
     catalog_row_count: int | None = None
     dropped_row_count: int | None = None  # Also None if it was not counted.

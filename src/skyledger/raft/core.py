@@ -62,7 +62,7 @@ class RaftCore:
         if self.leader is None:
             if self._election.is_due:
                 self.follower = None
-                if not self._has_slow_write():  # Its candidacy would make the peers wait for that write.
+                if not self._has_slow_write():  # A candidacy would make the peers wait for the slow write.
                     self._election.start_pre_vote()
                     self._advance_election()
         elif self.leader.has_recent_quorum():
@@ -177,7 +177,7 @@ class RaftCore:
 
     def _enter_term(self, term: int) -> None:
         self.state.hard_state = HardState(term)
-        self.state.outbox.clear()  # It may hold a vote that will now never reach the disk.
+        self.state.outbox.clear()  # The outbox may hold a vote that will now never reach the disk.
         self.step_down()
 
     def _record_sender(self, message: Message) -> None:

@@ -45,7 +45,7 @@ class Header:
 class Frame(Generic[RecordT]):
     record: RecordT
     locations: list[Location]
-    checksum: int  # Of the metadata, and so indirectly of the payloads.
+    checksum: int  # `checksum` covers the metadata, and so indirectly the payloads.
     end_offset: int
 
 

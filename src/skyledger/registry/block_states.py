@@ -6,11 +6,11 @@ from typing import NamedTuple
 
 class BlockState(enum.Enum):
     REMOTE = enum.auto()  # Another site owns it, and it is not accepted.
-    PENDING = enum.auto()  # This site owns it, and no job is done.
+    PENDING = enum.auto()  # This site owns the block, and no job is done.
     PARTIAL = enum.auto()  # Some jobs are done.
     DONE = enum.auto()  # All jobs are done, and a store is to build the manifest.
     SEALED = enum.auto()
-    MOVING = enum.auto()  # This site refuses its outcomes until the ledger reassigns it.
+    MOVING = enum.auto()  # This site refuses the block's outcomes until the ledger reassigns it.
     ACCEPTED = enum.auto()
     CANCELLED = enum.auto()  # Revoked by a cancellation, a supersession or pruning.
 

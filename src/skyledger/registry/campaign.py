@@ -34,7 +34,8 @@ class SiteCampaignState(StoredArray):
     refused_job_count: int = 0
     slot_seconds: SlotUsage = msgspec.field(default_factory=SlotUsage)
     frozen_view: ViewFrozen | None = None
-    failures: FailureTable = msgspec.field(default_factory=FailureTable)  # Of the blocks in `progress`.
+    # `failures` covers only the blocks in `progress`.
+    failures: FailureTable = msgspec.field(default_factory=FailureTable)
     # Slot-seconds per job in the latest completion of the image stage, and of the patch stage.
     job_seconds: list[float | None] = msgspec.field(default_factory=lambda: [None, None])
     site_pauses: list[SitePause] = []  # The latest, for the audit log.

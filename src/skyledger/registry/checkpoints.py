@@ -24,8 +24,8 @@ CONGESTION_TIMEOUT_S = 2 * WINDOW_S  # Long enough for the next handoff to prove
 
 @dataclass(frozen=True, slots=True)
 class _HandoffFailure:
-    started_at: float  # Of the first attempt in this term.
-    site: str  # Of the latest attempt, like `cause`.
+    started_at: float  # The start of the first attempt in this term.
+    site: str  # `site` and `cause` describe the latest attempt.
     cause: str
 
 

@@ -11,7 +11,8 @@ from skyledger.protocol.sites import Capacity
 MIN_AVERAGING_S = 3.0
 AVERAGING_JOB_COUNT = 10
 MAX_AVERAGING_S = 3600.0  # Unless the jobs are longer.
-AVERAGING_FRACTION = 0.1  # Of the time observed, so that the estimate of a long campaign is steady.
+# The averaging window is this fraction of the time observed, so that a long campaign's estimate is steady.
+AVERAGING_FRACTION = 0.1
 MIN_UTILIZATION = 1e-6
 MAX_UTILIZATION = 1.1  # Above 1 to average bursts without bias. Reused results exceed any limit.
 

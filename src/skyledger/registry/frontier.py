@@ -26,7 +26,8 @@ def select_target(campaign: SiteCampaign, shards: Iterable[int], offered_blocks:
     It waits both for its unfinished jobs and for the part of its frontier that is not in `offered_blocks`.
     """
     graph, prefix = campaign.graph, []
-    outside_readers: dict[int, int] = {}  # Their number, by block. 0 if the block needs no transfer.
+    # The number of readers outside `prefix`, by block; 0 if the block needs no transfer.
+    outside_readers: dict[int, int] = {}
     job_count = unfinished_count = frontier_count = 0
     best_rate, best_length = 0.0, 0
     for shard in shards:
@@ -43,7 +44,8 @@ def select_target(campaign: SiteCampaign, shards: Iterable[int], offered_blocks:
             outside_readers[block] -= 1
             frontier_count -= size * (outside_readers[block] == 0)
         if not (delay := max(unfinished_count, JOBS_PER_FRONTIER_IMAGE * frontier_count)):
-            job_count, best_rate, best_length = 0, 0.0, len(prefix)  # These need no further offer.
+            # The blocks in `prefix` need no further offer.
+            job_count, best_rate, best_length = 0, 0.0, len(prefix)
         elif job_count / delay > best_rate:
             best_rate, best_length = job_count / delay, len(prefix)
         elif job_count <= best_rate * unfinished_count:

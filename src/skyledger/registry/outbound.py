@@ -23,7 +23,7 @@ class Handoff:
     is_windowed: bool  # A frontier block or a hedge.
     started_at: float
     initial_delivered_bytes: int = 0  # The link's total at `started_at`.
-    peak_backlog_bytes: int = 0  # Of the link since `started_at`, without overdue handoffs.
+    peak_backlog_bytes: int = 0  # The link's largest backlog since `started_at`, without overdue handoffs.
     is_overdue: bool = False
 
 
@@ -37,7 +37,7 @@ class OutboundLink:
         self._windowed_bytes = 0
         self._window = self._min_window = MIN_WINDOW_BYTES_PER_STORE * store_count
         self._recent_deliveries = (-math.inf, 0.0)  # Time, and a decaying sum of bytes.
-        self._delivered_bytes = 0  # Of the offers that got a receipt.
+        self._delivered_bytes = 0  # The total size of the offers that got a receipt.
         self._received_bytes = 0  # As reported by the site's stores, so it also rises during a transfer.
         self._active_at = self._reported_at = -math.inf
 

@@ -70,7 +70,8 @@ class StallDetector:
                     problems.append(problem)
             return problems
 
-        link_problems = select_problems(_find_broken_links(status))  # They explain no stall.
+        # Broken links are reported, but do not explain a stall.
+        link_problems = select_problems(_find_broken_links(status))
         if status.state != "running":
             return link_problems
         live_activities = {name: item for name, item in activities.items() if not status.sites[name].stale}

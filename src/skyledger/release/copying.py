@@ -23,7 +23,8 @@ from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import run_pipelined
 from skyledger.system.disk import Buffer
 
-ClientOpener = Callable[[], AbstractAsyncContextManager[OperatorClient]]  # It must be picklable.
+# A `ClientOpener` must be picklable.
+ClientOpener = Callable[[], AbstractAsyncContextManager[OperatorClient]]
 
 
 class BatchLines(NamedTuple):

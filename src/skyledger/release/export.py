@@ -106,7 +106,7 @@ async def _write_files(
     shares = _divide_blocks(blocks, share_count if share_count and exporter.open_client else 1)
 
     async def copy_share(share: list[AcceptedBlock]) -> list[BatchLines]:
-        if share is shares[0]:  # This process is already connected.
+        if share is shares[0]:  # The first share uses this process's open connections.
             return await exporter.copy_blocks(stores, share)
         return await pool.run_task(Exporter.connect_and_copy, share)
 

@@ -64,7 +64,8 @@ class CandidateExtent(msgspec.Struct, frozen=True):
 
     notice: str
     cone: SkyCone | None
-    unaccepted_shard_count: int  # Of the cone, or else of the campaign. The candidate lacks them.
+    # The number of shards that the candidate lacks, within the cone if one is set.
+    unaccepted_shard_count: int
     shards: list[int]
 
     def list_blocks(self, graph: BlockGraph) -> list[int]:

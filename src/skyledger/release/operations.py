@@ -26,7 +26,7 @@ class LogEntry(msgspec.Struct, omit_defaults=True):
     max_excluded_fraction: float | None = None
     job_count: int = 0
     jobs: list[tuple[int, bytes]] = []  # Blocks, each with a serialized `BitMap` of rows of its manifest.
-    unconfirmed_job_count: int = 0  # Those of `jobs` in blocks with a version 1 manifest.
+    unconfirmed_job_count: int = 0  # The number of `jobs` in blocks with a version 1 manifest.
     unaffected_job_count: int = 0
     unaffected_jobs: list[tuple[int, bytes]] = []  # Named by an exclusion, but with another outcome.
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from skyledger.net.health import create_store_timer
 from skyledger.system.backoff import RetryTimer
 
-MAX_FAILURES = 8  # Of one task.
+MAX_FAILURES = 8  # The limit is per task.
 MAX_COPIES = 3  # Concurrent attempts of one task.
 MIN_STRAGGLER_S = 3.0
 STRAGGLER_FACTOR = 2.5
@@ -27,7 +27,7 @@ class _Task:
     cost: int
     holders: list[str]  # The stores that probably have its files.
     failure_counts: dict[str, int]  # By site that may run it.
-    attempts: list[Attempt] = field(default_factory=list)  # Those that are running.
+    attempts: list[Attempt] = field(default_factory=list)  # Only the running attempts.
     is_done: bool = False
 
     def allows_site(self, site: str) -> bool:
@@ -45,7 +45,7 @@ class TaskQueue:
         self._tasks: list[_Task] = []
         self._running: dict[_Task, None] = {}
         self._idle = {site: dict.fromkeys(names) for site, names in stores.items()}
-        self._failed_attempts: list[Attempt] = []  # Those whose stores are not idle again yet.
+        self._failed_attempts: list[Attempt] = []  # The attempts whose stores are not idle again yet.
         self._timers: defaultdict[str, RetryTimer] = defaultdict(create_store_timer)
         # A task stays in these queues after it starts, and is dropped when it reaches the front.
         self._by_site: dict[str, deque[_Task]] = {site: deque() for site in stores}

@@ -21,7 +21,7 @@ DigestTables = Mapping[int, pa.Table]  # By image block: the `NAME_sha256` colum
 class PatchFingerprints(NamedTuple):
     """For each patch job of a shard, two digests over the images that are not excluded."""
 
-    keys: Digests  # Of their keys in the source's plan.
+    keys: Digests  # The digest of the images' keys in the source's plan.
     contents: Digests  # The manifest's `input_digest`.
 
 

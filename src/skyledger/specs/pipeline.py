@@ -29,7 +29,7 @@ class ExternalInputSpec(StoredMap, frozen=True):
     """A file outside skyledger that each job of a stage reads."""
 
     path: str | dict[str, str]  # With placeholders. A table has one for each site.
-    sha256_column: str | None = None  # Of the exposure table.
+    sha256_column: str | None = None  # The name of a column of the exposure table.
 
     def list_paths(self) -> list[str]:
         return [self.path] if isinstance(self.path, str) else list(self.path.values())
@@ -46,16 +46,19 @@ class StageSpec(StoredMap, frozen=True):
     command: Annotated[tuple[str, ...], Meta(min_length=1, max_length=1024)] | None = None
     timeout_s: Annotated[float, Meta(gt=0, le=1e9)] | None = None
     max_file_bytes: Annotated[int, Meta(ge=1, le=1 << 60)] = 16 << 30  # For a child process's writes.
-    file_names: dict[str, str] = {}  # Of a command's outputs and inputs. The default is their names.
+    # The file names of a command's outputs and inputs. The default is the output's or input's name.
+    file_names: dict[str, str] = {}
     exclude_exit_code: Annotated[int, Meta(ge=1, le=255)] | None = None
     catalog_columns: tuple[str, ...] = ()  # Patch stage only. Each is "name: type".
-    cores: Annotated[int | None, AddedIn(2)] = None  # Of one job, like the next two.
+    cores: Annotated[int | None, AddedIn(2)] = None  # `cores`, `memory_gb` and `max_memory_gb` are per job.
     memory_gb: Annotated[float | None, AddedIn(2)] = None
     max_memory_gb: Annotated[float | None, AddedIn(2)] = None  # For a job that was killed for its memory.
     tables: Annotated[tuple[str, ...], AddedIn(2)] = ()  # Published outputs that become HATS catalogs too.
-    table_columns: Annotated[dict[str, tuple[str, ...]], AddedIn(2)] = {}  # Their `catalog_columns`.
+    # The columns of each of `tables`, in the form of `catalog_columns`.
+    table_columns: Annotated[dict[str, tuple[str, ...]], AddedIn(2)] = {}
     external_inputs: Annotated[dict[str, ExternalInputSpec], AddedIn(2)] = {}
-    parameters: Annotated[dict[str, Any], AddedIn(2)] = {}  # They extend and override the pipeline's.
+    # The stage's `parameters` extend and override the pipeline's.
+    parameters: Annotated[dict[str, Any], AddedIn(2)] = {}
     files: Annotated[tuple[str, ...], AddedIn(2)] = ()  # Like the pipeline's, but only this stage reads them.
     # The two parts of the pipeline's `code_digest` that this stage depends on (R17.4).
     code_digest: Annotated[str, AddedIn(2)] = ""

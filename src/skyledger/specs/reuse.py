@@ -112,7 +112,8 @@ def _encode_settings(pipeline: PipelineSpec, stage: StageName, keeps_order: bool
     spec, parameters = pipeline.stages[stage], pipeline.get_parameters(stage)
     settings: dict[str, Any] = asdict(pipeline) | asdict(spec) | {"parameters": parameters}
     if stage == "image":
-        settings["patch.inputs"] = sorted(pipeline.patch.inputs)  # They decide each output's pack.
+        # `patch.inputs` decides which pack holds each image output.
+        settings["patch.inputs"] = sorted(pipeline.patch.inputs)
         if spec.module_name == SYNTHETIC_MODULE:
             settings["parameters"] = parameters | dict.fromkeys(_SYNTHETIC_PATCH_PARAMETERS)
     return {

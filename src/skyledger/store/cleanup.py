@@ -35,7 +35,8 @@ class Cleaner:
         self._receiver = receiver
         self._pack_lists = pack_lists
         self._changed_blocks: dict[BlockKey, None] = {}
-        self._superseded_campaigns: set[str] = set()  # Whose blocks are not yet in `_changed_blocks`.
+        # The superseded campaigns whose blocks are not yet in `_changed_blocks`.
+        self._superseded_campaigns: set[str] = set()
         self._has_changes = asyncio.Event()
 
     def apply_update(self, update: RetentionUpdate) -> None:
@@ -102,7 +103,8 @@ class Cleaner:
     async def _sweep_block(self, block: BlockKey) -> None:
         files, retention = await self._inventory.list_files(block), self._inventory.retention
         retained_files = retention.get_retained_files(block)
-        retention.request_if_evicted(block)  # It may have been evicted while it was queued.
+        # The block's retention may have been evicted while the block was queued.
+        retention.request_if_evicted(block)
         if retained_files is None:
             return
         named_files = {manifest for manifest, _ in retained_files}

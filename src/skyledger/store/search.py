@@ -28,7 +28,8 @@ class SearchResult:
 
     holders: list[str]
     is_complete: bool  # R8 refuses the file, or no store but `holders` can have it.
-    absence_tokens: list[int | None] | None  # Their contents tokens, if each is sure that it is ABSENT.
+    # The contents tokens of the searched stores, if each is sure that the file is ABSENT.
+    absence_tokens: list[int | None] | None
     is_in_flight: bool
 
 

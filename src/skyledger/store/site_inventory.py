@@ -34,7 +34,7 @@ from skyledger.system.errors import SkyledgerError
 logger = logging.getLogger(__name__)
 
 MAINTAINER_COUNT = 2  # For each block, so that deletion continues while one store is down.
-CHECK_BATCH_FILES = 16  # These share the fsyncs of their directories.
+CHECK_BATCH_FILES = 16  # The files of a batch share the fsyncs of their directories.
 MAX_FAULTY_FILES = 100_000
 MISSING_FILE_LIFETIME_S = 3600.0
 CROSS_CHECK_INTERVAL_S = 1.0

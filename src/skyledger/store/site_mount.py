@@ -44,7 +44,8 @@ class MountVerifier:
         self._url = monitor.storage.address.url
         self._placement = placement
         self._network = network
-        self._probe = Probe(monitor.store, random.getrandbits(63), 0)  # It is written once `sequence` > 0.
+        # The probe has been written once its `sequence` is above 0.
+        self._probe = Probe(monitor.store, random.getrandbits(63), 0)
         self._state = MountState.UNVERIFIED
         self._agreeing_stores: list[str] = []
         self._has_compared = asyncio.Event()

@@ -14,12 +14,12 @@ from skyledger.system.disk import Buffer
 
 logger = logging.getLogger(__name__)
 
-_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # They say nothing about the file.
+_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # These errors say nothing about the file.
 
 
 class FileFault(enum.StrEnum):
     MISSING = "missing"
-    CORRUPT = "corrupt"  # Its bytes fail their checksums.
+    CORRUPT = "corrupt"  # The file's bytes do not match their checksums.
     UNREADABLE = "unreadable"  # An I/O error, which may be transient.
 
 

@@ -68,7 +68,7 @@ class CallMonitor(abc.ABC):
         self._device = device
         self._probe_error: str | None = None
         self._running_methods: dict[int, str] = {}  # By call id.
-        self._timed_calls: dict[int, _Call] = {}  # Those that were running at the last check.
+        self._timed_calls: dict[int, _Call] = {}  # The calls that were running at the last check.
         self._call_ids = itertools.count()
         self._return_counts: defaultdict[str, int] = defaultdict(int)
 

@@ -130,7 +130,8 @@ def _parse_astropy_header(metadata: _Metadata) -> _Annotations:
 
     check_query_status(metadata[_ASTROPY_KEY].decode())
     try:
-        header = yaml.load(metadata[_ASTROPY_KEY], yaml.BaseLoader)  # It constructs no objects.
+        # `BaseLoader` constructs no Python objects.
+        header = yaml.load(metadata[_ASTROPY_KEY], yaml.BaseLoader)
     except yaml.YAMLError as error:
         raise ValueError(f"{_ASTROPY_KEY.decode()} is malformed: {error}") from error
     table_metadata = _merge_ordered_map(header.get("meta", []))

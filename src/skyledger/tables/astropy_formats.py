@@ -110,7 +110,7 @@ def _read_hdu(hdu: Any) -> Any:
     table = astropy.table.Table.read(hdu, mask_invalid=False, unit_parse_strict="silent")
     for name, (ucd, description) in annotations.items():
         if not isinstance(column := table.columns.get(name), astropy.table.Column):
-            continue  # It is part of a serialized object.
+            continue  # The column is part of a serialized object.
         column.description = column.description or description
         column.meta = {"ucd": ucd, **column.meta}
         if column.dtype.kind in "SU":  # Trailing spaces are padding.

@@ -20,6 +20,6 @@ def compute_unit_scale(unit: str, target_unit: str) -> float:
         return DEGREES_PER_UNIT[unit.lower()] / DEGREES_PER_UNIT[target_unit]
     if unit == target_unit:
         return 1.0
-    import astropy.units  # It takes 0.2 s, which the common units above avoid.
+    import astropy.units  # The import takes 0.2 s, which the common units above avoid.
 
     return float(astropy.units.Unit(unit).to(target_unit))

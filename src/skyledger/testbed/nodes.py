@@ -102,7 +102,7 @@ class LocalNode:
         """Take a consistent copy. The node is stopped only for the files that change during a first pass."""
         async with self._disk_lock:
             if self._has_foreign_disk:
-                copy_directory.mkdir(parents=True)  # Its own data is lost.
+                copy_directory.mkdir(parents=True)  # The node's own data is lost, so the copy is empty.
                 return
             started_at = time.time()
             await run_uninterrupted(mirror_directory, self.data_directory, copy_directory)
@@ -152,7 +152,8 @@ class LocalNode:
             self.process.send_signal(signal.SIGKILL)
         elif effect == Effect.PAUSED:
             self.process.send_signal(signal.SIGSTOP if is_active or self._is_copying_disk else signal.SIGCONT)
-            if self.role == Role.STORE and self.process.pid is not None:  # Its front end is a child.
+            # A store's front end is a child process.
+            if self.role == Role.STORE and self.process.pid is not None:
                 for pid in list_descendants(self.process.pid):
                     with contextlib.suppress(ProcessLookupError):
                         os.kill(pid, signal.SIGSTOP if is_active else signal.SIGCONT)

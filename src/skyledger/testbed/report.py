@@ -19,9 +19,9 @@ UTILIZATION_PHASES = {"done_15_percent_at_s": 0.15, "done_80_percent_at_s": 0.8}
 
 class RoleUsage(msgspec.Struct):
     process_count: int
-    cpu_s: float  # Of all its processes, start-up included.
-    max_cpu_s: float  # Of the busiest process.
-    peak_rss_bytes: int  # Of the largest process.
+    cpu_s: float  # The total over the role's processes, start-up included.
+    max_cpu_s: float  # The CPU time of the busiest process.
+    peak_rss_bytes: int  # The peak of the largest process.
 
 
 class Report(msgspec.Struct, kw_only=True):

@@ -26,8 +26,9 @@ from skyledger.worker.processes.child import ForkServer
 
 # Files that no staged job reads are evicted while the cache exceeds any of these.
 MAX_BYTES_PER_SLOT = 1 << 30
-MAX_MEMORY_SHARE = 0.25  # Of the worker's, so that the files stay in the page cache. TMPDIR may be memory.
-MAX_DISK_SHARE = 0.25  # Of the space that was free under TMPDIR.
+# A fraction of the worker's memory, so that the files stay in the page cache. TMPDIR may be in memory.
+MAX_MEMORY_SHARE = 0.25
+MAX_DISK_SHARE = 0.25  # A fraction of the space that was free under TMPDIR.
 MAX_CONCURRENT_DOWNLOADS = 4  # For one lease.
 
 

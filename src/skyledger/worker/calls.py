@@ -42,7 +42,7 @@ class JobGroup(StageJobs):
 
     lease: LeaseState
     pipeline: Pipeline
-    initial_job_count: int  # Of the group that was first queued.
+    initial_job_count: int  # The size of the group when it was first queued.
 
     @property
     def can_get_more_memory(self) -> bool:

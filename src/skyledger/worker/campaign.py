@@ -39,7 +39,8 @@ logger = logging.getLogger(__name__)
 # Expansion, hashing and delivery run outside the slot, but limit the rate of very short jobs.
 JOB_OVERHEAD_S = 20e-6
 MEMORY_GROWTH = 2
-MIN_MEMORY_GROWTH = 1.25  # Of a smaller step, to all of this worker's memory, since no worker may have more.
+# The smallest factor for a step to all of this worker's memory, since possibly no worker has more.
+MIN_MEMORY_GROWTH = 1.25
 
 
 class CampaignRunner:
@@ -135,7 +136,7 @@ class CampaignRunner:
         if not self._stager.check_inputs(lease, results.indexes):
             self._outbox.add_cancelled_seconds(job_seconds * len(results.indexes))
             self._return_indexes(lease, results.indexes)
-            self._return_unstarted_jobs()  # They may have been given the same files.
+            self._return_unstarted_jobs()  # Unstarted jobs may have been given the same input files.
             return
         if message := next(filter(is_infrastructure_error, results.failures.values()), None):
             self._context.faults.suspend_worker(message.partition("\n")[0])

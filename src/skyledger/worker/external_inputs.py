@@ -25,7 +25,7 @@ from skyledger.worker.results import Results
 
 MAX_CACHED_DIGESTS = 65_536
 
-_Signature = tuple[int, ...]  # It changes whenever the file's contents may have.
+_Signature = tuple[int, ...]  # A signature changes whenever the file's contents may have changed.
 
 
 class HashedFile(NamedTuple):
@@ -43,7 +43,7 @@ class FileHasher:
     """Reads a file that many jobs share once, for as long as it is unchanged. It is thread-safe."""
 
     def __init__(self) -> None:
-        # Its own threads, so that a slow filesystem cannot delay the worker's reports.
+        # With a separate executor, a slow filesystem cannot delay the worker's reports.
         self.executor = ThreadPoolExecutor(count_cores(), "external-inputs")
         self._entries: LRUCache[tuple[str, _Signature], _CacheEntry] = LRUCache(MAX_CACHED_DIGESTS)
         self._lock = threading.Lock()

@@ -53,8 +53,8 @@ async def retry_read(block: int, read: Callable[[], Awaitable[_ResultT]]) -> _Re
 class _Chunk:
     images: IntArray
     ranges: list[_Range]
-    first_images: IntArray  # Of each range.
-    offsets: IntArray  # Of each image's value in the concatenated ranges.
+    first_images: IntArray  # The first image of each range.
+    offsets: IntArray  # The offset of each image's value in the concatenated ranges.
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,7 +65,7 @@ class ColumnFetcher:
     meter: FetchMeter
     packs: Sequence[FileRef]
     locations: OutputColumns
-    blocks: IntArray  # Of each image. A reused pack names a block of the campaign that wrote it.
+    blocks: IntArray  # Each image's block. A reused pack names a block of the campaign that wrote it.
 
     async def copy_values(self, images: IntArray, write: _Writer) -> None:
         """Call `write`, in a thread, with the values of `images`, which are in storage order."""

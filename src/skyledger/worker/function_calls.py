@@ -87,7 +87,7 @@ class _FunctionCall(Call):
     def _copy_value(self, name: str, value: Any) -> Any:
         if isinstance(value, Path):
             return read_output_file(self._stage.config, self.group.batch.stage_name, name, value)
-        if isinstance(value, pa.Table):  # Its columns may be views of numpy arrays.
+        if isinstance(value, pa.Table):  # A table's columns may be views of mutable numpy arrays.
             return _copy_table(value)
         return bytes(value) if isinstance(value, _MUTABLE_BUFFERS) else value
 

@@ -50,7 +50,7 @@ class LeaseState:
         self.job_states = np.zeros(len(self.jobs), np.int8)
         self.start_times = np.full(len(self.jobs), math.inf)  # Infinite unless a call has taken the job.
         self.last_started_at = now
-        self.slot_count = 0  # That its calls hold.
+        self.slot_count = 0  # The number of slots that the lease's calls occupy.
         self.unfinished_count = len(self.jobs)
         self.unreported_count = 0
         self.is_cancelled = False

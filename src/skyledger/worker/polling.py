@@ -31,7 +31,7 @@ class Poller:
         self._front_end = front_end
         self._sequence = 0
         self._open_poll: PollRequest | None = None
-        self._target = front_end.target  # Of the open poll.
+        self._target = front_end.target  # The front end that has the open poll.
         self.hold_s = MIN_HOLD_S
         self.site_accepts_results = False
         self._calls: dict[asyncio.Task[FrontEndReply], int] = {}  # The sequence of each unanswered call.

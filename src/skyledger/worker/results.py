@@ -53,7 +53,8 @@ class Results:
     exclusions: dict[int, str] = field(default_factory=dict)
     leaves: dict[int, LeafSummary] = field(default_factory=dict)
     log: str = ""  # The child process's stdout and stderr, if there are `failures`.
-    duration_s: float = 0.0  # Of each job, if a child process measured it. Otherwise its slot time is used.
+    # Each job's duration, if a child process measured it. Otherwise the job's slot time is used.
+    duration_s: float = 0.0
     peak_memory_mib: int = 0
 
     def add_error(self, row: int, error: object) -> None:

@@ -218,7 +218,7 @@ class SlotPool:
         if allocation.is_generator:
             del allocation.group.lease.open_batches[allocation]
             allocation.group.lease.has_changed.set()
-        if allocation.slot_count:  # It was cancelled, or it raised and its jobs run again.
+        if allocation.slot_count:  # The call was cancelled, or it raised and its jobs run again.
             self._outbox.add_cancelled_seconds(self._free_slots(allocation, allocation.slot_count))
 
     def _free_slots(self, allocation: _Allocation, slot_count: int) -> float:

@@ -26,7 +26,7 @@ from skyledger.worker.metering import FetchMeter
 from skyledger.worker.spooling import SpoolWriter
 
 MIN_CACHED_VALUE_BYTES = 256 << 10  # The mean of an output. Smaller values are worth no file or request each.
-MAX_MEMORY_BYTES = 1 << 30  # Of the leases whose spools are in memory. Further leases use TMPDIR.
+MAX_MEMORY_BYTES = 1 << 30  # The limit for all leases whose spools are in memory. Further leases use TMPDIR.
 PREFETCH_SLOT_SHARE = 0.25  # Jobs that are staged beyond the slots.
 PREFETCH_BYTES = 128 << 20  # In memory, this much may be fetched ahead, so that small jobs share reads.
 MAX_STEP_BYTES = 256 << 20  # The jobs of one step wait for each other's inputs.
@@ -41,8 +41,8 @@ FetchError = UnreadableInputError | OSError
 class LeaseInputs(NamedTuple):
     locations: OutputLocations  # One row for each image that the lease reads.
     job_images: list[IntArray]  # The rows that each job reads.
-    columns: dict[str, InputColumn]  # Those that the lease's batch reads from. `InputStager` adds them.
-    blocks: IntArray  # Of each row.
+    columns: dict[str, InputColumn]  # The columns that the lease's batch reads. `InputStager` adds them.
+    blocks: IntArray  # The block of each row.
 
 
 @dataclass(slots=True, eq=False)
@@ -79,7 +79,7 @@ class InputStager:
         self._meter = meter
         self._cache = InputCache(slot_count, resources.memory_mib)
         self._memory_bytes = 0
-        self._stagings: list[_Staging] = []  # Of the leases that are staged in steps, by priority.
+        self._stagings: list[_Staging] = []  # The leases that are staged in steps, in order of priority.
         self._fetch_limit = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
 
     async def aclose(self) -> None:

@@ -37,7 +37,7 @@ _CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".R", ".jl", ".awk", ".j
 _IGNORED_MODULES = sys.stdlib_module_names | {"skyledger", "__main__", "__pycache__"}
 # Libraries name these tools, or have plugins for them.
 _DEVELOPMENT_TOOLS = {"IPython", "mypy", "pip", "py", "pytest", "setuptools", "sphinx"}
-# These run no program that affects a result, but their strings name programs such as `vim` and `ssh`.
+# These libraries run no program that affects a result, but their strings name some, such as `vim` and `ssh`.
 _SELF_CONTAINED_LIBRARIES = {"astropy", "matplotlib", "numpy", "packaging", "pandas", "pyarrow", "scipy"}
 _UNUSED_SOURCE = re.compile(r"/(tests?|test_\w+|testing|conftest|distutils|_examples|_pyinstaller)(/|\.py)")
 MAX_SCRIPT_BYTES = 1 << 20
@@ -179,7 +179,7 @@ class SoftwareFinder:
     def _add_program(self, path: Path) -> None:
         if not (self._mark_visited("program", path) and os.path.isfile(path)):  # Reading a pipe would block.
             return
-        if _PYTHON_PROGRAM.fullmatch(path.name):  # Its bytes may contain the installation's path.
+        if _PYTHON_PROGRAM.fullmatch(path.name):  # A Python executable may contain its installation path.
             self._add_interpreter(str(path))
             return
         if path.name in _OTHER_INTERPRETERS:

@@ -20,7 +20,7 @@ _INLINE_IMPORT = re.compile(rf"\b{_IMPORT}")  # As in `python -c`.
 _MODULE_OPTION = re.compile(r"""(?<!\S)-[a-zA-Z]*?m\s*["']?([A-Za-z_][\w.]*)""")
 _COMMAND_START = r"(?:^|[;&|(]|\b(?:exec|then|do)\s)\s*"
 _SOURCED_FILE = re.compile(rf"{_COMMAND_START}(?:source|\.)\s+([^;&|\n]+)", re.MULTILINE)
-# These select software by rules that only running them would reveal.
+# Launchers select software by rules that only running them would reveal.
 _LAUNCHER = re.compile(
     rf"bin/activate|{_COMMAND_START}(?:\S*/)?"
     r"(?:apptainer|conda|docker|(?:micro)?mamba|ml|module|pixi|podman|poetry|setup|shifter|singularity|spack"

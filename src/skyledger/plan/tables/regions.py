@@ -43,7 +43,8 @@ def _enclose_shape(shape: str, numbers: list[float]) -> list[Disc]:
         case "box", [ra, dec, width, height]:
             return [(ra, dec, math.hypot(width, height) / 2)]
         case "range", [min_ra, max_ra, min_dec, max_dec]:
-            step = (max_ra - min_ra) % 360 / _RANGE_STEPS  # Its parallels are curved.
+            # The range's edges of constant declination are curved, so they are sampled in steps.
+            step = (max_ra - min_ra) % 360 / _RANGE_STEPS
             return [
                 (min_ra + index * step, dec, 0)
                 for index in range(_RANGE_STEPS + 1)

@@ -41,7 +41,7 @@ def find_angle_unit(column: Column) -> str | None:
 
 def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[np.float64]:
     """Return degrees. `key` is "ra", "dec" or "rotation"."""
-    if unit == "sexagesimal":  # Its declared unit may be a format, such as "h:m:s".
+    if unit == "sexagesimal":  # The column's declared unit may be a format, such as "h:m:s".
         scale = DEGREES_PER_UNIT.get(column.unit, 1)
     else:
         scale = table.get_unit_scale(column, "deg") or DEGREES_PER_UNIT[unit]

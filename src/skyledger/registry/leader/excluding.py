@@ -55,7 +55,7 @@ class JobExcluder:
         self._withheld = withheld = {
             block: proven.pop(block) for block in list(proven) if campaign.get_stage_name(block) in stages
         }
-        # These problems only name the causes. Each observer derives the blocking one from its own reports.
+        # `_problems` only names the causes. Each observer derives the blocking problem from its own reports.
         self._problems = [
             replace(item, is_blocking=False) for item in describe_failed_jobs(campaign, withheld)[1]
         ]

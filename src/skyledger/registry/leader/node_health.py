@@ -24,7 +24,7 @@ class NodeHealthMonitor:
             context.cluster.list_nodes(context.site, Role.REGISTRY), get_time()
         )
         self._network = context.network
-        self._statuses: dict[str, NodeStatus] = {}  # Of the nodes that answered the last poll.
+        self._statuses: dict[str, NodeStatus] = {}  # Has only the nodes that answered the last poll.
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:

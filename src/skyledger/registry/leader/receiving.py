@@ -30,8 +30,8 @@ MAX_SLOW_TRANSFERS = 3
 
 
 class FailedTransfer(NamedTuple):
-    started_at: float  # Of the first attempt in this term.
-    cause: str  # Of the latest failure.
+    started_at: float  # The start of the first attempt in this term.
+    cause: str  # The cause of the latest failure.
 
 
 class Receiver:

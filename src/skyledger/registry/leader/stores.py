@@ -45,7 +45,8 @@ class StoreMonitor:
         )
         self._timeout_s = compute_heartbeat_interval(len(self._last_report_times)) + MAX_HEARTBEAT_DELAY_S
         self._heartbeats: dict[str, StoreHeartbeat] = {}
-        self._predecessor_tokens: dict[str, int] = {}  # Of replaced machines that were still serving.
+        # The tokens of replaced machines that were still serving.
+        self._predecessor_tokens: dict[str, int] = {}
         # Most stores ask for the same few ranges of the ledger.
         self._get_update = lru_cache(MAX_CACHED_UPDATES)(self._build_update)
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.

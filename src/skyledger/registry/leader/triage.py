@@ -19,7 +19,7 @@ from skyledger.registry.leader.peers import Peers
 from skyledger.registry.validation import decode_job_query
 
 FORWARD_TIMEOUT_S = 2.0
-BLOCKS_PER_ITERATION = 32  # Of the event loop.
+BLOCKS_PER_ITERATION = 32  # The number of blocks processed before yielding to the event loop.
 
 
 class TriageHandler:

@@ -113,7 +113,8 @@ class FailureAttributor:
     def record_local_fault(self, worker: WorkerState, lease: ActiveLease, jobs: BitMap, now: float) -> None:
         """`worker` gave `jobs` back because of its `problem`."""
         history = self._histories[key := (lease.block, lease.epoch)]
-        if repeated := jobs & history.returned:  # These jobs may cause the fault, and must not delay others.
+        # Jobs that are returned repeatedly may cause the fault, and must not delay other jobs.
+        if repeated := jobs & history.returned:
             self._queue.defer_jobs(lease.block, repeated)
             self._deferred_at = now
             self._repeated_return = key, repeated, f"{worker.name}: {worker.problem}"

@@ -97,7 +97,8 @@ class Balancer:
         if not (blocks := list(find_movable_blocks(self._ledger, owner, [site]))):
             return []
         taken = self._select_awaited_blocks(blocks, site)
-        for other in sorted(self._reports.keys() - {site}):  # It may wait for inputs that it cannot run.
+        # Site `other` may wait for input blocks that it cannot run.
+        for other in sorted(self._reports.keys() - {site}):
             unrunnable = list(filter(self._ledger.find_unrunnable_blocks(other).__contains__, blocks))
             taken |= self._select_awaited_blocks(unrunnable, other)
         quota = max(capacity.slot_count, ON_DEMAND_SHARE * self._measure_work(blocks))
@@ -239,6 +240,7 @@ class Balancer:
         if not capacity.can_work:
             return Backlog(work, 0.0)
         work_per_s = capacity.slot_count / image_s
-        if capacity.has_runnable_jobs:  # Its running jobs are half finished, and it works on during a move.
+        # The site's running jobs are half finished on average, and it keeps working during a move.
+        if capacity.has_runnable_jobs:
             work = max(work - capacity.slot_count / 2 - MOVE_LATENCY_S * work_per_s, work / 2)
         return Backlog(work, work_per_s)

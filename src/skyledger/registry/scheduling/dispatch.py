@@ -30,7 +30,8 @@ OFFERS_PER_STEP = 64  # The event loop must also send Raft's heartbeats.
 
 @dataclass(slots=True)
 class Instructions:
-    answered_front_ends: dict[str, None] = field(default_factory=dict)  # Their sessions have new replies.
+    # The front ends whose sessions have new replies.
+    answered_front_ends: dict[str, None] = field(default_factory=dict)
     unreadable_blocks: list[tuple[str, int]] = field(default_factory=list)  # With the campaign's name.
     # Commit the failures, and then call `release_worker`, so that a job which they exhaust is not leased.
     losses: list[tuple[WorkerState, list[Failure]]] = field(default_factory=list)
@@ -49,7 +50,8 @@ class DispatchMachine:
         self._idle_workers: dict[Resources, list[tuple[tuple[float, int], WorkerState]]] = {}
         self._unreviewed_workers: list[WorkerState] = []
         self._due_workers: list[WorkerState] = []  # The last tick left their reviews to `offer_work`.
-        self._uninformed_workers: list[WorkerState] = []  # Of a new campaign or pipeline version.
+        # The workers that have not been told of a new campaign or pipeline version.
+        self._uninformed_workers: list[WorkerState] = []
         self._pipeline_version: str | None = None
 
     @property
@@ -157,7 +159,8 @@ class DispatchMachine:
             self._send_reply(session, request.worker, request.sequence, refusal)
             if previous is None or request.sequence < previous.sequence:
                 return None
-            self._record_silence(previous, now)  # Its timeout would carry the same invalid poll.
+            # The front end's timeout notice would carry the same invalid poll.
+            self._record_silence(previous, now)
             return previous
         is_new = previous is None or request.sequence > previous.sequence
         is_silent = poll.status in (WorkerStatus.LATE, WorkerStatus.LOST)

@@ -16,7 +16,7 @@ from skyledger.protocol.work import Backlog, PollRequest
 from skyledger.registry.scheduling.evidence import EvidenceTable
 from skyledger.registry.scheduling.sessions import Session
 
-WorkerCondition = tuple[str | None, str | None]  # Its `problem` and `pipeline_version`.
+WorkerCondition = tuple[str | None, str | None]  # A worker's `problem` and `pipeline_version`.
 
 
 class _Untracked(Struct, eq=False, gc=False):
@@ -39,17 +39,17 @@ class ActiveLease(_Untracked):
     is_exclusion: bool = False
     is_probe: bool = False
     confirmation_jobs: BitMap | None = None  # In a confirmation: the jobs that have not failed yet.
-    resources: Resources = NO_RESOURCES  # Of each job.
+    resources: Resources = NO_RESOURCES  # The resources that each job needs.
     is_patch: bool = False
     running: BitMap = field(default_factory=BitMap)  # `unfinished`, without the jobs that wait for a slot.
-    slot_count: float = 0.0  # That `running` occupies.
+    slot_count: float = 0.0  # The number of slots that `running` occupies.
     last_start_s: float = 0.0  # After `granted_at`, of the youngest running job.
 
 
 class WorkerState(_Untracked):
     name: str
     machine: str
-    join_index: int  # It rises with each worker that joins.
+    join_index: int  # A worker that joins later has a higher index.
     last_join_index: int = 0  # The highest `join_index` at its latest poll.
     deadline: float = math.inf  # The time of the worker's time limit.
     is_draining: bool = False
@@ -60,15 +60,15 @@ class WorkerState(_Untracked):
     problem: str | None = None  # Why it cannot run jobs.
     backlog: Backlog | None = None
     leases: dict[int, ActiveLease] = field(default_factory=dict)
-    unfinished_count: int = 0  # Of all its leases.
+    unfinished_count: int = 0  # The total over the worker's leases.
     session: Session | None = None
     session_number: int = 0
     open_poll: PollRequest | None = None
     answered_sequence: int = -1
-    is_idle: bool = False  # It is in the queue of those that wait for work.
+    is_idle: bool = False  # The worker is in the queue of workers that wait for a lease.
     late_since: float | None = None
     reconnect_timeout_s: float | None = None  # Replaces the grace period once its connection has closed.
-    is_expired: bool = False  # Its loss is being recorded.
+    is_expired: bool = False  # The worker's loss is being recorded.
 
     @property
     def restart_key(self) -> tuple[str, str]:
@@ -91,13 +91,13 @@ class LeaseTable:
         self._join_count = 0
         self._latest_starts: dict[tuple[str, str], WorkerState] = {}  # By `restart_key`.
         self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
-        self.slot_count = 0  # Of usable workers.
-        self.idle_slot_count = 0  # Of usable workers.
+        self.slot_count = 0  # `slot_count` and `idle_slot_count` are totals over `usable_workers`.
+        self.idle_slot_count = 0
         self.backlog_slot_counts = Counter[Backlog | None]()  # `slot_count`, by the workers' `backlog`.
         self.worker_sizes = Counter[tuple[int, Resources]]()  # Usable workers, by slot count and resources.
-        self.job_count = 0  # Of all leases.
-        self.unfinished_counts = [0, 0]  # Of the image stage and the patch stage.
-        self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # Those that are not late.
+        self.job_count = 0  # The total over all leases.
+        self.unfinished_counts = [0, 0]  # The counts of image jobs and of patch jobs.
+        self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # The workers that are not late.
         self.evidence = EvidenceTable()
         self.copies: dict[int, ActiveLease] = {}
         self._leased_jobs: dict[int, BitMap] = {}  # By block: all that were leased since it had no lease.

@@ -9,7 +9,7 @@ from skyledger.registry.failures import LOSS_MESSAGE, MAX_EXAMPLES
 from skyledger.registry.scheduling.leases import ActiveLease, WorkerState
 from skyledger.registry.scheduling.silence import SILENCE_GRACE_PERIOD_S
 
-# These bound the retries of a job that ends its worker, as by exhausting the machine's memory. The first loss
+# The limits bound the retries of a job that ends its worker, as by exhausting the memory. The first loss
 # after FREE_LOSS_COUNT uses an attempt, but not each later one, because most are preemptions.
 FREE_LOSS_COUNT = 3
 LOSSES_PER_ATTEMPT = 3

@@ -24,8 +24,8 @@ MAX_DESCRIBED_SUSPECTS = 256  # Each report describes them, and an outage makes 
 class FittingMachines(NamedTuple):
     """The machines that are large enough for a job. Each list has at most MAX_LISTED_MACHINES."""
 
-    healthy: list[str]  # They can run the job now, and are not suspect.
-    working: list[str]  # They can run the job now, and are not broken.
+    healthy: list[str]  # The machines that can run the job now, and are not suspect.
+    working: list[str]  # The machines that can run the job now, and are not broken.
     has_broken_machine: bool
     only_machine: str | None  # Set if the site has had no second one for ABSENCE_TIMEOUT_S.
 

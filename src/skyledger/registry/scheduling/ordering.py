@@ -10,7 +10,7 @@ from skyledger.registry.campaign import SiteCampaign
 
 # The greedy order has a quadratic cost. With more shards, any compact sweep's frontier is a small share.
 MAX_GREEDY_SHARDS = 512
-# These are added to the growth of the frontier, as a share of the shard's border images.
+# The penalties are added to the growth of the frontier, as a share of the shard's border images.
 DISTANCE_PENALTY = 0.5  # For the shard at which the sweep should end.
 IMPORT_PENALTY = 0.5  # For lacking another site's block. It falls to 0 over the first half of the sweep.
 ISOLATION_PENALTY = 2.0  # For not adjoining an earlier shard.
@@ -46,7 +46,8 @@ def order_blocks(campaign: SiteCampaign) -> Generator[None, None, list[int]]:
 def _shorten_frontier(campaign: SiteCampaign, shards: Sequence[int], started: Container[int]) -> list[int]:
     """Reorder `shards`, which begin with the `started` ones, so that each adds least to the frontier."""
     graph, count = campaign.graph, len(shards)
-    readers: dict[int, list[int]] = {}  # Of the blocks that only this site reads: indexes of later shards.
+    # For each block that only this site reads, `readers` has the indexes of the later shards that read it.
+    readers: dict[int, list[int]] = {}
     border_sizes, growth, has_imports = np.ones(count), np.zeros(count), np.zeros(count)
     for index, shard in enumerate(shards):
         for block in graph.inputs[shard]:
@@ -67,7 +68,7 @@ def _shorten_frontier(campaign: SiteCampaign, shards: Sequence[int], started: Co
         penalties[index] = np.inf
         for block in filter(readers.__contains__, graph.inputs[shards[index]]):
             (indexes := readers[block]).remove(index)
-            # Its first reader puts a block on the frontier, and its last one removes it.
+            # A block enters the frontier with its first reader, and leaves it with its last reader.
             growth[indexes] -= graph.job_counts[block] * ((block in unread_blocks) + (len(indexes) == 1))
             is_isolated[indexes] = 0
             unread_blocks.discard(block)

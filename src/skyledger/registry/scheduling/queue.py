@@ -38,7 +38,7 @@ class RunQueue:
         self._campaign = campaign
         self._graph = campaign.graph
         self._leases = leases
-        self._job_bytes: dict[int, float] = {}  # Of the patch blocks that have been runnable.
+        self._job_bytes: dict[int, float] = {}  # Has only the patch blocks that have been runnable.
         self.max_job_bytes = 0.0
         self.demands = JobDemands(campaign)
         self._deferred_jobs: dict[int, BitMap] = {}  # By block.

@@ -32,7 +32,7 @@ Reports = Mapping[str, SiteReport]
 
 @dataclass(frozen=True, slots=True)
 class SitesObserved:
-    reports: Reports  # Of this site and the live ones.
+    reports: Reports  # The reports of this site and of the live sites.
     silent_seconds: Mapping[str, float]  # By site that is not live: for how long no live site has heard it.
     is_ledger_fresh: bool
     scheduler: Scheduler | None  # The machine only reads it.
@@ -222,7 +222,7 @@ class ReassignmentMachine:
             demand = scheduler.queue.demands.get_initial_demand(block)
             if demand != NO_RESOURCES and not reports[recipient].capacity.can_hold(demand):
                 return False
-            if _may_reuse_results(campaign, block):  # Its results may be at this site.
+            if _may_reuse_results(campaign, block):  # The block's reusable results may be at this site.
                 return False
             return block not in campaign.progress  # A move would reset its failed attempts.
 

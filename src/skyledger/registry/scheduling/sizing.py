@@ -20,10 +20,10 @@ HORIZON_S = 0.5
 MIN_HORIZON_S = 0.1
 # A worker pays once per block for expanding it and reading its input manifests, so short blocks stay whole.
 MAX_WHOLE_BLOCK_S = 2.0
-# That cost is highest for a patch block, so while work is plentiful few workers share one.
+# The cost per block is highest for a patch block, so while work is plentiful few workers share one.
 MAX_PATCH_LEASE_S = 8.0
-PATCH_LEASE_SHARE = 0.25  # Of the site's runnable time.
-# Of a job's share of its block's inputs, which is what a run of neighbours has to fetch for each job.
+PATCH_LEASE_SHARE = 0.25  # A fraction of the site's runnable time.
+# A job's size is its share of its block's inputs, which a run of neighbours has to fetch for each job.
 MIN_LARGE_JOB_BYTES = 4 << 20
 SLOT_BYTES_PER_S = 50e6  # A shorter job counts as this slow, which bounds the bytes of a lease.
 MAX_RUN_JOBS = 64  # 8 x 8 patches fetch an image under twice, where single patches fetch it ten times.

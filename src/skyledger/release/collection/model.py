@@ -34,8 +34,9 @@ class CollectionSettings(StoredMap, frozen=True):
     margin_arcsec: float = 0.0
     max_partition_bytes: int = 0
     tables: tuple[str, ...] = ()
-    converted_tables: tuple[str, ...] = ()  # Their leaves have several schemas.
-    output_suffixes: dict[str, str] = {}  # Of the other published outputs. The default is ".bin".
+    converted_tables: tuple[str, ...] = ()  # The tables whose leaves have several schemas.
+    # The file name suffixes of the other published outputs. The default is ".bin".
+    output_suffixes: dict[str, str] = {}
 
     def format_output_path(self, name: str, patch: int) -> str:
         """Return the path of a published output, unless it is a leaf in an archive."""
@@ -50,7 +51,8 @@ class Table:
     name: str
     settings: CollectionSettings
     schema_file: bytes  # The contents of _common_metadata.
-    leaves: Records  # Of `LEAF_DTYPE`, ascending by patch. In a release of version 1, only `patch` is set.
+    # `leaves` has `LEAF_DTYPE` and ascends by patch. In a release of version 1, only `patch` is set.
+    leaves: Records
 
     @cached_property
     def schema(self) -> pa.Schema:

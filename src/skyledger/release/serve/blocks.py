@@ -35,7 +35,7 @@ def merge_blocks(blocks: Iterable[ColumnBlock]) -> list[ColumnBlock]:
     """Join the blocks of each type. They have the same rows."""
     groups: dict[int, list[ColumnBlock]] = {}
     for index, block in enumerate(blocks):
-        is_plain = type(block.values.type) is pa.DataType  # Its id identifies it.
+        is_plain = type(block.values.type) is pa.DataType  # A plain type is fully identified by its id.
         groups.setdefault(block.values.type.id if is_plain else -1 - index, []).append(block)
     return [
         ColumnBlock(

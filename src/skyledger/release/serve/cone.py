@@ -55,7 +55,7 @@ class _Match(NamedTuple):
     leaf: LeafFile
     group: int
     rows: IntArray
-    blocks: list[ColumnBlock]  # Those rows of the first window.
+    blocks: list[ColumnBlock]  # The values of `rows` in the first column window.
 
 
 class _Cover(NamedTuple):

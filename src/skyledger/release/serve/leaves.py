@@ -41,7 +41,7 @@ class ColumnWindow:
     columns: list[int]  # Indexes into the catalog's schema.
     chunks: list[int]  # Ascending Parquet columns. A nested field has several.
     has_positions: bool
-    first_column: int  # Of the group.
+    first_column: int  # The first column of the window's column group, which identifies that group.
     is_complete: bool
 
 

@@ -11,9 +11,9 @@ class TracedImage(msgspec.Struct, kw_only=True):
     exposure_id: int | str
     detector: int | str  # The survey's name for it.
     band: str
-    exposure: dict[str, Any]  # Its row of the exposure table, which may locate the raw file.
+    exposure: dict[str, Any]  # The image's row of the exposure table, which may locate the raw file.
     is_exposure_verified: bool = False  # The worker found a checksum of that row to match its file.
-    patches: list[int]  # Those of this trace that it overlaps.
+    patches: list[int]  # The patches of this trace that the image overlaps.
     block: int
     state: RowsState = "unaccepted"
     result: dict[str, Any] | None = None  # `describe_record`, if the state is "accepted".
@@ -41,7 +41,7 @@ class FileReaders(msgspec.Struct, kw_only=True):
     file: str  # A path or a SHA-256.
     image_job_count: int
     patch_job_count: int
-    unaccepted_block_count: int  # These were not searched, like the next.
+    unaccepted_block_count: int  # Unaccepted and unreachable blocks were not searched.
     unreachable_block_count: int
 
 

@@ -29,7 +29,7 @@ from skyledger.worker.processes.supervisor import Exit, Launch
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
 SERVER_EXIT_TIMEOUT_S = 0.2
 IMPORT_TIMEOUT_S = 600.0
-MAX_PENDING_FORKS = 8  # Their requests fit in the socket's buffer, so sending never blocks.
+MAX_PENDING_FORKS = 8  # This many fork requests fit in the socket's buffer, so sending never blocks.
 
 
 class FunctionProgram(NamedTuple):
@@ -196,7 +196,7 @@ class _ServerProcess:
 
 
 async def _stop_supervisor(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    with contextlib.suppress(OSError):  # This includes TimeoutError.
+    with contextlib.suppress(OSError):  # `TimeoutError` is an `OSError` too.
         async with asyncio.timeout(CLEANUP_TIMEOUT_S):
             if not writer.is_closing():
                 writer.write_eof()

@@ -32,7 +32,8 @@ from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace
 from skyledger.worker.results import Results
 
-WORKSPACE_CHECK_INTERVAL_S = 0.1  # This limits the work that concurrent calls lose by sharing a directory.
+# The interval limits the work that concurrent calls lose by sharing a directory.
+WORKSPACE_CHECK_INTERVAL_S = 0.1
 
 
 class Setup(NamedTuple):
@@ -116,7 +117,7 @@ class _Server(JobHooks):
                     self._tasks[call_id] = tasks.create_task(self._run_async_call(call_id, batch))
                 elif task := self._tasks.pop(call_id, None):
                     task.cancel()
-                del batch  # It keeps the file of its inputs open.
+                del batch  # `batch` keeps the file of its inputs open.
 
     async def _run_async_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
         jobs = StageJobs(self._stage, batch, np.arange(len(batch)))

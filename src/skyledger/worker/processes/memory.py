@@ -37,7 +37,8 @@ class PeakMeter:
 
     def read_peak_mib(self) -> int:
         own_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
-        children_kib = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss  # This peak cannot be reset.
+        # The peak of `RUSAGE_CHILDREN` cannot be reset.
+        children_kib = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss
         return max(own_kib, children_kib * (children_kib > self._children_kib)) >> 10
 
 

@@ -55,10 +55,11 @@ class Preload(NamedTuple):
         gc.freeze()  # A collection in a child would otherwise copy the pages of every imported object.
         if self.module_name != SYNTHETIC_MODULE:
             pa.array([0.0])  # The first conversion of a list imports pandas, if that is installed.
-            importlib.import_module("multiprocessing")  # It records the working directory, but harmlessly.
+            # `multiprocessing` records the working directory on import, which is harmless.
+            importlib.import_module("multiprocessing")
             gc.freeze()
             os.waitpid(fork_process(serve_with_libraries), 0)
-        serve_requests(serve_calls)  # It returns at once if the socket has closed meanwhile.
+        serve_requests(serve_calls)  # The call returns at once if the socket has closed meanwhile.
 
     def _list_libraries(self) -> list[str]:
         """Import the pipeline in a temporary process, and return the installed modules that it needed.

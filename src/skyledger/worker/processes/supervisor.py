@@ -41,7 +41,7 @@ class Launch(NamedTuple):
     arguments: list[str]
     environment: dict[str, str]  # Added to the worker's.
     max_file_bytes: int
-    max_memory_bytes: int  # Of all its processes together. 0 means unlimited.
+    max_memory_bytes: int  # The limit for all launched processes together. 0 means unlimited.
 
 
 class Exit(NamedTuple):
