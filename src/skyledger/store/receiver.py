@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import logging
 from collections.abc import Sequence
-from concurrent.futures import Executor
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -70,9 +69,7 @@ class FileReceiver:
             partial.missing_chunks = await asyncio.to_thread(self._staging.find_missing_chunks, file)
         return partial.missing_chunks
 
-    async def write_pieces(
-        self, pieces: Sequence[Piece], executor: Executor | None = None
-    ) -> list[FileState]:
+    async def write_pieces(self, pieces: Sequence[Piece]) -> list[FileState]:
         """Return the state of each valid piece's file: IN_FLIGHT while it lacks chunks.
 
         Raises INVALID if a file does not match its digest, and UNAVAILABLE if the disk fails.
@@ -81,7 +78,7 @@ class FileReceiver:
         whole_files = [piece for piece in allowed if len(piece.data) == piece.file.size]
         try:
             with self._inventory.track_copies([piece.file for piece in allowed]):
-                states = await self._write_whole_files(whole_files, executor) if whole_files else {}
+                states = await self._write_whole_files(whole_files) if whole_files else {}
                 for piece in allowed:
                     if len(piece.data) < piece.file.size:
                         states[piece.file] = await self._write_partial_file(piece)
@@ -92,16 +89,12 @@ class FileReceiver:
             raise RpcError(ErrorCode.UNAVAILABLE, f"cannot store the file: {error}") from error
         return [states.get(piece.file, FileState.REFUSED) for piece in pieces]
 
-    async def _write_whole_files(
-        self, pieces: list[Piece], executor: Executor | None
-    ) -> dict[FileRef, FileState]:
+    async def _write_whole_files(self, pieces: list[Piece]) -> dict[FileRef, FileState]:
         files = [piece.file for piece in pieces]
         paths = [f"{TEMPORARY_DIRECTORY}/{next(self._path_numbers)}" for _ in pieces]
         step = min(SYNC_THREAD_COUNT, len(pieces))
         writes = [
-            asyncio.get_running_loop().run_in_executor(
-                executor, self._staging.write_files, pieces[start::step], paths[start::step]
-            )
+            asyncio.to_thread(self._staging.write_files, pieces[start::step], paths[start::step])
             for start in range(step)
         ]
         try:

@@ -1,7 +1,6 @@
 """Validates and serves uploads, reads and checks."""
 
 import operator
-from concurrent.futures import ThreadPoolExecutor
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.caps import Direction, create_budgets
@@ -42,8 +41,6 @@ class FileServer:
     ) -> None:
         self._inventory = inventory
         self._receiver = receiver
-        # Workers' fsyncs have their own threads, so that no step of a seal or a handoff queues behind them.
-        self._executors = {Role.WORKER: ThreadPoolExecutor(thread_name_prefix="upload")}
         # By role, or the small requests of handoffs would spend the credit that a large read accumulates.
         self._budgets = {role: create_budgets(network, cluster, Direction.SEND) for role in Role}
 
@@ -64,7 +61,7 @@ class FileServer:
         for piece in pieces:
             if piece.offset == 0:
                 self._inventory.count_if_revoked(piece.file)
-        return await self._receiver.write_pieces(pieces, self._executors.get(caller.role))
+        return await self._receiver.write_pieces(pieces)
 
     async def _fetch_ranges(self, caller: Identity, requests: list[FileRanges]) -> FetchReply:
         received_at = get_time()
