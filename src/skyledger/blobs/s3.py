@@ -27,6 +27,7 @@ CONNECT_TIMEOUT_S = 5.0
 READ_TIMEOUT_S = 60.0
 MAX_THROTTLED_ATTEMPTS = 10
 MAX_TO_INITIAL_DELAY_RATIO = 16
+MAX_READ_RETRY_DELAY_S = 0.75  # A patch job waits for its slowest input, and acceptance for the patch job.
 CREDENTIAL_RELOAD_INTERVAL_S = 10.0
 
 _THROTTLING_CODES = ("SlowDown", "ServiceUnavailable", "RequestLimitExceeded")  # Prefixes.
@@ -64,7 +65,10 @@ class S3BlobStore:
 
     def _send_request(self, operation: str, **parameters: object) -> Any:
         """Repeat only a throttled request, which did not run. Callers would repeat a whole transfer."""
-        backoff = Backoff(self._max_retry_delay_s / MAX_TO_INITIAL_DELAY_RATIO, self._max_retry_delay_s)
+        max_delay_s = self._max_retry_delay_s
+        if operation == "get_object":
+            max_delay_s = min(max_delay_s, MAX_READ_RETRY_DELAY_S)
+        backoff = Backoff(max_delay_s / MAX_TO_INITIAL_DELAY_RATIO, max_delay_s)
         for _ in range(MAX_THROTTLED_ATTEMPTS - 1):
             with suppress(ThrottledError):
                 return self._attempt_request(operation, parameters)
