@@ -65,6 +65,10 @@ Slow nodes exposed three wrong assumptions of the checkers:
 Seed 6046 at 2275267 found a fault in the product, because stopping now takes time. A put that was running while a replaced store exited raised
 `RuntimeError` from the store's finished task group. It now answers `UNREACHABLE`.
 
+Seed 6648 there cut a site's power while its disks were saturated. It then did about 3 jobs/s for 85 s, with its disks fully busy: each restarted store
+fsynced every file and its directory when the registry first checked it, in case it was a restored copy in the page cache. One `syncfs` at the start
+gives the same guarantee, and the site now does 48 jobs/s at once. It also waits for other programs' unwritten data on that filesystem.
+
 ## Open
 
 With 100 workers, where a log entry takes 50 ms on every replica, the leader is only 87% busy and does 15.8 jobs/s of an estimated 18.0, which fails

@@ -179,6 +179,12 @@ class SimulatedDisk:
         self.device.queue_sync()
         self.observe_sync(path, [])
 
+    def sync_filesystem(self) -> None:
+        for _, inode in self._find_directory("").walk_files():
+            inode.unsynced_changes = []
+        self._unsynced_operations = []
+        self.sync_directory("")
+
     def rename_file(self, source: str, target: str) -> None:
         inode = self._find_inode(source)
         with contextlib.suppress(FileNotFoundError):

@@ -100,11 +100,8 @@ class LocalBlobStore(_FilesystemBlobStore):
 
     def sync_blobs(self, keys: Iterable[str]) -> None:
         """Sync the contents too, because an operator may have just restored the directory."""
-        for key in (keys := list(keys)):
-            with closing(self._disk.open_file(key)) as file:
-                file.sync()
-        for directory in _list_parents(keys):
-            self._disk.sync_directory(directory)
+        if any(keys):
+            self._disk.sync_filesystem()
 
 
 class SharedBlobStore(_FilesystemBlobStore):

@@ -32,13 +32,12 @@ class LocalInventory(Inventory):
         # A file's value is the number of the commit that wrote it, or 0 if it was found at the start.
         self._blocks: dict[BlockKey, dict[FileRef, int]] = {}
         self._commit_count = 0
-        self._unsynced_files: set[FileRef] = set()  # Found at the start, and possibly only in the page cache.
         self._committer: Batcher[tuple[FileRef, str], FileState] = Batcher(tasks, self._commit_batch)
         self._commit_lock = asyncio.Lock()
 
     async def load_index(self) -> None:
         files = await asyncio.to_thread(list_files, self._disk, FILES_DIRECTORY)
-        self._unsynced_files.update(files)
+        await asyncio.to_thread(self._blobs.sync_blobs, map(format_path, files))
         self._add_files(files)
 
     def _add_files(self, files: Iterable[FileRef]) -> None:
@@ -53,7 +52,6 @@ class LocalInventory(Inventory):
             return False
         if not self._blocks[block]:
             del self._blocks[block]
-        self._unsynced_files.discard(file)
         self.unreadable_files.pop(file, None)
         return True
 
@@ -93,16 +91,13 @@ class LocalInventory(Inventory):
             await self.retry_failed_reads(files)
         commit_count = self._commit_count
         if held := [file for file in files if self.get_state(file) == FileState.HELD]:
-            unsynced = self._unsynced_files.intersection(held)
-            faults = await asyncio.to_thread(self._find_faults, held, unsynced)
+            faults = await asyncio.to_thread(self._find_faults, held)
             for file, fault in faults.items():
                 await self._record_fault(FileRanges(file, [0], [0]), fault, commit_count)
-            self._unsynced_files -= unsynced.difference(faults)
         return [self.get_state(file) for file in files]
 
-    def _find_faults(self, files: list[FileRef], unsynced: set[FileRef]) -> dict[FileRef, FileFault]:
-        check_file = self._files.check_file
-        return {file: fault for file in files if (fault := check_file(file, needs_sync=file in unsynced))}
+    def _find_faults(self, files: list[FileRef]) -> dict[FileRef, FileFault]:
+        return {file: fault for file in files if (fault := self._files.check_file(file))}
 
     async def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileState]:
         commit_count = self._commit_count

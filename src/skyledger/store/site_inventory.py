@@ -125,8 +125,7 @@ class SiteInventory(Inventory):
     def _check_batch(self, requests: list[FileRanges]) -> _Results:
         storage = self._storage
         results = [
-            storage.check_file(request.file, needs_sync=False)
-            or (storage.read_ranges(request) if any(request.sizes) else b"")
+            storage.check_file(request.file) or (storage.read_ranges(request) if any(request.sizes) else b"")
             for request in requests
         ]
         pairs = zip(requests, results, strict=True)

@@ -46,13 +46,11 @@ class StoredFiles:
         except (CorruptFileError, OSError) as error:
             return _classify_error(error)
 
-    def check_file(self, file: FileRef, *, needs_sync: bool) -> FileFault | None:
+    def check_file(self, file: FileRef) -> FileFault | None:
         """Return the fault, if any, in the header or the size of `file`."""
         try:
             with self._open_container(file) as container:
                 container.verify_size()
-            if needs_sync:
-                self._blobs.sync_blobs([self._format_key(file)])
         except (CorruptFileError, OSError) as error:
             return _classify_error(error)
         return None

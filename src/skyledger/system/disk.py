@@ -4,6 +4,7 @@ Paths are relative and use "/". Failures are `OSError`s. File contents are durab
 a creation, rename or removal is durable after `Disk.sync_directory` on its parent ("" is the root).
 """
 
+import ctypes
 import errno
 import os
 import shutil
@@ -47,6 +48,9 @@ class Disk(Protocol):
         """Create `path` and its parents, unless they exist."""
 
     def sync_directory(self, path: str) -> None: ...
+
+    def sync_filesystem(self) -> None:
+        """Make every file and directory durable, in a time that depends only on the unwritten data."""
 
     def rename_file(self, source: str, target: str) -> None:
         """Replace `target` atomically."""
@@ -119,6 +123,14 @@ class LocalDisk:
         descriptor = os.open(self._prefix + path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def sync_filesystem(self) -> None:
+        descriptor = os.open(self._prefix, os.O_RDONLY)
+        try:
+            if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+                raise OSError(code := ctypes.get_errno(), os.strerror(code), self._prefix)
         finally:
             os.close(descriptor)
 
