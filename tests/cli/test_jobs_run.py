@@ -73,3 +73,8 @@ def test_a_wrong_checksum_fails_the_job_before_it_runs(tmp_path):
     result = run_job(tmp_path, FUNCTION, 3)
     assert result.returncode == 1 and "scaling" not in result.stdout
     assert "but column 'checksum' of the exposure table has" in result.stdout
+
+
+def test_a_full_disk_is_reported_without_a_traceback(tmp_path):
+    result = run_job(tmp_path, 'command = ["cp", "{external_inputs.raw}", "/dev/full"]', 1)
+    assert result.returncode == 1 and "No space left" in result.stderr and "Traceback" not in result.stderr
