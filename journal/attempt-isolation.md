@@ -34,7 +34,6 @@ A working directory belongs to a process, and thousands of sleeping slots should
 | Share a child until its directory's time changes or it has a child process; then void the running calls and stop sharing | Chosen, above 64 slots |
 
 Voiding costs one job's duration for each slot and worker, which a short pilot might never recover. Smaller workers therefore never share.
-A worker with thousands of slots whose function does write files gets thousands of children; that was not measured.
 No job can now crash its worker, so the loss counts that moved suspects into children left the worker.
 
 ## Cleaning up between jobs
@@ -77,3 +76,40 @@ Alternating runs on machines with eight cores, one machine for each workload, be
 T12 ran on six slots, where the bare pool's own rate varied by a quarter between runs. The ratios of medians were 0.92 and 0.98 for a function,
 and 0.97 for a command; 1ef9322 got 0.81 for a function, so these ratios decide nothing. The share of slot time spent in jobs was steady:
 97.6 to 98.4% for a function and 97.0 to 97.5% for a command, against the pool's 97.5 to 99.1%.
+
+## Review
+
+Each fault was reproduced on real child processes before its fix.
+
+| Fault | Fix |
+| --- | --- |
+| A library was imported before the pipeline's `os.environ[...] = ...` or `library.set(...)`, and silently kept its default | The temporary import is traced, and ends at the first side effect outside the libraries. Comparing environments afterwards would miss the second form |
+| A returned table that viewed a reused numpy array got the next job's values | Tables are copied, as buffers were |
+| A file beside `get_path`'s copy was shared by all jobs of a child | A directory for each job |
+| A job's umask or directory mode failed the later jobs of an unprivileged worker | The umask is restored, and another mode replaces the child |
+| An executor's idle thread replaced the child after each call, as for every async patch function on up to 64 slots | Only busy threads count |
+| 2,000 async slots that each opened a temporary file used 19 GB, against 1.4 GB at 1ef9322 | At most one such call per 20 MiB of the worker's memory |
+| Each reply of a shared child took two iterations of the worker's event loop | Reads and writes are batched. The wrong guess was pickling, whose fix saved 5% of the CPU and no time |
+| A job that hard-linked a covered file stalled the campaign without a problem in `status` | The worker reports it. Ignoring the ctime would miss an edit that `cp -p` undid |
+
+These times are from one eight-core machine for each row.
+
+| Workload | Measure | 1ef9322 | Before the review | After |
+| --- | --- | --- | --- | --- |
+| 50,000 async jobs of 3 s on 10,000 slots | Makespan, s | 21.7 | 37.7 | 30.6 |
+| 10,000 such jobs with a temporary file, on 2,000 slots | Makespan, s | 20.2 | 30.3 | 31.9 |
+| 300 images of 20 MB on six slots, read with `get_path` | Makespan, s | 32.5, 32.0 | 51.9, 46.2 | 43.2, 43.2 |
+| The same, read by a command | Makespan, s | 43.7, 41.2 | 58.8, 50.6 | 53.5, 48.5 |
+| T12's function on 24 slots | Share of core time in jobs, relative to the pool's | 0.962 | | 0.943 |
+| T12's command | The same | 0.941 | | 0.949 |
+
+Concurrent neighbouring patches each need their own copy, so the large images dirty 47 to 53 GB of pages instead of 23 GB. Those jobs only
+compute a checksum, which is the worst case. T12's ratio of rates ranged from 0.82 to 1.12 with the host's speed, so the benchmark now
+reports the share of core time. The testbed's other nodes used the same eight cores.
+
+The synthetic pipeline's async functions still run in the worker. In a shared child, they cost this:
+
+| Scenario | Makespan in the worker, s | In a child | All CPU in the worker, s | In a child |
+| --- | --- | --- | --- | --- |
+| `outage-small.toml` | 194.8 | 196.1 | 786 | 1,148 |
+| `edge.toml`, before messages were batched | 86.7 | 127.0 | 674 | 1,018 |
