@@ -7,6 +7,10 @@ from skyledger.net import limiter, retries
 from skyledger.net.limiter import Limiter
 from skyledger.net.retries import RetryBudget
 from skyledger.net.rpc import ErrorCode, RpcError, TrafficClass
+from skyledger.protocol.frontend import RELAY_POLLS, RELAY_REPORTS
+from skyledger.protocol.sites import GET_REPORTS
+from skyledger.protocol.storage import SEND_HEARTBEAT
+from skyledger.protocol.work import POLL_WORK, REPORT_WORK
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import set_deadline
 from tests.net.harness import expect_error
@@ -48,6 +52,21 @@ def test_saturated_device_is_shared_by_weight_with_at_most_one_refusal_per_call(
     run_simulation(run_callers())
 
 
+@pytest.mark.parametrize("report_method", [REPORT_WORK, RELAY_REPORTS])
+def test_a_backlog_of_reports_refuses_no_heartbeat(report_method):
+    async def fill_queue():
+        process_limiter = Limiter("leader")
+        queue = process_limiter.get_queue(report_method.traffic_class)
+        with expect_error(ErrorCode.OVERLOADED):
+            while True:
+                queue.admit_request(64 << 10)
+                assert queue.reserve_permits(64 << 10, 1).granted.done()
+        for method in (POLL_WORK, RELAY_POLLS, SEND_HEARTBEAT, GET_REPORTS):
+            process_limiter.get_queue(method.traffic_class).admit_request(100)
+
+    run_simulation(fill_queue())
+
+
 def test_unused_credit_expires():
     async def request_credit():
         queue = Limiter("store").get_queue(TrafficClass.UPLOAD)
@@ -60,7 +79,7 @@ def test_unused_credit_expires():
     run_simulation(request_credit())
 
 
-@pytest.mark.parametrize(("deadline", "max_count"), [(float("inf"), 100 + 32 + 120), (1000, 100)])
+@pytest.mark.parametrize(("deadline", "max_count"), [(float("inf"), 100 + 28 + 120), (1000, 100)])
 def test_retries_share_one_budget_and_nested_callers_make_none(deadline, max_count):
     async def retry_calls():
         budget, attempts = RetryBudget(), []

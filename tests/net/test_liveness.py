@@ -1,17 +1,13 @@
 import asyncio
 import contextlib
 import socket
-import threading
 import time
 
 import pytest
-import uvloop
 
-from skyledger.config.cluster import Role
 from skyledger.net.liveness import CONGESTION_FACTOR, DECAY_TICKS, SILENCE_TICKS, TICK_S, PathHealth
-from skyledger.net.rpc import ErrorCode, Identity
-from skyledger.net.transport import open_network
-from tests.net.harness import ECHO, NOTIFY, SILENCE_TIMEOUT_S, WAIT, expect_error, run_on_loop, wait_until
+from skyledger.net.rpc import ErrorCode
+from tests.net.harness import NOTIFY, SILENCE_TIMEOUT_S, WAIT, expect_error, run_on_loop, wait_until
 
 
 @pytest.mark.parametrize("direction", [("a", "b"), ("b", "a")])
@@ -67,26 +63,32 @@ async def test_busy_loop_keeps_its_connections_and_hung_loop_loses_them(
         await asyncio.sleep(0)
         return request
 
-    async def serve_calls():
-        async with open_network(
-            harness.cluster, harness.directory, Identity("a", Role.STORE), "a-store-0"
-        ) as network:
-            network.register_handler(ECHO, echo_late)
-            is_listening.set()
-            await asyncio.to_thread(is_finished.wait)
-
-    is_listening, is_finished = threading.Event(), threading.Event()
-    server = asyncio.create_task(asyncio.to_thread(uvloop.run, serve_calls()))
-    try:
+    async with harness.serve_in_thread("a-store-0", echo_late):
         client = await harness.start_process(client_name)
-        await wait_until(is_listening.is_set)
         with (
             contextlib.nullcontext() if is_busy else expect_error(ErrorCode.UNREACHABLE, "no bytes received")
         ):
             await client.check_echo("a-store-0")
-    finally:
-        is_finished.set()
-        await server
+
+
+@pytest.mark.parametrize(("callback_count", "is_busy"), [(300, True), (1, False)])
+@run_on_loop
+async def test_new_worker_waits_for_a_busy_loop_and_leaves_a_hung_loop(
+    harness, short_timeouts, callback_count, is_busy
+):
+    async def echo_request(_caller, request):
+        return request
+
+    def occupy_loop():
+        for _ in range(callback_count):
+            server_loop.call_soon(lambda: time.sleep(3 * SILENCE_TIMEOUT_S / callback_count))
+
+    worker = await harness.start_process("a-worker")
+    async with harness.serve_in_thread("a-store-0", echo_request) as server_loop:
+        server_loop.call_soon_threadsafe(occupy_loop)
+        await asyncio.sleep(0.1)
+        with contextlib.nullcontext() if is_busy else expect_error(ErrorCode.UNREACHABLE):
+            await worker.check_echo("a-store-0")
 
 
 @run_on_loop

@@ -74,6 +74,10 @@ class Socket(asyncio.Transport):
     def fileno(self) -> "Socket":
         return self
 
+    def __gt__(self, _descriptor_limit: float) -> bool:
+        """A socket is its own descriptor, and never exceeds a limit."""
+        return False
+
     def setblocking(self, _flag: bool) -> None:
         """No call blocks."""
 

@@ -164,6 +164,16 @@ async def test_a_connection_reset_during_publication_copies_no_block(cluster: Si
 
 
 @simulate_cluster(pipeline={"job_seconds": 0.01})
+async def test_an_expired_confirmation_does_not_refuse_the_release(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)
+    cluster.fabric.refusals.append((lambda event: event.method is CONFIRM_FILES, ErrorCode.EXPIRED))
+    asyncio.get_running_loop().call_later(10, cluster.fabric.refusals.clear)
+    assert await publish_release(cluster.operators[LYRA]) == cluster.campaign.release
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.01})
 async def test_an_operator_cannot_choose_the_root_digest(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
     await cluster.wait_for_acceptance()

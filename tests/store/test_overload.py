@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import pytest
 
@@ -11,6 +12,7 @@ from skyledger.net.retries import MAX_TOKENS, TOKENS_PER_S
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.store import CHECK_FILES, FETCH_RANGES, PUT_PIECES, READ_RANGES, REPAIR_PIECES
+from skyledger.store.client import StoreClient
 from skyledger.store.local_inventory import LocalInventory
 from skyledger.system.clock import get_time
 from tests.simulation.connection import KEEPALIVE_TIMEOUT_S
@@ -82,6 +84,20 @@ async def test_calls_to_failed_stores_stay_within_the_retry_budget():
             await client.read_file(make_file(100, seed)[0])
         await asyncio.sleep(0.1)
     assert counts.total() <= 2 * 24 + MAX_TOKENS + TOKENS_PER_S * (get_time() - started_at)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@simulate_test
+async def test_concurrent_retries_leave_tokens_for_calls_to_restarted_stores(seed):
+    cluster = await start_cluster(sites=["lyra"], seed=seed)
+    client = StoreClient(network := cluster.connect_network(), cluster.config)
+    cluster.fabric.refusals.append((lambda event: "store" in event.target, ErrorCode.UNREACHABLE))
+    uploads = [partial(client.put_files, [make_file(100, index)]) for index in range(16)]
+    results = asyncio.gather(*(network.retry_budget.retry_call(call, lambda _: 1.0) for call in uploads))
+    await asyncio.sleep(60)
+    cluster.fabric.refusals.clear()
+    duration_s, _ = await measure_duration(results)
+    assert duration_s < 4
 
 
 @pytest.mark.parametrize("silent_rank", [0, 1])

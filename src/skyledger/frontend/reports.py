@@ -12,14 +12,11 @@ from skyledger.protocol.work import PROBE_LEADER, REPORT_TIMEOUT_S, ReportReply,
 from skyledger.system.clock import get_time
 
 MAX_BATCH_BYTES = 4 << 20
-MAX_QUEUED_BYTES = 256 << 20
-MAX_QUEUED_REPORTS = 100_000
 LEADER_TIMEOUT_S = 5.0
 
 
 class _QueuedReport(NamedTuple):
     request: ReportRequest
-    size: int
     received_at: float
     result: asyncio.Future[ReportResult]
 
@@ -31,7 +28,6 @@ class ReportRelay:
         self._leader = leader
         self._queue: deque[_QueuedReport] = deque()
         self._sent_batch: list[_QueuedReport] = []
-        self._queued_bytes = 0
         self._has_leader = False
         self._has_reports = asyncio.Event()
         self.is_backlog_short = asyncio.Event()
@@ -43,11 +39,9 @@ class ReportRelay:
         return now - waiting[0].received_at if waiting else 0.0
 
     async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
-        if len(self._queue) >= MAX_QUEUED_REPORTS or self._queued_bytes >= MAX_QUEUED_BYTES:
-            raise RpcError(ErrorCode.OVERLOADED, f"{len(self._queue)} reports wait for the registry leader")
+        """The process's limiter bounds the queue, because this handler outlives a cancelled call."""
         future: asyncio.Future[ReportResult] = asyncio.get_running_loop().create_future()
-        self._queue.append(report := _QueuedReport(request, request.size, get_time(), future))
-        self._queued_bytes += report.size
+        self._queue.append(_QueuedReport(request, get_time(), future))
         self._has_reports.set()
         if len(self._queue) > MAX_BATCH_SIZE:
             self.is_backlog_short.clear()
@@ -67,10 +61,10 @@ class ReportRelay:
 
     def _take_batch(self) -> list[_QueuedReport]:
         batch: list[_QueuedReport] = []
-        min_queued_bytes = self._queued_bytes - MAX_BATCH_BYTES
-        while self._queue and len(batch) < MAX_BATCH_SIZE and self._queued_bytes > min_queued_bytes:
+        batch_bytes = 0
+        while self._queue and len(batch) < MAX_BATCH_SIZE and batch_bytes < MAX_BATCH_BYTES:
             batch.append(self._queue.popleft())
-            self._queued_bytes -= batch[-1].size
+            batch_bytes += batch[-1].request.size
         if len(self._queue) <= MAX_BATCH_SIZE:
             self.is_backlog_short.set()
         if not self._queue:

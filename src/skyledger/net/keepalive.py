@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 CHECK_INTERVAL_S = 0.05
 IDLE_INTERVAL_S = 10.0  # Sending this often keeps the connections open, since a dial could be too slow.
 
+_sampling_lock = threading.Lock()  # One thread must not enable collections during another's sample.
+
 
 class Keepalives(NamedTuple):
     due_at: float  # In `time.monotonic()`, because the loop's own clock stands still during an iteration.
@@ -40,9 +42,10 @@ class LoopProbe:
     def take_sample(self) -> tuple[int, list[FrameType]]:
         """Two samples are equal unless the loop has finished a callback in between."""
         self._loop.call_soon_threadsafe(self._record_iteration)
-        gc.disable()  # Before Python 3.11.9, a collection inside `_current_frames` can deadlock.
-        frames = _list_frames(sys._current_frames()[self._thread_id])
-        gc.enable()
+        with _sampling_lock:
+            gc.disable()  # Before Python 3.11.9, a collection inside `_current_frames` can deadlock.
+            frames = _list_frames(sys._current_frames()[self._thread_id])
+            gc.enable()
         return self._iteration_count, frames[: self._callback_depth]
 
     def _record_iteration(self) -> None:
@@ -70,7 +73,7 @@ class KeepaliveSender:
     def _send_due_messages(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._send_due_messages)
         now, items = time.monotonic(), list(self._table.values())
-        is_late = any(item.due_at < now for item in items)
+        is_late = any(item.messages and item.due_at < now for item in items)
         previous, self._sample = self._sample, self._probe.take_sample() if is_late else None
         if previous not in (None, self._sample) if is_late else now - self._sent_at > IDLE_INTERVAL_S:
             self._sent_at = now

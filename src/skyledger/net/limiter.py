@@ -13,6 +13,7 @@ from skyledger.system.clock import get_time
 
 PERMIT_COUNTS = {
     TrafficClass.CONTROL: math.inf,
+    TrafficClass.REPORT: math.inf,
     TrafficClass.FINISHING: 128,
     TrafficClass.UPLOAD: 64,
     TrafficClass.READ: 64,

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import contextvars
 import logging
+import resource
 import socket
 from collections import deque
 from collections.abc import Callable
@@ -30,6 +31,7 @@ ACCEPT_RETRY_DELAY_S = 0.1
 HANDSHAKES_PER_ITERATION = 16  # Established connections are served in between.
 MAX_QUEUE_DELAY_S = 10.0  # A worker waits for `liveness.MAX_BUSY_TICKS`, which must be longer.
 MAX_QUEUED_HANDSHAKES = 512
+MAX_DESCRIPTOR_SHARE = 0.9  # Above it, queued handshakes would leave no descriptor for files.
 
 
 class HandshakeQueue:
@@ -45,6 +47,7 @@ class HandshakeQueue:
         self._tasks = tasks
         self._create_protocol = create_protocol
         self._can_admit_worker = can_admit_worker
+        self._arrivals: deque[socket.socket] = deque()  # Workers that the event loop has not seen yet.
         self._workers: deque[tuple[float, socket.socket]] = deque()  # With their deadlines.
         self._log = RateLimitedLog(logger)
         self.submit_call = partial(self._loop.call_soon_threadsafe, context=contextvars.copy_context())
@@ -60,10 +63,22 @@ class HandshakeQueue:
 
         self._tasks.start_task(connect_socket())
 
-    def add_worker(self, client: socket.socket) -> None:
+    def submit_worker(self, client: socket.socket) -> None:
+        """Called in the listener's thread. Every descriptor below `client.fileno()` is in use."""
+        is_near_limit = client.fileno() > MAX_DESCRIPTOR_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        if is_near_limit and (self._arrivals or self._workers):
+            client.close()
+            return
+        self._arrivals.append(client)
+        self.submit_call(self._queue_worker)
+
+    def _queue_worker(self) -> None:
+        client = self._arrivals.popleft()
         if len(self._workers) >= MAX_QUEUED_HANDSHAKES:
             self._refuse_worker(client, REFUSED)
             return
+        with contextlib.suppress(OSError):
+            client.send(BUSY)  # Sent by the listener's thread, BUSY would keep workers at a hung event loop.
         if not self._workers:
             self._loop.call_soon(self._admit_workers)
         self._workers.append((self._loop.time() + MAX_QUEUE_DELAY_S, client))
@@ -161,9 +176,7 @@ class Listener:
                 self._observe_loop()
             self._probing_clients.append((self._loop.time() + PROBE_TIMEOUT_S, client))
         elif WORKER_PROTOCOL.encode() in first_bytes:
-            with contextlib.suppress(OSError):
-                client.send(BUSY)
-            self._handshakes.submit_call(self._handshakes.add_worker, client)
+            self._handshakes.submit_worker(client)
         else:
             self._handshakes.submit_call(self._handshakes.start_handshake, client)
 

@@ -15,6 +15,7 @@ ResultT = TypeVar("ResultT")
 MAX_TOKENS = 32
 TOKENS_PER_REPLY = 0.1
 TOKENS_PER_S = 2.0
+RESERVED_TOKENS = 4  # A retried upload needs further tokens to call the stores that have failed.
 
 
 class RetryBudget:
@@ -27,11 +28,11 @@ class RetryBudget:
     def record_reply(self) -> None:
         self._tokens += TOKENS_PER_REPLY
 
-    def take_token(self) -> bool:
+    def take_token(self, reserved_count: int = 0) -> bool:
         now = get_time()
         self._tokens = min(self._tokens + (now - self._refilled_at) * TOKENS_PER_S, MAX_TOKENS)
         self._refilled_at = now
-        if has_token := self._tokens >= 1:
+        if has_token := self._tokens >= 1 + reserved_count:
             self._tokens -= 1
         return has_token
 
@@ -59,5 +60,5 @@ class RetryBudget:
                     self.return_token()
                 return result
             await asyncio.sleep(delay_s)
-            while not (is_retry := self.take_token()):
+            while not (is_retry := self.take_token(RESERVED_TOKENS)):
                 await asyncio.sleep(random.uniform(1, 2) / TOKENS_PER_S)

@@ -37,6 +37,7 @@ class TrafficClass(enum.StrEnum):
 
     # CONTROL calls never wait. Handlers that call other nodes belong here, or two could wait for each other.
     CONTROL = "control"
+    REPORT = "report"  # Reports never wait either, but their backlog must not refuse heartbeats.
     FINISHING = "finishing"  # Seals, handoffs and checkpoints, without which no done job is accepted.
     UPLOAD = "upload"
     READ = "read"

@@ -3,7 +3,7 @@
 import enum
 
 from skyledger.config.cluster import Role
-from skyledger.net.rpc import ErrorCode, Method
+from skyledger.net.rpc import ErrorCode, Method, TrafficClass
 from skyledger.protocol.files import Message
 from skyledger.protocol.work import PollReply, PollRequest, ReportReply, ReportRequest
 
@@ -59,4 +59,6 @@ class ReportResult(Message, frozen=True):
 
 _STORES = (Role.STORE,)
 RELAY_POLLS = Method("frontend.polls", PollBatch, ReplyBatch, _STORES)
-RELAY_REPORTS = Method("frontend.reports", list[ReportRequest], list[ReportResult], _STORES)
+RELAY_REPORTS = Method(
+    "frontend.reports", list[ReportRequest], list[ReportResult], _STORES, traffic_class=TrafficClass.REPORT
+)

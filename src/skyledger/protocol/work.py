@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.config.cluster import Role
-from skyledger.net.rpc import Method
+from skyledger.net.rpc import Method, TrafficClass
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.resources import (
@@ -263,4 +263,4 @@ def compute_worker_timeout(hold_s: float) -> float:
 
 POLL_WORK = Method("work.poll", PollRequest, FrontEndReply, local_roles=(Role.WORKER,), is_long_poll=True)
 PROBE_LEADER = Method("work.probe", type(None), type(None), local_roles=(Role.WORKER, Role.STORE))
-REPORT_WORK = Method("work.report", ReportRequest, ReportReply, local_roles=(Role.WORKER,))
+REPORT_WORK = Method("work.report", ReportRequest, ReportReply, (Role.WORKER,), (), TrafficClass.REPORT)

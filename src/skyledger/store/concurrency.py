@@ -40,20 +40,6 @@ async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[],
         future.cancel()
 
 
-def _start_call(
-    tasks: asyncio.TaskGroup, compute: Callable[[], Awaitable[ResultT]]
-) -> asyncio.Future[ResultT]:
-    """Run `compute` under `tasks`. An exception goes to the returned future and does not stop the group."""
-    future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-    coroutine = _resolve_future(future, compute)
-    try:
-        tasks.create_task(coroutine).add_done_callback(lambda _: future.cancel())
-    except RuntimeError as error:
-        coroutine.close()
-        raise RpcError(ErrorCode.UNREACHABLE, "the store is shutting down") from error
-    return future
-
-
 class StoreTaskGroup(asyncio.TaskGroup):
     """Handlers run in the network's tasks, so they may still ask for a task while the store stops."""
 
@@ -108,6 +94,10 @@ class SingleFlight(Generic[ResultT]):
 
     async def share_call(self, key: Hashable, compute: Callable[[], Awaitable[ResultT]]) -> ResultT:
         if key not in self._results:
-            self._results[key] = _start_call(self._tasks, compute)
-            self._results[key].add_done_callback(lambda _: self._results.pop(key))
+            # An exception goes to `result`, so that it does not stop the task group.
+            result: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
+            task = self._tasks.create_task(_resolve_future(result, compute))
+            task.add_done_callback(lambda _: result.cancel())
+            self._results[key] = result
+            result.add_done_callback(lambda _: self._results.pop(key))
         return await asyncio.shield(self._results[key])

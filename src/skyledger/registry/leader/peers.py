@@ -10,6 +10,7 @@ from skyledger.registry.entries import SilenceObserved
 from skyledger.registry.fence_timer import FenceTimer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
+from skyledger.system.deadlines import get_deadline
 from skyledger.system.events import EventSource
 
 POLL_INTERVAL_S = 0.4
@@ -64,15 +65,18 @@ class Peers:
     async def call_leader(
         self, site: str, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float
     ) -> ReplyT:
-        """Repeat the call after a reset connection or a failover, for as long as `site` is live."""
+        """Repeat the call after an overload, a reset connection or a failover, while `site` is live."""
         while True:
             try:
                 return await self._context.network.call(
                     self._leaders[site], method, request, timeout_s=timeout_s
                 )
             except RpcError as error:
-                codes = (ErrorCode.UNREACHABLE, ErrorCode.NOT_LEADER, ErrorCode.OVERLOADED)
-                if error.code not in codes or not self.is_live(site):
+                is_transient = error.is_overload or error.code in (
+                    ErrorCode.UNREACHABLE,
+                    ErrorCode.NOT_LEADER,
+                )
+                if not (is_transient and self.is_live(site) and get_time() < get_deadline()):
                     raise
                 await asyncio.sleep(max(RETRY_DELAY_S, error.retry_after_s))
 
