@@ -48,15 +48,15 @@ class PlanSummary(msgspec.Struct):
 def show_plan(
     campaign_path: Annotated[Path, typer.Argument(metavar="CAMPAIGN.toml", help="A campaign or scenario.")],
     slots: Annotated[
-        int | None, typer.Option(min=1, max=10**9, help="Of all sites, for the storage forecast.")
+        int | None, typer.Option(min=1, max=10**9, help="Total slots, for the storage forecast.")
     ] = None,
     duration_hours: Annotated[
-        float | None, typer.Option(min=1e-4, max=1e6, callback=reject_nan, help="Of the campaign.")
+        float | None, typer.Option(min=1e-4, max=1e6, callback=reject_nan, help="Campaign duration.")
     ] = None,
     link_mbit_s: Annotated[
         float | None,
         typer.Option(
-            min=1e-3, max=1e9, callback=reject_nan, help="Of each link and direction. Needs --duration-hours."
+            min=1e-3, max=1e9, callback=reject_nan, help="Rate per link direction. Needs --duration-hours."
         ),
     ] = None,
     as_json: JsonOption = False,

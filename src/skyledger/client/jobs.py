@@ -43,7 +43,7 @@ class JobsClient:
     @classmethod
     async def connect(cls, client: OperatorClient, campaign: str | None) -> Self:
         """Read the campaign from the operator's site, or else from the first other site that answers."""
-        sites = sorted(client.cluster.sites, key=lambda site: site != client.site)
+        sites = client.cluster.list_sites(client.site)
         for index, site in enumerate(sites):
             try:
                 outline = await client.call_leader(

@@ -207,8 +207,8 @@ class OperatorClient:
         self.stores.report_down_sites(stale_sites)
         return stale_sites
 
-    async def get_node_status(self, node: str, *, timeout_s: float = NODE_TIMEOUT_S) -> NodeStatus:
-        return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=timeout_s)
+    async def get_node_status(self, node: str) -> NodeStatus:
+        return await self._network.call(node, operator.GET_NODE_STATUS, None, timeout_s=NODE_TIMEOUT_S)
 
     async def poll_registry_nodes(self, site: str) -> dict[str, NodeStatus | None]:
         """Return the status of each registry node of `site`, or None for one that does not answer."""

@@ -141,7 +141,7 @@ class _Estimator:
         if block in self._outcomes:
             return self._outcomes[block]
         graph = self._plan.graph
-        stage = STAGE_NAMES[graph.is_patch_block(block)]
+        stage = graph.get_stage_name(block)
         outcomes = np.full(graph.job_counts[block], _Outcome.NEW, np.int8)
         for (ancestor, matcher), source in zip(self._sources, self._reuse.sources, strict=True):
             for source_block, pairs in matcher.pair_jobs(block, np.flatnonzero(outcomes)).items():
@@ -169,7 +169,7 @@ class _Estimator:
         campaign, version = ancestor.name, ancestor.records.spec.pipeline.version
         if common := max(record.seal.version_counts, key=lambda item: item.job_count, default=None):
             campaign, version = common.reused_from or campaign, common.version
-        stage = STAGE_NAMES[self._plan.graph.is_patch_block(block)]
+        stage = self._plan.graph.get_stage_name(block)
         if self._owners[block] not in (record.holders if stage == "patch" else [record.owner]):
             outcomes[:] = _Outcome.FILES_ELSEWHERE
         for rule in rules:
@@ -189,10 +189,8 @@ class _Estimator:
         self, ancestor: Ancestor, matcher: PlanMatcher, shard: int, source_shard: int, pairs: JobPairs
     ) -> IntArray:
         inputs, earlier = self._expander.expand_shard(shard), matcher.other.expand_shard(source_shard)
-        image_outcomes, was_excluded = (
-            np.empty(len(inputs.job), np.int8),
-            np.zeros(len(earlier.job), np.bool_),
-        )
+        image_outcomes = np.empty(len(inputs.job), np.int8)
+        was_excluded = np.zeros(len(earlier.job), np.bool_)
         for block in self._plan.graph.inputs[shard]:
             rows = inputs.block == block
             image_outcomes[rows] = self._classify_block(block)[inputs.job[rows]]

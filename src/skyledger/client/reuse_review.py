@@ -58,7 +58,7 @@ def _list_candidates(
     """Return the origins of a source's results that differ at most in version, and are not all rejected."""
     accepted: set[tuple[str, str]] = set()
     for block, record in enumerate(ancestor.records.blocks):
-        if record.seal and STAGE_NAMES[ancestor.records.spec.graph.is_patch_block(block)] == stage:
+        if record.seal and ancestor.records.spec.graph.get_stage_name(block) == stage:
             accepted |= ancestor.list_origins(record.seal)
     rules = [rule for rule in source.list_rules(stage) if not (rule.exposures or rule.sites)]
     return [

@@ -1,6 +1,6 @@
 """Asks the ledger's leader to commit this build's cluster version (R14)."""
 
-from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.config.cluster import ClusterConfig
 from skyledger.net.leader import RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.protocol.upgrade import UPGRADE_CLUSTER
@@ -13,10 +13,7 @@ UPGRADE_TIMEOUT_S = 30.0
 async def commit_cluster_version(network: Network, cluster: ClusterConfig) -> int:
     """Return the cluster's version. Safe to repeat."""
     version = get_max_cluster_version()
-    sites = sorted(cluster.sites, key=lambda site: site != network.identity.site)
-    ledger = LeaderClient(
-        network, [node for site in sites for node in cluster.list_nodes(site, Role.REGISTRY)]
-    )
+    ledger = LeaderClient(network, cluster.list_registry_nodes(cluster.list_sites(network.identity.site)))
     try:
         result = await ledger.call(
             UPGRADE_CLUSTER, version, timeout_s=UPGRADE_TIMEOUT_S, call_timeout_s=UPGRADE_TIMEOUT_S

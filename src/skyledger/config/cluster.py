@@ -2,6 +2,7 @@
 
 import enum
 import hashlib
+from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated
@@ -107,6 +108,12 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
 
     def list_nodes(self, site: str, role: Role) -> list[str]:
         return [node.name for node in self.nodes.values() if node.site == site and node.role == role]
+
+    def list_registry_nodes(self, sites: Iterable[str]) -> list[str]:
+        return [node for site in sites for node in self.list_nodes(site, Role.REGISTRY)]
+
+    def list_sites(self, first_site: str) -> list[str]:
+        return list(dict.fromkeys([first_site, *self.sites]))
 
     def list_hosts(self) -> list[str]:
         hosts = [node.host for node in self.nodes.values()]

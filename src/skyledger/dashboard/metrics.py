@@ -42,7 +42,7 @@ _SITE_METRICS = (
 _LINK_METRICS = (
     ("link_backlog_bytes", "backlog_bytes", "Bytes that the target waits to fetch from the source"),
     ("link_received_bytes", "received_bytes", "Bytes fetched since the target's stores started"),
-    ("link_relayed_bytes", "relayed_bytes", "Those of them that came through the third site"),
+    ("link_relayed_bytes", "relayed_bytes", "Received bytes that came through the third site"),
 )
 
 

@@ -23,9 +23,7 @@ class PoolStatus(msgspec.Struct):
     draining: list[int]
     failed: list[int]  # Since the previous round, and soon after their start.
     is_backing_off: bool
-    pending_reasons: dict[
-        str, list[int]
-    ]  # The pending pilots for which Slurm gives a reason, by that reason.
+    pending_reasons: dict[str, list[int]]  # The pending pilots for which Slurm gives a reason, by reason.
 
 
 class PilotPool:

@@ -48,7 +48,7 @@ async def choose_incarnation(network: Network, cluster: ClusterConfig, name: str
         except RpcError:
             return 0
 
-    peers = [peer for site in cluster.sites for peer in cluster.list_nodes(site, Role.REGISTRY)]
+    peers = cluster.list_registry_nodes(cluster.sites)
     incarnations = await asyncio.gather(*(fetch_incarnation(peer) for peer in peers if peer != name))
     incarnation = max(cluster.get_incarnation(name), *incarnations) + 1
     if incarnation > MAX_INCARNATION:

@@ -84,6 +84,10 @@ def rewrite_leaf(leaf: pa.Table) -> bytes:
     return _write_parquet(leaf, _encode_column_metadata(leaf.schema))
 
 
+def decode_table(contents: Buffer) -> pa.Table:
+    return pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False).read(use_threads=False)
+
+
 def read_leaf_schema(contents: Buffer) -> pa.Schema:
     """Return the leaf's schema, with the pipeline's units, UCDs and descriptions as field metadata."""
     file = pq.ParquetFile(pa.BufferReader(contents))

@@ -3,10 +3,15 @@
 from collections.abc import Mapping
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 import xxhash
 
-from skyledger.formats.catalog import format_column, format_schema, read_leaf_schema, rewrite_leaf
+from skyledger.formats.catalog import (
+    decode_table,
+    format_column,
+    format_schema,
+    read_leaf_schema,
+    rewrite_leaf,
+)
 from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES, CatalogSchema
 from skyledger.tables.arrow import get_column_metadata
 
@@ -31,7 +36,7 @@ def extract_schema(leaf: bytes, schema_id: int) -> CatalogSchema:
 def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
     """Return `leaf` with `schema`. A `ValueError` names the columns that differ."""
     expected, actual = pa.ipc.read_schema(pa.py_buffer(schema.columns)), read_leaf_schema(leaf)
-    table = pq.ParquetFile(pa.BufferReader(leaf), pre_buffer=False).read(use_threads=False)
+    table = decode_table(leaf)
     errors = [f"column {name!r} is unexpected" for name in actual.names if expected.get_field_index(name) < 0]
     columns = []
     for field in expected:

@@ -27,7 +27,7 @@ def convert_to_arrow(values: NDArray[Any], is_null: NDArray[np.bool_] | None = N
 
 def convert_to_numpy(column: pa.ChunkedArray, dtype: DTypeLike) -> NDArray[Any]:
     """View a non-empty fixed-width column as `dtype`. The values of nulls are undefined."""
-    values = _combine_chunks(column)
+    values = combine_chunks(column)
     return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * values.type.byte_width)
 
 
@@ -50,7 +50,7 @@ def get_value_buffers(values: pa.LargeBinaryArray) -> tuple[memoryview, NDArray[
 def get_null_mask(column: pa.ChunkedArray) -> NDArray[np.bool_]:
     if not column.null_count:
         return np.zeros(len(column), np.bool_)
-    values = _combine_chunks(column)
+    values = combine_chunks(column)
     validity = np.unpackbits(np.frombuffer(values.buffers()[0], np.uint8), bitorder="little")
     return np.logical_not(validity[values.offset : values.offset + len(values)])
 
@@ -83,5 +83,5 @@ def decode_optional_strings(table: pa.Table, name: str) -> tuple[list[str], IntA
     return decode_strings(table[name]) if name in table.column_names else ([], np.zeros(len(table), np.int32))
 
 
-def _combine_chunks(column: pa.ChunkedArray) -> pa.Array:
+def combine_chunks(column: pa.ChunkedArray) -> pa.Array:
     return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()

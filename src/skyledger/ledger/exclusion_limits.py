@@ -62,7 +62,7 @@ def _sum_by_stage(
 ) -> Counter[str]:
     counts = Counter[str]()
     for block, job_count in campaign.select_current_counts(report, blocks):
-        counts[STAGE_NAMES[campaign.graph.is_patch_block(block)]] += job_count
+        counts[campaign.graph.get_stage_name(block)] += job_count
     return counts
 
 

@@ -1,7 +1,6 @@
 """What an operator does next in each state of a campaign."""
 
 from skyledger.protocol.operator import Status
-from skyledger.protocol.problems import Severity
 
 _NEXT_STEPS = {
     "none": "submit a campaign with `skyledger submit campaign.toml`",
@@ -15,8 +14,6 @@ _NEXT_STEPS = {
 
 
 def describe_next_step(status: Status) -> str:
-    if status.state == "blocked" or any(
-        item.severity == Severity.CRITICAL for item in status.problem_details
-    ):
+    if status.state == "blocked" or status.has_critical_problem():
         return "apply the remedy of the first problem"
     return _NEXT_STEPS[status.state]

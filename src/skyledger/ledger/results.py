@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from skyledger.protocol.files import Seal
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.problems import Problem, ProblemKind
-from skyledger.specs.reuse import STAGE_NAMES
 
 # A correct job drops the rows that its images have in adjacent patches, which may be all of its rows, but
 # those patches keep them. These thresholds are far beyond that (journal/dropped-rows.md).
@@ -66,7 +65,7 @@ def count_results_by_version(records: CampaignRecords) -> list[VersionTotal]:
     graph, pipelines = records.spec.graph, records.list_pipelines()
     counts: Counter[tuple[str, str | None, str | None]] = Counter()
     for record in reversed(records.blocks):
-        stage = STAGE_NAMES[graph.is_patch_block(record.block)]
+        stage = graph.get_stage_name(record.block)
         if record.seal and not record.seal.version_counts:
             version = pipelines[0].version if len(pipelines) == 1 else None
             counts[stage, version, None] += graph.job_counts[record.block]

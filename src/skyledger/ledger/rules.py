@@ -102,7 +102,7 @@ def list_unaccepted_work(campaign: Campaign) -> list[str]:
     if campaign.is_abandoned:
         return [f"campaign {campaign.name!r} is {campaign.closed_state}"]
     return [
-        f"{totals.job_count - totals.accepted_job_count} of {site}'s {totals.job_count} jobs are not accepted"
+        f"{totals.unaccepted_job_count} of {site}'s {totals.job_count} jobs are not accepted"
         for site, totals in sorted(campaign.totals.items())
-        if totals.accepted_job_count < totals.job_count
+        if totals.unaccepted_job_count
     ]

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 
-from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.net.rpc import Identity, Network, RpcError
 from skyledger.protocol.ledger import Decision, Proposal, UpgradeCluster
@@ -39,7 +39,7 @@ class ClusterUpgrader:
             return UpgradeResult(self._machine.cluster_version)
         modes = self._machine.ledger.site_modes
         sites = [site for site in self._cluster.sites if site not in modes.fenced + modes.silent]
-        nodes = [node for site in sites for node in self._cluster.list_nodes(site, Role.REGISTRY)]
+        nodes = self._cluster.list_registry_nodes(sites)
         results = await asyncio.gather(*(self._find_blocker(node, version) for node in nodes))
         if blockers := list(filter(None, results)):
             return UpgradeResult(self._machine.cluster_version, blockers)

@@ -118,7 +118,7 @@ def _count_remaining_jobs(campaign: Campaign, reports: list[SiteReport]) -> dict
         counts["image"] += totals.image_job_count - totals.accepted_image_job_count
         counts["patch"] += totals.patch_job_count - totals.accepted_patch_job_count
         for block, job_count in campaign.iterate_done_blocks(report):
-            counts["patch" if campaign.graph.is_patch_block(block) else "image"] -= job_count
+            counts[campaign.graph.get_stage_name(block)] -= job_count
     return counts
 
 
@@ -194,18 +194,11 @@ def _classify_campaign(
     if campaign.closed_state:
         return campaign.closed_state
     if campaign.is_complete:
-        return (
-            "blocked"
-            if any(item.is_blocking for item in _list_release_problems(campaign, reports))
-            else "complete"
-        )
+        is_refused = any(item.is_blocking for item in _list_release_problems(campaign, reports))
+        return "blocked" if is_refused else "complete"
     if campaign.is_paused:
         return "paused"
-    unfinished = [
-        reports[site]
-        for site, totals in campaign.totals.items()
-        if totals.accepted_job_count < totals.job_count
-    ]
+    unfinished = [reports[site] for site, totals in campaign.totals.items() if totals.unaccepted_job_count]
     is_quiescent = all(
         aged.age_s <= STALE_AFTER_S
         and aged.report.is_quiescent

@@ -44,10 +44,9 @@ class Discovery:
     async def poll_sites(self, sites: Iterable[str], required_count: int) -> list[Stamp]:
         """Return the majority stamps of `sites`, without waiting for more than `required_count`."""
         sites = list(sites)
-        nodes = [node for site in sites for node in self._cluster.list_nodes(site, Role.REGISTRY)]
         stamps: list[Stamp] = []
         async with open_background_tasks() as start_task:
-            pending = {start_task(self._poll_node(node)) for node in nodes}
+            pending = {start_task(self._poll_node(node)) for node in self._cluster.list_registry_nodes(sites)}
             while pending and len(stamps) < required_count:
                 _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 stamps = list(filter(None, map(self.find_majority_stamp, sites)))

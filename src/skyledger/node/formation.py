@@ -57,7 +57,7 @@ class Formation:
         self._disk = disk
         self._seed = seed
         self._random = random
-        self._registries = sorted(name for name, node in cluster.nodes.items() if node.role == Role.REGISTRY)
+        self._registries = sorted(cluster.list_registry_nodes(cluster.sites))
         self._state = FormationState.EMPTY
         self._stamp = stamps.build_stamp(cluster, name, draw_cluster_id(random))  # Only a proposal so far.
         self.wait_reason: str | None = None

@@ -86,10 +86,8 @@ def check_cast(name: str, column: pa.ChunkedArray, result: pa.ChunkedArray) -> p
     elif pa.types.is_floating(target.type):
         # Only an infinite or zero result can come from an overflow or an underflow.
         is_extreme = pc.or_(pc.is_inf(target), pc.invert(target.cast(pa.bool_())))
-        source, target = (
-            source.cast(pa.string() if is_text else pa.float64()).filter(is_extreme),
-            target.filter(is_extreme),
-        )
+        source = source.cast(pa.string() if is_text else pa.float64()).filter(is_extreme)
+        target = target.filter(is_extreme)
         is_changed = (
             pc.match_substring_regex(source, "^[^eE]*[1-9]") if is_text else pc.not_equal(source, target)
         )

@@ -4,6 +4,7 @@ import itertools
 from array import array
 from functools import cached_property
 
+from skyledger.specs.reuse import StageName
 from skyledger.specs.stored import StoredMap
 
 
@@ -64,6 +65,9 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
 
     def is_patch_block(self, block: int) -> bool:
         return block < len(self.shard_centers)
+
+    def get_stage_name(self, block: int) -> StageName:
+        return "patch" if self.is_patch_block(block) else "image"
 
     def can_run(self, block: int, site: str) -> bool:
         """False if `block` is an image block whose raw images `site` cannot read."""

@@ -27,9 +27,8 @@ class Receipt(Message, frozen=True, tag="receipt"):
 
 class Succession(Message, frozen=True):
     supersedes: str | None = None  # The open campaign that the entry closes (R17.1).
-    exclusions: list[
-        AuditRecord
-    ] = []  # Operators' earlier ones, with the new campaign's job numbers (R17.3).
+    # Operators' exclusions in earlier campaigns, with the new campaign's job numbers (R17.3).
+    exclusions: list[AuditRecord] = []
     exclusion_counts: dict[str, int] = {}  # By campaign: how many such actions the submitter has read.
     schema_source: str | None = None  # Only before version 3: the source that supplies the catalog schema.
 

@@ -10,7 +10,7 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.control import AuditRecord, FenceSite, SitePause, UpdatePipeline
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.ledger import Succession
-from skyledger.protocol.problems import Problem, rank_problem
+from skyledger.protocol.problems import Problem, Severity, rank_problem
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import Origin
@@ -132,6 +132,9 @@ class Status(msgspec.Struct, kw_only=True):
         routes = [end.routes[peer] for end, peer in ends if not end.stale and peer in end.routes]
         return max(routes, key=get_args(Route).index, default=None)
 
+    def has_critical_problem(self) -> bool:
+        return any(problem.severity == Severity.CRITICAL for problem in self.problem_details)
+
     def add_problems(self, problems: Iterable[Problem]) -> None:
         self.problem_details = sorted(dict.fromkeys((*self.problem_details, *problems)), key=rank_problem)
         self.problems = list(map(str, self.problem_details))
@@ -207,7 +210,7 @@ class CampaignRecords(Message, frozen=True):
 
 
 class PublishRequest(Message, frozen=True):
-    """It names no digest or document, so that no caller can choose what a release contains."""
+    """The request names no digest or document, so that no caller can choose what a release contains."""
 
     campaign: str
     is_check_only: bool

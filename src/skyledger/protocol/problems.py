@@ -63,7 +63,7 @@ _SEVERITIES = {
 
 
 class Problem(Message, frozen=True, array_like=False, omit_defaults=False):
-    """It is derived from current state for each report, so it disappears together with its cause."""
+    """A problem is derived from current state for each report, so it disappears with its cause."""
 
     kind: ProblemKind
     cause: str  # Names the site or node.

@@ -14,7 +14,7 @@ _Amount = Annotated[int, Meta(ge=0)]
 
 
 class Resources(Message, frozen=True):
-    """Of a worker, or of one job. A job has 0 for what is not declared or observed."""
+    """What a worker has, or what one job needs. A job has 0 for what is not declared or observed."""
 
     cores: _Amount = 0
     memory_mib: _Amount = 0

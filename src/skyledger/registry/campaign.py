@@ -74,7 +74,7 @@ class SiteCampaign:
         return progress.get_state(self.graph.job_counts[block]) if progress else BlockState.PENDING
 
     def get_stage_name(self, block: int) -> str:
-        return STAGE_NAMES[self.graph.is_patch_block(block)]
+        return self.graph.get_stage_name(block)
 
     def is_assigned(self, block: int, epoch: int | None = None) -> bool:
         """Return whether this site is to produce `block`, under `epoch` if that is given."""

@@ -4,7 +4,6 @@ import statistics
 from collections.abc import Mapping
 
 from skyledger.protocol.operator import Status
-from skyledger.protocol.problems import Severity
 from skyledger.protocol.sites import Capacity
 
 # Utilization is averaged over a time that many jobs fit in, because jobs that start together end together.
@@ -32,13 +31,12 @@ class FinishEstimator:
             self._campaign, self._previous = status.campaign, None
             self._utilization, self._observed_s = 1.0, 0.0
         previous, self._previous = self._previous, None
-        is_halted = any(problem.severity == Severity.CRITICAL for problem in status.problem_details)
         working = [
             capacities[name]
             for name, site in status.sites.items()
             if capacities[name].can_work and not (site.stale or site.fenced or site.drain)
         ]
-        if status.state != "running" or status.stale or is_halted or not working:
+        if status.state != "running" or status.stale or status.has_critical_problem() or not working:
             return None
         job_counts, slot_count = status.remaining_job_counts, sum(item.slot_count for item in working)
         durations_s = {stage: _average_duration(working, stage) for stage in job_counts}

@@ -75,10 +75,8 @@ def _build_queue(stores: StoreClient, tasks: list[StoreTask[RequestT]], stale_si
         {site: stores.cluster.list_nodes(site, Role.STORE) for site in (stores.site, *stores.cluster.sites)},
         stale_sites=stale_sites,
     )
-    list_holders = stores.list_nearest_stores
     for task in tasks:
         manifest, sites = task.block.seal.manifest, task.block.holders
-        queue.add_task(
-            task.cost, {site: list_holders(manifest, site, PREFERRED_STORE_COUNT) for site in sites}
-        )
+        holders = {site: stores.list_nearest_stores(manifest, site, PREFERRED_STORE_COUNT) for site in sites}
+        queue.add_task(task.cost, holders)
     return queue

@@ -153,9 +153,8 @@ def _verify_shards(
     expander = PlanExpander(decode_plan((directory / layout.PLAN_PATH).read_bytes()))
     source = DirectorySource(directory, expander.plan.graph, collection)
     with asyncio.Runner() as runner:
-        return [
-            runner.run(verify_shard(source, expander, audit)) for audit in audits
-        ], source.expected_checksums
+        results = [runner.run(verify_shard(source, expander, audit)) for audit in audits]
+    return results, source.expected_checksums
 
 
 def _hash_exclusions(directory: Path, graph: BlockGraph, auditor: ReleaseAuditor) -> bytes:

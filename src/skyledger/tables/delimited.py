@@ -10,9 +10,8 @@ from typing import NamedTuple
 from skyledger.tables.columns import Column, Request, Table, check_query_status
 from skyledger.tables.units import DEGREES_PER_UNIT
 
-MIN_VECTORIZED_BYTES = (
-    1 << 20
-)  # The csv module reads a smaller file in less time than pyarrow's import takes.
+# The csv module reads a smaller file in less time than pyarrow's import takes.
+MIN_VECTORIZED_BYTES = 1 << 20
 
 _DELIMITERS = ",;\t| "
 _MAX_HEADER_LINE = 1000

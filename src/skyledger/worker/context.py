@@ -40,7 +40,7 @@ class WorkerContext:
 
     @property
     def home(self) -> int | None:
-        """Of the packs that it writes."""
+        """The `FileRef.home` of the packs that this worker writes."""
         return self.stores.get_home(
             self.home_store or (self.front_end.target if self.stores.is_large_site else None)
         )

@@ -101,10 +101,8 @@ class _Worker:
         self._context = context
         self._machine = machine
         time_limit_s = context.resources.time_limit_s or math.inf
-        self._drain_at, self._deadline = (
-            started_at + DRAIN_START_SHARE * time_limit_s,
-            started_at + time_limit_s,
-        )
+        self._drain_at = started_at + DRAIN_START_SHARE * time_limit_s
+        self._deadline = started_at + time_limit_s
         self._tasks = tasks
         self._announced: tuple[str, str] | None = None
         self._plan_file: FileRef | None = None

@@ -73,11 +73,9 @@ class ExternalInputMonitor:
             {name for pipeline in campaign.pipelines for name, _ in pipeline.list_external_inputs()}
         )
         if self._subject != (campaign.name, names):
-            self._subject, self._comparisons, self._problems = (
-                (campaign.name, names),
-                [_Comparison(names)],
-                [],
-            )
+            self._subject = (campaign.name, names)
+            self._comparisons = [_Comparison(names)]
+            self._problems = []
             self._is_finished = asyncio.Event()
         return campaign if names else None
 

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections import deque
 
-from skyledger.config.cluster import Role
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, RpcError
@@ -26,12 +25,8 @@ class LedgerLink:
     def __init__(self, context: LeaderContext, replica: LedgerMachine) -> None:
         self._context = context
         self._replica = replica
-        sites = [context.site, *context.other_sites]
-        self._client = LeaderClient(
-            context.network,
-            [node for site in sites for node in context.cluster.list_nodes(site, Role.REGISTRY)],
-            fallback=context.node,
-        )
+        nodes = context.cluster.list_registry_nodes([context.site, *context.other_sites])
+        self._client = LeaderClient(context.network, nodes, fallback=context.node)
         self._confirmed_at = float("-inf")
         self._read_durations_s: deque[float] = deque([0.0], maxlen=READ_SAMPLE_COUNT)
         self._copied = asyncio.Event()

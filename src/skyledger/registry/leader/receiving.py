@@ -53,9 +53,7 @@ class Receiver:
         self._started_at: dict[tuple[Purpose, Offer], float] = {}
         self._failed_inputs: dict[Offer, FailedTransfer] = {}  # A subset of the missing inputs.
         self._scanned_sequence = 0
-        self._underreplicated: defaultdict[str, BitMap] = defaultdict(
-            BitMap
-        )  # By campaign, at the last scan.
+        self._underreplicated = defaultdict[str, BitMap](BitMap)  # By campaign, at the last scan.
         self.refused_file_count = 0
 
     def start(self, reports_received: EventSource[()]) -> None:

@@ -152,7 +152,7 @@ class Reuser:
 
     async def _commit_results(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         shard = min(campaign.graph.readers[request.block], default=request.block)
-        stage = campaign.ledger.pipeline.stages[STAGE_NAMES[campaign.graph.is_patch_block(request.block)]]
+        stage = campaign.ledger.pipeline.stages[campaign.graph.get_stage_name(request.block)]
         if stage.external_inputs:
             request = await self._file_checks.confirm_files(request, len(stage.external_inputs))
         jobs = BitMap.deserialize(request.jobs)
@@ -162,7 +162,7 @@ class Reuser:
                 await self._context.commit_entry(self._declare_schema(campaign, completion))
 
     def _build_request(self, campaign: SiteCampaign, block: int) -> MatchRequest:
-        ledger, stage = campaign.ledger, STAGE_NAMES[campaign.graph.is_patch_block(block)]
+        ledger, stage = campaign.ledger, campaign.graph.get_stage_name(block)
         assert ledger.spec.reuse is not None
         sources, stage_spec = [], ledger.pipeline.stages[stage]
         confirmed_jobs = serialize_jobs(BitMap()) if stage_spec.external_inputs else None

@@ -249,10 +249,8 @@ class DispatchMachine:
             return PollReply(request.sequence, ledger.spec.plan, [], [], pipeline) if pipeline else None
         if self.knows_all_leases and not (self.is_paused or request.backlog):
             leases = scheduler.grant_leases(worker, now)
-        cancelled_ids, recalled_ids = (
-            scheduler.cancel_leases(worker, now),
-            scheduler.list_recalled_leases(worker, now),
-        )
+        cancelled_ids = scheduler.cancel_leases(worker, now)
+        recalled_ids = scheduler.list_recalled_leases(worker, now)
         check = self.leases.evidence.get_unsent_check(request)
         if leases or cancelled_ids or pipeline or recalled_ids or check:
             return PollReply(

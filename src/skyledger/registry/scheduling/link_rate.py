@@ -9,7 +9,7 @@ MIN_BACKLOG_S = 2.0
 
 
 class LinkRateEstimator:
-    """It takes the highest rate of any link, so that a stalled link does not pass for a slow one."""
+    """Uses the highest rate of any link, so that a stalled link does not pass for a slow one."""
 
     def __init__(self) -> None:
         self._samples: dict[str, tuple[float, int]] = {}  # By source: the time and the received bytes.

@@ -13,7 +13,7 @@ PARSE_ERRORS = (ValueError, LookupError, OSError, pa.ArrowException, SkyledgerEr
 
 
 class VerificationError(Exception):
-    """Its arguments are the problems that one step found."""
+    """`args` are the problems that one step found."""
 
 
 def raise_problems(problems: list[str]) -> None:

@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER, read_degrees
+from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER, decode_table, read_degrees
 from skyledger.formats.catalog_schema import widen_table
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.table_leaves import get_position_columns, is_dependent_table
@@ -13,7 +13,6 @@ from skyledger.plan.sphere import compute_lengths, compute_unit_vectors, quantiz
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.release.audit.comparison import check_column, check_value
 from skyledger.release.collection.model import CollectionSettings
-from skyledger.release.collection.parquet import decode_table
 from skyledger.system.disk import Buffer
 
 # Another machine's libm may assign a position to an adjacent cell.

@@ -37,7 +37,7 @@ class VerificationReport(msgspec.Struct, frozen=True):
 
 
 class ReleaseAuditor:
-    """Its constructor and `check` methods raise `VerificationError`."""
+    """The constructor and the `check` methods raise `VerificationError`."""
 
     def __init__(
         self,

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from cachetools import LRUCache
 
-from skyledger.formats.catalog import INDEX_COLUMN
+from skyledger.formats.catalog import INDEX_COLUMN, decode_table
 from skyledger.formats.catalog_schema import widen_table
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.formats.row_groups import get_footer_size
@@ -128,7 +128,7 @@ class TableDeriver:
         return row_count
 
     def _decode_leaf(self, contents: Buffer) -> pa.Table:
-        rows, table = parquet.decode_table(contents), self._table
+        rows, table = decode_table(contents), self._table
         return widen_table(rows, table.schema) if table.name in table.settings.converted_tables else rows
 
     def _extract_border(self, contents: Buffer) -> _Border:

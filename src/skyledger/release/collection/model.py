@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.formats.catalog import CATALOG_OUTPUT, decode_table
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.formats.rows_header import Records
 from skyledger.plan.arrays import BoolArray, IntArray
@@ -175,7 +175,7 @@ def load_collection(documents: Mapping[str, bytes], patch_order: int = 0) -> Col
     tables = {}
     for name in settings.tables:
         schema_file, index_file = (documents[path] for path in format_index_paths(name))
-        index = pq.ParquetFile(pa.BufferReader(index_file)).read(use_threads=False)
+        index = decode_table(index_file)
         leaves = np.empty(index.num_rows, LEAF_DTYPE)
         for column in (LEAF_DTYPE.names or ()) if len(leaves) else ():
             leaves[column] = convert_to_numpy(index[column], np.uint32)

@@ -8,17 +8,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import choose_encodings
+from skyledger.formats.catalog import choose_encodings, decode_table
 from skyledger.formats.columns import convert_to_arrow
-from skyledger.system.disk import Buffer
 
 WRITER_KEY = b"skyledger.writer"
 
 _GROUP_ROWS = 1 << 17
-
-
-def decode_table(contents: Buffer) -> pa.Table:
-    return pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False).read(use_threads=False)
 
 
 def encode_table(table: pa.Table, writer_id: str | None = None) -> bytes:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from skyledger.formats.columns import convert_to_arrow
+from skyledger.formats.columns import combine_chunks, convert_to_arrow
 from skyledger.plan.arrays import IntArray
 
 
@@ -25,9 +25,7 @@ class ColumnBlock(NamedTuple):
 
 def build_blocks(table: pa.Table, columns: Sequence[int]) -> list[ColumnBlock]:
     """`columns` has the index of each column of `table` in the catalog's schema."""
-    chunks = (
-        column.chunk(0) if column.num_chunks == 1 else column.combine_chunks() for column in table.columns
-    )
+    chunks = map(combine_chunks, table.columns)
     return merge_blocks(map(ColumnBlock, np.array(columns)[:, None], chunks))
 
 

@@ -123,10 +123,8 @@ class ConeSearcher:
         max_row_count = max_row_count or MAX_RESULT_VALUES // len(
             projection.fields if is_subset else catalog.schema
         )
-        cover, result = (
-            _cover_cone(query, catalog.order),
-            ConeResult(projection.fields, projection.header, []),
-        )
+        cover = _cover_cone(query, catalog.order)
+        result = ConeResult(projection.fields, projection.header, [])
         async with (
             self._large_cones if len(cover.patches) > MAX_SMALL_CONE_LEAVES else contextlib.nullcontext()
         ):
@@ -148,10 +146,8 @@ class ConeSearcher:
 
     async def fill_row_cache(self, catalog: Catalog) -> None:
         """Decode every leaf of a wide catalog, if they all fit in the row cache."""
-        table, windows = (
-            catalog.collection.tables[CATALOG_OUTPUT],
-            self._select_columns(catalog, 2, ()).windows,
-        )
+        table = catalog.collection.tables[CATALOG_OUTPUT]
+        windows = self._select_columns(catalog, 2, ()).windows
         size = await catalog.count_rows() * len(table.schema) * _ESTIMATED_BYTES_PER_VALUE
 
         async def read_leaf(patch: int) -> None:

@@ -213,7 +213,7 @@ class ReleaseWatcher:
                 self.releases[name] = StoredRelease(self._client, campaign, release, self._caches)
 
     async def _update_ledger(self) -> None:
-        sites = list(dict.fromkeys([self._client.site, *self._client.cluster.sites]))
+        sites = self._client.cluster.list_sites(self._client.site)
         replies = await asyncio.gather(*(self._client.poll_registry_nodes(site) for site in sites))
         silent_sites = [site for site, nodes in zip(sites, replies, strict=True) if not any(nodes.values())]
         self._client.stores.report_down_sites(silent_sites)

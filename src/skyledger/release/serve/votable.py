@@ -51,10 +51,8 @@ def _build_strings(texts: Iterable[str]) -> pa.StringArray:
     return build_binary_array(b"".join(values), np.cumsum([0, *map(len, values)])).cast(pa.string())
 
 
-_ARROW_SPELLINGS, _VOTABLE_SPELLINGS = (
-    _build_strings(_SPECIAL_VALUES),
-    _build_strings(_SPECIAL_VALUES.values()),
-)
+_ARROW_SPELLINGS = _build_strings(_SPECIAL_VALUES)
+_VOTABLE_SPELLINGS = _build_strings(_SPECIAL_VALUES.values())
 _EMPTY_TEXT, _CELL_SEPARATOR = _build_strings(["", "</TD><TD>"])
 
 

@@ -59,10 +59,8 @@ class _Document:
         attributes = {**key, **result}
         outputs, finished_at = attributes.pop("outputs"), attributes.pop("finished_at")
         external_inputs = attributes.pop("external_inputs", {})
-        activity, version = (
-            self.add_element("activity", _format_id(*path), attributes),
-            result["pipeline_version"],
-        )
+        activity = self.add_element("activity", _format_id(*path), attributes)
+        version = result["pipeline_version"]
         self.sections["activity"][activity]["prov:endTime"] = datetime.fromtimestamp(
             finished_at, UTC
         ).isoformat()

@@ -57,7 +57,7 @@ _Query = tuple[RowSelection, Sequence[TracedImage | TracedPatch]]  # With the jo
 
 @dataclass(frozen=True)
 class Tracer:
-    """Its methods raise `InputError` for a key that the campaign does not have."""
+    """The `trace` methods raise `InputError` for a key that the campaign does not have."""
 
     campaign: str
     root_digest: str | None

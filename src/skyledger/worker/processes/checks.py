@@ -47,7 +47,7 @@ class WorkerMonitor:
 
 
 class IsolatedCall(SlotCall):
-    """Its checks raise as `SlotCall.run`."""
+    """The checks raise the same errors as `SlotCall.run`."""
 
     group: JobGroup
 
