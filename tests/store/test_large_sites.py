@@ -67,10 +67,10 @@ async def test_search_for_a_dropped_file_ends_with_the_first_wave(calls):
 
 
 @simulate_test
-async def test_file_with_a_home_survives_a_restart_and_a_handoff():
+async def test_file_with_a_ring_position_survives_a_restart_and_a_handoff():
     cluster = await start_cluster(store_count=6)
     file, contents = make_file(10)
-    file = replace(file, home=0)
+    file = replace(file, ring_position=0)
     await cluster.connect_client().put_files([(file, contents)])
     await cluster.restart_stores(cluster.list_stores())
     assert await cluster.ensure_replicas("westhaven", [file]) == [Availability.HELD]

@@ -55,9 +55,17 @@ def test_only_large_packs_leave_the_stores_of_their_block():
     assert get_key(FileKind.INPUT, SMALL_FILE_BYTES) == b"d" * 32
 
 
-def test_homes_load_the_stores_of_any_site_evenly():
+def test_ring_positions_load_the_stores_of_any_site_evenly():
     source, target = make_placement(400, 400), make_placement(250, 250)
-    homes = [source.get_home(store) for store in source.stores]
-    assert [source.rank_stores(home)[0] for home in homes] == source.stores
-    assert set(Counter(store for home in homes for store in source.rank_stores(home)[:3]).values()) == {3}
-    assert set(Counter(store for home in homes for store in target.rank_stores(home)[:2]).values()) == {3, 4}
+    ring_positions = [source.get_ring_position(store) for store in source.stores]
+    assert [source.rank_stores(ring_position)[0] for ring_position in ring_positions] == source.stores
+    assert set(
+        Counter(
+            store for ring_position in ring_positions for store in source.rank_stores(ring_position)[:3]
+        ).values()
+    ) == {3}
+    assert set(
+        Counter(
+            store for ring_position in ring_positions for store in target.rank_stores(ring_position)[:2]
+        ).values()
+    ) == {3, 4}

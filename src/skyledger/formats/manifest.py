@@ -32,7 +32,7 @@ class ManifestHeader(StoredMap, frozen=True):
     epoch: int
     site: str
     outputs: dict[str, FileKind]
-    # Kind, digest, size and home. The `KIND_pack` columns index this list.
+    # Kind, digest, size and ring position. The `KIND_pack` columns index this list.
     packs: list[tuple[FileKind, bytes, int, int | None]]
     inputs: list[FileRef]
     # By index in `packs`: the campaign, block and epoch of each pack that an earlier campaign wrote.

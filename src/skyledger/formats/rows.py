@@ -71,7 +71,7 @@ def build_completion(
     slot_seconds: float,
     worker: str,
     pipeline: PipelineSpec,
-    home: int | None = None,
+    ring_position: int | None = None,
     environment_digest: str = "",
 ) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
     """Return the completion and the packs to store before reporting it. Empty packs are omitted."""
@@ -108,7 +108,7 @@ def build_completion(
     for kind, pack_segments in segments.items():
         contents = pack_segments[0].cast("B") if len(pack_segments) == 1 else b"".join(pack_segments)
         digest = value_digests.get((kind, len(contents))) or hashlib.sha256(contents).digest()
-        packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents), home), contents))
+        packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents), ring_position), contents))
     exclusions = {
         int(job): truncate_text(reason, MAX_REASON_LENGTH) for job, reason in outcomes.exclusions.items()
     }

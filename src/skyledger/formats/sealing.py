@@ -58,7 +58,7 @@ def build_manifest(
         epoch=request.epoch,
         site=request.site,
         outputs=kinds,
-        packs=[(pack.kind, pack.digest, pack.size, pack.home) for pack in packs],
+        packs=[(pack.kind, pack.digest, pack.size, pack.ring_position) for pack in packs],
         inputs=request.inputs,
         pack_origins=origins,
     )
@@ -73,7 +73,7 @@ def build_manifest(
             FileKind.MANIFEST,
             digest,
             len(contents),
-            request.home,
+            request.ring_position,
         ),
         inputs_digest=hash_manifests(request.inputs),
         input_bytes=sum(pack.size for pack in packs if pack.kind == FileKind.INPUT),

@@ -243,11 +243,11 @@ def start_links(
     """Return the links of the store `name`, by source site."""
     sites = [site for site in peers.placements if site != peers.site]
     budgets = create_budgets(network, peers.cluster, Direction.RECEIVE)
-    home, links = peers.placements[peers.site].get_home(name), {}
+    ring_position, links = peers.placements[peers.site].get_ring_position(name), {}
     for site in sites:
         link = links[site] = InboundLink(tasks, network, receiver, budgets[site], peers, site)
         tasks.create_task(link.run())
-        stores = peers.placements[site].rank_stores(home)[:EAGER_CONNECTION_COUNT]
+        stores = peers.placements[site].rank_stores(ring_position)[:EAGER_CONNECTION_COUNT]
         for store in stores:
             tasks.create_task(link.open_connection(store, FIRST_BULK_LANE))
         tasks.create_task(link.open_connection(stores[0], FIRST_DETOUR_LANE))

@@ -35,7 +35,7 @@ class FileRef(Message, frozen=True):
     digest: bytes  # SHA-256 of the contents.
     size: int
     # A position below RING_SIZE. Each site keeps the file on the stores nearest to it.
-    home: int | None = None
+    ring_position: int | None = msgspec.field(default=None, name="home")
 
     def __str__(self) -> str:
         location = "" if self.block == NO_BLOCK else f" of block {self.block}, epoch {self.epoch}"

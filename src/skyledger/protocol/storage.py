@@ -65,7 +65,7 @@ class SealRequest(Message, frozen=True):
     # The log indexes of the block's completions, in the order in which they first committed (R3).
     log_indexes: list[int]
     registry_nodes: list[str]  # Where to read them, in order of preference.
-    home: int | None = None  # The `FileRef.home` of the manifest.
+    ring_position: int | None = None  # Where to store the manifest.
     exclusions: list[tuple[bytes, str]] = []  # Operators' requests: a serialized `BitMap` and its reason.
 
 

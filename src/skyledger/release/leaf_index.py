@@ -33,8 +33,8 @@ async def index_tables(
     stores: StoreClient, blocks: Sequence[AcceptedBlock], stale_sites: list[str]
 ) -> list[dict[str, LeafIndex]]:
     """Return the parts of each table's index, in any order."""
-    # Manifests with adjacent homes are on the same few stores.
-    blocks = sorted(blocks, key=lambda accepted: accepted.seal.manifest.home or 0)
+    # Manifests with adjacent ring positions are on the same few stores.
+    blocks = sorted(blocks, key=lambda accepted: accepted.seal.manifest.ring_position or 0)
     tasks = [
         StoreTask(batch, batch[len(batch) // 2], len(batch))
         for group in group_by_holders(accepted for accepted in blocks if accepted.seal.published_bytes)

@@ -25,7 +25,7 @@ from skyledger.protocol.reuse import (
 )
 from skyledger.protocol.work import Completion
 from skyledger.reuse import rows
-from skyledger.reuse.packs import PackAdopter, hold_files
+from skyledger.reuse.packs import PackAdopter, ensure_replicas
 from skyledger.store.client import StoreClient
 
 LEADER_TIMEOUT_S = 10.0
@@ -66,7 +66,7 @@ class BlockMatcher:
         pairs_by_block = await asyncio.to_thread(self._pair_jobs, matcher, jobs) if jobs else {}
         for index, block in (await self._read_blocks(source.plan.campaign, list(pairs_by_block))).items():
             manifest = block.seal.manifest
-            if not (block.is_held and (await hold_files(self._stores, request, [manifest])).all()):
+            if not (block.is_held and (await ensure_replicas(self._stores, request, [manifest])).all()):
                 continue
             source_rows = await asyncio.to_thread(read_source_rows, await self._stores.read_file(manifest))
             pairs = pairs_by_block[index]

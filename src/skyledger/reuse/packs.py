@@ -22,7 +22,7 @@ from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion, PackCopy, R
 from skyledger.store.client import StoreClient
 
 
-async def hold_files(stores: StoreClient, request: MatchRequest, files: Sequence[FileRef]) -> BoolArray:
+async def ensure_replicas(stores: StoreClient, request: MatchRequest, files: Sequence[FileRef]) -> BoolArray:
     """Give `files` all their copies from this site's own, and return which of them the site has."""
     results = await stores.ensure_replicas(files, FetchOptions((), Purpose.REPAIR))
     for file, result in zip(files, results, strict=True):
@@ -55,7 +55,7 @@ class PackAdopter:
         is_required = np.array([*(pack.kind != FileKind.INTERMEDIATE for pack in packs), False])
         indexes = self._list_packs(pairs.other_jobs)
         indexes = indexes[is_required[indexes] | self._block.is_owned]
-        self._is_present[indexes] = await hold_files(
+        self._is_present[indexes] = await ensure_replicas(
             self._stores, self._request, [packs[index] for index in indexes]
         )
         is_missing = is_required & ~self._is_present
@@ -98,7 +98,7 @@ class PackAdopter:
             original.kind,
             digest,
             len(contents),
-            original.home,
+            original.ring_position,
         )
         return PackCopy(pack, ranges), contents
 

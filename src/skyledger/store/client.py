@@ -80,9 +80,10 @@ class StoreClient:
     def rank_sites(self, sites: Iterable[str]) -> list[str]:
         return self._peers.rank_sites(sites)
 
-    def get_home(self, store: str | None) -> int | None:
-        """Return the `FileRef.home` for files to keep near `store`. Site storage has no placement."""
-        return self._peers.placements[self.site].get_home(store) if store and not self._direct else None
+    def get_ring_position(self, store: str | None) -> int | None:
+        """Return the position of files to keep near `store`. Site storage has no placement."""
+        placement = self._peers.placements[self.site]
+        return placement.get_ring_position(store) if store and not self._direct else None
 
     def list_nearest_stores(self, file: FileRef, site: str, count: int) -> list[str]:
         """Return the working stores of `site` that can read `file` most cheaply."""
@@ -155,7 +156,7 @@ class StoreClient:
     async def read_document(self, file: FileRef, near_store: str) -> bytes:
         """Read a document that many processes need at once, from the parent of `near_store` in a tree."""
         if self._direct:
-            self._direct.store_key = self._peers.placements[self.site].get_home(near_store)
+            self._direct.store_key = self._peers.placements[self.site].get_ring_position(near_store)
         if self._direct or self._nearest_holders:
             return await self.read_file(file)
         ranking = self._peers.placements[self.site].rank_stores(get_file_key(file))
@@ -260,7 +261,11 @@ class StoreClient:
 
     async def seal_block(self, request: SealRequest) -> Seal:
         """Have a store build the block's manifest and store `pack_copies` copies of it."""
-        key = get_block_key(request.campaign, request.block) if request.home is None else request.home
+        key = (
+            get_block_key(request.campaign, request.block)
+            if request.ring_position is None
+            else request.ring_position
+        )
         return await self._call_first_store(key, SEAL_BLOCK, request, BUILD_TIMEOUT_S, CONTROL_LANE)
 
     async def match_block(self, request: MatchRequest, shard: int) -> list[Completion]:

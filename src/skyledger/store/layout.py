@@ -33,8 +33,8 @@ def validate_file(file: FileRef) -> None:
         problem = f"digest has {len(file.digest)} bytes instead of 32"
     elif not 0 <= file.size <= MAX_FILE_BYTES:
         problem = f"size {file.size} is not between 0 and {MAX_FILE_BYTES}"
-    elif not 0 <= (file.home or 0) < RING_SIZE:
-        problem = f"home {file.home} is not between 0 and {RING_SIZE - 1}"
+    elif not 0 <= (file.ring_position or 0) < RING_SIZE:
+        problem = f"ring position {file.ring_position} is not between 0 and {RING_SIZE - 1}"
     else:
         return
     raise RpcError(ErrorCode.INVALID, f"{file}: {problem}")
@@ -42,8 +42,8 @@ def validate_file(file: FileRef) -> None:
 
 def format_path(file: FileRef, directory: str = FILES_DIRECTORY) -> str:
     prefix = f"{file.campaign}+{file.block}+{file.epoch}"
-    home = "" if file.home is None else f"@{file.home}"
-    return f"{directory}/{prefix}+{_KIND_NAMES[file.kind]}+{file.digest.hex()}+{file.size}{home}"
+    suffix = "" if file.ring_position is None else f"@{file.ring_position}"
+    return f"{directory}/{prefix}+{_KIND_NAMES[file.kind]}+{file.digest.hex()}+{file.size}{suffix}"
 
 
 def format_partial_path(file: FileRef) -> str:
@@ -52,11 +52,11 @@ def format_partial_path(file: FileRef) -> str:
 
 def parse_name(name: str) -> FileRef | None:
     """Invert the last component of `format_path`. Return None for any other name."""
-    stem, _, home = name.partition("@")
+    stem, _, position = name.partition("@")
     try:
         campaign, block, epoch, kind, digest, size = stem.split("+")
         contents = (FileKind[kind.upper()], bytes.fromhex(digest), int(size))
-        file = FileRef(campaign, int(block), int(epoch), *contents, int(home) if home else None)
+        file = FileRef(campaign, int(block), int(epoch), *contents, int(position) if position else None)
     except (KeyError, ValueError):
         return None
     return file if format_path(file, "") == f"/{name}" else None

@@ -22,8 +22,8 @@ def get_block_key(campaign: str, block: int) -> bytes:
 
 def get_file_key(file: FileRef) -> PlacementKey:
     """A block's small files stay together, so that one request reads them. Large files spread evenly."""
-    if file.home is not None:
-        return file.home
+    if file.ring_position is not None:
+        return file.ring_position
     if file.kind == FileKind.MANIFEST or (file.kind != FileKind.DOCUMENT and file.size < SMALL_FILE_BYTES):
         return get_block_key(file.campaign, file.block)
     return file.digest
@@ -43,11 +43,11 @@ class Placement:
         self._names = np.array(self.stores, dtype=object)
         self._seeds = np.array([xxh3_64_intdigest(store.encode()) for store in self.stores], dtype=np.uint64)
         # The order of the hashes separates hosts that are listed together, and may fail together.
-        self._homes = (2 * self._seeds.argsort().argsort() + 1) * RING_SIZE // (2 * len(self.stores))
+        self._positions = (2 * self._seeds.argsort().argsort() + 1) * RING_SIZE // (2 * len(self.stores))
         self.rank_stores = lru_cache(RANKING_CACHE_SIZE)(self._rank_stores)
 
-    def get_home(self, store: str) -> int:
-        return int(self._homes[self.stores.index(store)])
+    def get_ring_position(self, store: str) -> int:
+        return int(self._positions[self.stores.index(store)])
 
     def get_mount(self, store: str) -> str:
         """Stores of one host share a view of site storage. A site with one host has no better witness."""
@@ -55,7 +55,7 @@ class Placement:
 
     def _rank_stores(self, key: PlacementKey) -> Sequence[str]:
         if isinstance(key, int):
-            scores = np.minimum((self._homes - key) % RING_SIZE, (key - self._homes) % RING_SIZE)
+            scores = np.minimum((self._positions - key) % RING_SIZE, (key - self._positions) % RING_SIZE)
         else:
             hashes = (self._seeds ^ np.uint64(xxh3_64_intdigest(key))) * _MULTIPLIER
             scores = (hashes ^ (hashes >> 32)) * _MULTIPLIER

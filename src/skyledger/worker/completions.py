@@ -79,7 +79,7 @@ class CompletionBuffer:
         ]
 
     def build_completion(
-        self, campaign: str, worker: str, home: int | None, *, is_schema_final: bool = False
+        self, campaign: str, worker: str, ring_position: int | None, *, is_schema_final: bool = False
     ) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
         lease = next(iter(self._parts))
         completion, packs = build_completion(
@@ -91,7 +91,7 @@ class CompletionBuffer:
             slot_seconds=self._slot_seconds,
             worker=worker,
             pipeline=lease.pipeline,
-            home=home,
+            ring_position=ring_position,
             environment_digest=self._confirm_environment(),
         )
         if "patch" in lease.provenance and CATALOG_OUTPUT in lease.pipeline.patch.publish:

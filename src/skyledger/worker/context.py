@@ -39,8 +39,8 @@ class WorkerContext:
         return count_concurrent_jobs(self.slot_count, self.resources, job)
 
     @property
-    def home(self) -> int | None:
-        """The `FileRef.home` of the packs that this worker writes."""
-        return self.stores.get_home(
+    def ring_position(self) -> int | None:
+        """The `FileRef.ring_position` of the packs that this worker writes."""
+        return self.stores.get_ring_position(
             self.home_store or (self.front_end.target if self.stores.is_large_site else None)
         )

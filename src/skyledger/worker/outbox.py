@@ -181,7 +181,7 @@ class Outbox:
             buffer.build_completion,
             self._campaign,
             self._context.worker_id,
-            self._context.home,
+            self._context.ring_position,
             is_schema_final=self._is_schema_final,
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"

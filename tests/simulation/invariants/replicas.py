@@ -30,8 +30,8 @@ class ReplicaChecker:
                 started_at = started_at if now - sampled_at < MAX_SAMPLE_INTERVAL_S else now
                 self._unreported[status.observer, name] = started_at, now
                 # A site that was cut off before the publication cannot know the release.
-                is_excused = now - started_at < MAX_UNREPORTED_S or status.stale
-                check_rule("replicas", is_excused, "%s shows no shortage of %s", status.observer, file)
+                is_exempt = now - started_at < MAX_UNREPORTED_S or status.stale
+                check_rule("replicas", is_exempt, "%s shows no shortage of %s", status.observer, file)
 
     def _find_underreplicated_file(self, campaign: CampaignFacts) -> FileRef | None:
         disks = self._list_serving_disks()

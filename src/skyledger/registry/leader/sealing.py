@@ -34,45 +34,48 @@ class Sealer:
 
     def _observe_entry(self, entry: Entry) -> None:
         if isinstance(entry, Completion) and self._context.is_current:
-            home = entry.packs[0].home if entry.packs else None  # Readers find both on one store.
-            self._start_if_ready(self._context.get_campaign(entry.campaign), entry.block, home)
+            # Readers then find the manifest and a pack on one store.
+            ring_position = entry.packs[0].ring_position if entry.packs else None
+            self._start_if_ready(self._context.get_campaign(entry.campaign), entry.block, ring_position)
 
-    def _start_if_ready(self, campaign: SiteCampaign, block: int, home: int | None) -> None:
+    def _start_if_ready(self, campaign: SiteCampaign, block: int, ring_position: int | None) -> None:
         epoch = campaign.ledger.records[block].epoch
         is_done = campaign.get_block_state(block) is BlockState.DONE
         if is_done and (campaign.name, block, epoch) not in self._pending:
             self._pending[campaign.name, block, epoch] = PendingBlock(block, "no store has answered")
-            self._context.start_task(self._seal_until_done, campaign, block, epoch, home)
+            self._context.start_task(self._seal_until_done, campaign, block, epoch, ring_position)
 
     async def _seal_until_done(
-        self, campaign: SiteCampaign, block: int, epoch: int, home: int | None
+        self, campaign: SiteCampaign, block: int, epoch: int, ring_position: int | None
     ) -> None:
         key = campaign.name, block, epoch
         while key in self._pending:
             try:
-                await self._seal_block(campaign, block, epoch, home)
+                await self._seal_block(campaign, block, epoch, ring_position)
                 del self._pending[key]
             except RpcError as error:
                 log_failed_step(error)
                 self._pending[key] = PendingBlock(block, str(error))
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _seal_block(self, campaign: SiteCampaign, block: int, epoch: int, home: int | None) -> None:
+    async def _seal_block(
+        self, campaign: SiteCampaign, block: int, epoch: int, ring_position: int | None
+    ) -> None:
         async with self._limit:
             if not campaign.is_assigned(block, epoch):
                 return
-            seal = await self._context.stores.seal_block(self._build_request(campaign, block, home))
+            seal = await self._context.stores.seal_block(self._build_request(campaign, block, ring_position))
         await self._context.commit_entry(BlockSealed(seal))
 
-    def _build_request(self, campaign: SiteCampaign, block: int, home: int | None) -> SealRequest:
+    def _build_request(self, campaign: SiteCampaign, block: int, ring_position: int | None) -> SealRequest:
         # Followers take turns to serve rows, because the leader's network already carries them three times.
         self._followers = self._followers[1:] + self._followers[:1]
         nodes = [*self._followers, self._context.node]
-        return build_seal_request(campaign, block, nodes, home)
+        return build_seal_request(campaign, block, nodes, ring_position)
 
 
 def build_seal_request(
-    campaign: SiteCampaign, block: int, registry_nodes: list[str], home: int | None = None
+    campaign: SiteCampaign, block: int, registry_nodes: list[str], ring_position: int | None = None
 ) -> SealRequest:
     """`block` must be in `campaign.progress`."""
     return SealRequest(
@@ -87,6 +90,6 @@ def build_seal_request(
         inputs=campaign.get_inputs(block) or [],
         log_indexes=[rows.log_index for rows in campaign.progress[block].rows],
         registry_nodes=registry_nodes,
-        home=home,
+        ring_position=ring_position,
         exclusions=[(jobs.serialize(), reason) for jobs, reason in campaign.ledger.exclusions.get(block, ())],
     )
