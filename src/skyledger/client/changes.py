@@ -44,7 +44,7 @@ def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
     """Compare values, because the digest of an earlier format version would always differ."""
     plan = decode_plan(encode_plan(build_plan(config, submitted.shards if config.reuse_from else None)))
     has_other_margin = plan.camera.margin != submitted.camera.margin
-    # `[camera]` sets neither of these.
+    # `[camera]` sets neither `max_aspect_ratio` nor `margin`.
     camera = dataclasses.replace(
         plan.camera, max_aspect_ratio=submitted.camera.max_aspect_ratio, margin=submitted.camera.margin
     )

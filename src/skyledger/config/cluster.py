@@ -55,7 +55,7 @@ class WorkerGroup(Section, frozen=True, omit_defaults=True, dict=True):
 class DashboardConfig(Section, frozen=True, omit_defaults=True):
     """A dashboard that `cluster up` starts. The defaults are those of `skyledger dashboard`."""
 
-    host: str  # The machine that runs it.
+    host: str  # The machine that runs the dashboard.
     listen: str | None = None
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
 

@@ -74,7 +74,7 @@ class StageConfig(Section, frozen=True):
     max_memory_gb: Gigabytes | None = None
     parameters: dict[str, Any] = {}
     files: tuple[str, ...] = ()
-    reuse_versions: tuple[str, ...] = ()  # A successor accepts their results although the code differs.
+    reuse_versions: tuple[str, ...] = ()  # A successor accepts results of these versions despite other code.
     tables: tuple[str, ...] = ()
     table_columns: dict[str, tuple[str, ...]] = {}
     external_inputs: Annotated[dict[str, ExternalInputSpec], Meta(max_length=32)] = {}

@@ -11,9 +11,9 @@ from skyledger.protocol.sites import AgedReport
 
 class ShardState(enum.IntEnum):
     WAITING = 0
-    IMAGES = 1  # Some of the image jobs that it reads are done.
-    PATCHES = 2  # All of them are, or one of its own jobs.
-    DONE = 3  # According to its owner's last report.
+    IMAGES = 1  # Some of the shard's input image jobs are done.
+    PATCHES = 2  # All input image jobs are done, or at least one patch job is.
+    DONE = 3  # All jobs are done, according to the owner's last report.
     ACCEPTED = 4
     BLOCKED = 5  # One of its jobs, or of the image jobs that it reads, is exhausted.
 

@@ -21,7 +21,7 @@ class PoolStatus(msgspec.Struct):
     running: list[int]
     pending: list[int]
     draining: list[int]
-    failed: list[int]  # Since the previous round, and soon after their start.
+    failed: list[int]  # The pilots that failed soon after their start, since the previous round.
     is_backing_off: bool
     pending_reasons: dict[str, list[int]]  # The pending pilots for which Slurm gives a reason, by reason.
 

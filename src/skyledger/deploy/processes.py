@@ -71,7 +71,7 @@ class Process:
             return
         if signal_number == signal.SIGKILL and not self._is_killed:
             self._is_killed = True
-            descendants = list_descendants(self.pid)  # `wait4` omits those that are still running.
+            descendants = list_descendants(self.pid)  # `wait4` omits descendants that are still running.
             self.cpu_s += sum(map(read_cpu_seconds, descendants))
             self.peak_rss_bytes = max(self.peak_rss_bytes, *map(_read_peak_rss, [self.pid, *descendants]))
         elif signal_number == signal.SIGCONT:

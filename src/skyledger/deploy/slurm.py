@@ -61,7 +61,7 @@ class Pilot:
     state: str  # As squeue names it.
     elapsed_s: float
     remaining_s: float
-    reason: str = ""  # Why it is pending, as squeue names it.
+    reason: str = ""  # Why the pilot is pending, in squeue's terms.
 
 
 class SlurmQueue:

@@ -13,7 +13,7 @@ from skyledger.node.stamp import PREPARED_FILE, STAMP_FILE, build_stamp, has_dat
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import SkyledgerError
 
-RELEASED_PREPARED_MARKER = "prepared"  # With it, a5ad806 had not yet installed the node's seed.
+RELEASED_PREPARED_MARKER = "prepared"  # This file means that a5ad806 had not yet installed the seed.
 
 
 def stamp_directories(

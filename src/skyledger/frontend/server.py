@@ -124,7 +124,7 @@ class FrontEnd:
     async def _relay_changes(self, session: int) -> None:
         while True:
             await self._has_changes.wait()
-            await self._reports.is_backlog_short.wait()  # More leases would only lengthen it.
+            await self._reports.is_backlog_short.wait()  # More leases would lengthen the backlog.
             await self._send_changes(session)
             if len(self._workers.changed_at) < MAX_BATCH_SIZE:
                 await asyncio.sleep(self._reports.batch_interval_s)

@@ -21,7 +21,7 @@ class Download:
     """One attempt to fetch a file from one site."""
 
     file: FileRef
-    sources: list[str]  # Stores that may have it, in order of preference.
+    sources: list[str]  # The stores that may have the file, in order of preference.
     priorities: dict[Purpose, float]
     missing_chunks: BitMap
     unrequested_chunks: BitMap = field(default_factory=BitMap)

@@ -40,9 +40,9 @@ class Request:
     size: int = 0
     lane: int = 0
     window_state: WindowState = field(default_factory=WindowState)
-    is_on_open_lane: bool = False  # Otherwise its latency includes a handshake.
+    is_on_open_lane: bool = False  # Otherwise the request's latency includes a handshake.
     is_overdue: bool = False
-    is_rerouted: bool = False  # The transport relayed it, because the direct link is down.
+    is_rerouted: bool = False  # The transport relayed the request, because the direct link is down.
 
 
 class LinkScheduler:

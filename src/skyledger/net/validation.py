@@ -17,7 +17,7 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
 
     cluster_id: str | None = None  # None until the process has read or learned it.
     site_incarnation: int = 0
-    cluster_version: int = INITIAL_CLUSTER_VERSION  # Registry nodes state that of their ledger replica.
+    cluster_version: int = INITIAL_CLUSTER_VERSION  # A registry node sends its ledger replica's version.
     max_cluster_version: int = INITIAL_CLUSTER_VERSION  # The highest that the process's build supports.
 
 

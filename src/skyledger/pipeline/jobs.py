@@ -28,7 +28,7 @@ class ImageJob:
     """One detector of one exposure."""
 
     exposure_id: int | str
-    detector: int  # The survey's number for it.
+    detector: int  # The survey's number for the detector.
     band: str  # "" if unknown.
     ra: float  # The detector's centre.
     dec: float

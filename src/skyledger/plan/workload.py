@@ -27,9 +27,9 @@ class SiteWorkload(msgspec.Struct):
     published_bytes: int = 0  # Part of `output_bytes`. A second site receives a copy.
     sent_bytes: int = 0  # Inputs of other sites' patch jobs.
     received_bytes: int = 0
-    border_bytes: int = 0  # Inputs that several of its own shards read, and no other site.
+    border_bytes: int = 0  # The size of the inputs that only this site reads, in several shards.
     manifest_bytes: int = 0
-    peak_storage_bytes: int = 0  # Including what it holds for other sites.
+    peak_storage_bytes: int = 0  # Includes the copies that the site holds for other sites.
 
 
 class LinkTraffic(msgspec.Struct):

@@ -72,8 +72,8 @@ class Seal(Message, frozen=True):
     """A block's manifest, with the totals that the control plane needs without reading it."""
 
     manifest: FileRef
-    inputs_digest: bytes  # `hash_manifests` of the input manifests that it names.
-    input_bytes: int  # Size of its INPUT packs.
+    inputs_digest: bytes  # `hash_manifests` of the input manifests that `manifest` names.
+    input_bytes: int  # The total size of the block's INPUT packs.
     published_bytes: int
     output_row_count: int
     catalog_row_count: int

@@ -70,7 +70,7 @@ class JobGroup(Message, frozen=True):
     epoch: int
     state: JobState
     detail: str
-    exclusion_reason: str | None  # An operator's; it has no effect on a job that was done first.
+    exclusion_reason: str | None  # An operator's reason. A job that was done first keeps its outcome.
     missing_inputs: list[MissingInput]
     quotes_failure: bool = False  # `detail` has the failure message of the first of `jobs` only.
     is_excluded: bool = False  # The jobs are done, and their outcome is known to be an exclusion.

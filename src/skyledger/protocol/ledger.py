@@ -141,8 +141,8 @@ class CampaignDelta(Message, frozen=True):
 class SiteModes(Message, frozen=True):
     """The sites that are out of service, by cause. These facts outlast a campaign."""
 
-    silent: tuple[str, ...] = ()  # Fenced by another site, until it rejoins.
-    fenced: tuple[str, ...] = ()  # Fenced by an operator, until an operator resumes it.
+    silent: tuple[str, ...] = ()  # The sites that another site has fenced, until they rejoin.
+    fenced: tuple[str, ...] = ()  # The sites that an operator has fenced and not yet resumed.
     drained: tuple[str, ...] = ()
 
     def is_disabled(self, site: str) -> bool:

@@ -71,8 +71,8 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     stale: bool
     age_s: float
     fenced: bool
-    paused: bool = False  # By its own operator.
-    drain: Literal["draining", "drained"] | None = None  # "drained": it may be switched off.
+    paused: bool = False  # The site's own operator has paused it.
+    drain: Literal["draining", "drained"] | None = None  # A drained site may be switched off.
     drain_blockers: tuple[str, ...] = ()  # What a draining site waits for.
     owned_job_count: int
     accepted_job_count: int
@@ -92,7 +92,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     store_bytes: StoreBytes = msgspec.field(default_factory=StoreBytes)
     routes: dict[str, Route] = {}  # By peer site.
     relayed_bytes: dict[str, int] = {}  # The part of `inbound_links` that came through the third site.
-    repair_block_count: int = 0  # Accepted blocks whose copies it has yet to check or restore.
+    repair_block_count: int = 0  # The accepted blocks whose copies the site has yet to check or restore.
     follower_lags: FollowerLags = {}  # Covers only the Raft groups whose leader is at this site.
 
 
@@ -117,7 +117,7 @@ class Status(msgspec.Struct, kw_only=True):
     # The number of rows that accepted jobs produced outside their patch, or None if unknown.
     dropped_row_count: int | None = 0
     remaining_job_counts: dict[str, int] = {}  # The jobs that are not done, by stage.
-    remaining_s: float | None = None  # An estimate of the time until they are.
+    remaining_s: float | None = None  # The estimated time until the remaining jobs are done.
     underreplicated_block_count: int = 0  # Accepted blocks of any campaign that are short of copies.
     ledger_write_count: int
     refused_checkpoint_count: int
@@ -189,7 +189,7 @@ class CampaignListing(msgspec.Struct, kw_only=True):
     release: str | None
     sources: list[str]  # Nearest first, starting with `reuse_from`.
     superseded_by: str | None
-    reuse_refusal: str | None  # Why it cannot be a source.
+    reuse_refusal: str | None  # Why no successor can reuse this campaign.
 
 
 class CampaignRecords(Message, frozen=True):
@@ -201,7 +201,7 @@ class CampaignRecords(Message, frozen=True):
     # `actions` ends at the publication, so that a release's audit log never changes.
     actions: list[AuditRecord] = []
     later_actions: list[AuditRecord] = []  # The publication, and what followed it.
-    site_pauses: list[SitePause] = []  # The latest of the answering site. They are not ledger facts.
+    site_pauses: list[SitePause] = []  # The answering site's latest pauses, which are not in the ledger.
 
     def list_pipelines(self) -> list[PipelineSpec]:
         """Return the plan's version, then the others in the order of their first use."""
@@ -220,7 +220,7 @@ class PublishRequest(Message, frozen=True):
 class PublishReply(Message, frozen=True):
     refusal_reasons: list[str] = []
     is_permanent: bool = False  # No attempt can succeed without an operator's action.
-    release: Release | None = None  # An operator gets it only once it is committed.
+    release: Release | None = None  # An operator gets `release` only once it is committed.
 
 
 _OPERATOR = (Role.OPERATOR,)

@@ -12,7 +12,7 @@ class Severity(enum.StrEnum):
 
     CRITICAL = enum.auto()  # Work has stopped or data is lost.
     WARNING = enum.auto()  # Work continues, with less redundancy or throughput.
-    INFO = enum.auto()  # The cluster resolves it without an operator.
+    INFO = enum.auto()  # The cluster resolves the problem without an operator.
 
 
 class ProblemKind(enum.StrEnum):

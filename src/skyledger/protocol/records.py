@@ -44,7 +44,7 @@ class BlockRecord(Message, frozen=True):
     owner: str
     epoch: int  # From 1.
     seal: Seal | None = None  # Set once the block is accepted. Only a cancellation clears it.
-    holders: tuple[str, ...] = ()  # Sites that have stored its still needed files.
+    holders: tuple[str, ...] = ()  # The sites that have stored the block's still needed files.
 
 
 class MoveReason(enum.StrEnum):

@@ -40,7 +40,7 @@ class BuildRequest(Message, frozen=True):
 
 class SchemaSample(Message, frozen=True):
     schema: bytes  # In Arrow's IPC format.
-    patch: int  # One patch whose leaf has it.
+    patch: int  # One patch whose leaf has this schema.
 
 
 class LeafIndex(Message, frozen=True):

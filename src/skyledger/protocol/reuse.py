@@ -37,8 +37,8 @@ class SourceQuery(Message, frozen=True):
 class SourceBlock(Message, frozen=True):
     seal: Seal
     holders: tuple[str, ...]
-    is_owned: bool  # By the answering site. No other has its INTERMEDIATE packs.
-    is_held: bool  # The answering site has stored its other files.
+    is_owned: bool  # The answering site owns the block. No other site has the block's INTERMEDIATE packs.
+    is_held: bool  # The answering site has stored the block's other files.
 
 
 MATCH_BLOCK = Method("reuse.match_block", MatchRequest, list[Completion], (Role.REGISTRY,))

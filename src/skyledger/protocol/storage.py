@@ -17,7 +17,7 @@ SHARED_FILE_COPIES = 2  # At each site, for a file that another site holds too (
 class Purpose(enum.StrEnum):
     """Why bytes cross a link."""
 
-    INPUT = "input"  # A patch job at the receiving site reads them.
+    INPUT = "input"  # A patch job at the receiving site reads the files.
     CHECKPOINT = "checkpoint"  # R6. Has a guaranteed share of the link.
     REPAIR = "repair"
 
@@ -64,7 +64,7 @@ class SealRequest(Message, frozen=True):
     inputs: list[FileRef]
     # The log indexes of the block's completions, in the order in which they first committed (R3).
     log_indexes: list[int]
-    registry_nodes: list[str]  # Where to read them, in order of preference.
+    registry_nodes: list[str]  # The nodes from which to read the completions, in order of preference.
     ring_position: int | None = None  # Where to store the manifest.
     exclusions: list[tuple[bytes, str]] = []  # Operators' requests: a serialized `BitMap` and its reason.
 
@@ -111,7 +111,7 @@ class StoreHeartbeat(Message, frozen=True):
     is_writable: bool
     refused_file_count: int  # Files of revoked epochs, since the store started.
     links: dict[str, LinkCounters]
-    incarnation: int = 0  # The leader answers REVOKED once it has heard a higher one.
+    incarnation: int = 0  # The leader answers REVOKED once it has received a higher incarnation.
     # The store requests the retention of at most MAX_REQUESTED_BLOCKS blocks of superseded campaigns.
     requested_blocks: tuple[BlockKey, ...] = ()
     disk_failure: str | None = None  # While it is set, the store fails every call as UNREACHABLE.

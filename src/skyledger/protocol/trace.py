@@ -52,7 +52,7 @@ class JobRecord(Message, frozen=True):
     duration_s: float | None = None  # None if it was not measured, like the next.
     peak_memory_mib: int | None = None
     external_inputs: dict[str, ExternalFile] | None = None
-    reused_from: str | None = None  # The campaign that ran the job, unless it is this one.
+    reused_from: str | None = None  # The campaign that ran the job; None if the job was not reused.
     environment_digest: str | None = None  # None if the job did not run, or its rows precede version 3.
 
 

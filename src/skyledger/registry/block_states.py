@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 
 class BlockState(enum.Enum):
-    REMOTE = enum.auto()  # Another site owns it, and it is not accepted.
+    REMOTE = enum.auto()  # Another site owns the block, which is not accepted.
     PENDING = enum.auto()  # This site owns the block, and no job is done.
     PARTIAL = enum.auto()  # Some jobs are done.
     DONE = enum.auto()  # All jobs are done, and a store is to build the manifest.

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from skyledger.protocol.sites import Offer
 
-MIN_OFFERS_PER_SITE = 256  # The limit is this and one for each of its stores.
+MIN_OFFERS_PER_SITE = 256  # The limit for a site is this number plus the site's store count.
 MAX_OFFERS_PER_SITE = 768  # Leaves room for other calls on the connection, which runs at most 1,024.
 # A transfer cannot be recalled, and a frontier block or a hedge may become unnecessary meanwhile. So only
 # about this many seconds of their bytes are offered at a time.

@@ -35,7 +35,7 @@ from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
 
 MAX_CONCURRENT_TASKS = 2  # An operator's command sends one at a time. Each may take a few hundred MB.
-PLAN_LIFETIME_S = 60.0  # After its last use.
+PLAN_LIFETIME_S = 60.0  # A plan is evicted this long after its last use.
 
 
 class ReleaseService:

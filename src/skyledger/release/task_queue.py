@@ -25,8 +25,8 @@ class Attempt(NamedTuple):
 class _Task:
     index: int
     cost: int
-    holders: list[str]  # The stores that probably have its files.
-    failure_counts: dict[str, int]  # By site that may run it.
+    holders: list[str]  # The stores that probably have the task's files.
+    failure_counts: dict[str, int]  # Has a key for each site that may run the task.
     attempts: list[Attempt] = field(default_factory=list)  # Only the running attempts.
     is_done: bool = False
 

@@ -18,7 +18,7 @@ from skyledger.system.clock import get_time
 
 MAX_CONCURRENT_MATCHES = 4  # Each holds a manifest and a pack in memory.
 MAX_CACHED_SOURCES = 8
-PLAN_LIFETIME_S = 300.0  # After its last use.
+PLAN_LIFETIME_S = 300.0  # A plan is evicted this long after its last use.
 
 
 class ReuseService:

@@ -25,7 +25,7 @@ class RerunRule(StoredMap, frozen=True):
     """Forbids the reuse of the results that match every field that is set."""
 
     stage: StageName | None = None
-    exposures: tuple[str, ...] = ()  # A patch job matches if it reads one of them.
+    exposures: tuple[str, ...] = ()  # A patch job matches if it reads one of these exposures.
     sites: tuple[str, ...] = ()
     versions: tuple[str, ...] = ()
 
@@ -46,7 +46,7 @@ class Origin(StoredMap, frozen=True):
 
     campaign: str
     pipeline: PipelineSpec
-    waived_stages: tuple[StageName, ...] = ()  # `reuse_versions` accepts their code.
+    waived_stages: tuple[StageName, ...] = ()  # The stages whose code `reuse_versions` accepts.
 
 
 class ReuseSpec(StoredMap, frozen=True):

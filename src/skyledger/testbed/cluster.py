@@ -50,7 +50,7 @@ class TestbedOptions:
     restart_workers: bool = False  # Otherwise a worker that exits by itself fails the run.
     worker_command: Sequence[str] = SKYLEDGER_COMMAND  # "node worker --cluster ..." is appended.
     registry_launcher: Sequence[str] = PYTHON_MODULE_COMMAND  # A module and its arguments are appended.
-    wrap_network: Callable[[Network], Network] | None = None  # Wraps each operator's, to observe its calls.
+    wrap_network: Callable[[Network], Network] | None = None  # Lets a caller observe each operator's calls.
 
 
 DEFAULT_OPTIONS = TestbedOptions()

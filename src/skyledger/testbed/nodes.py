@@ -30,7 +30,7 @@ class Effect(enum.Enum):
     PAUSED = enum.auto()
     DISK_FULL = enum.auto()
     DISK_HUNG = enum.auto()
-    ISOLATED = enum.auto()  # The link emulators enforce it.
+    ISOLATED = enum.auto()  # The link emulators enforce the isolation.
 
 
 class LocalNode:

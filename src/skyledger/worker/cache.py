@@ -38,7 +38,7 @@ class _Entry:
     size: int
     path: Path
     user_count: int = 0
-    spare_bytes: int = 0  # The size of its spare copy, when a job last released it.
+    spare_bytes: int = 0  # The size of the entry's spare copy when a job last released it.
     version: FileVersion | None = None  # Set once the file is complete and verified.
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 

@@ -42,7 +42,7 @@ class LeaseState:
 
     def __init__(self, grant: Lease, pipeline: PipelineSpec, now: float) -> None:
         self.grant = grant
-        self.pipeline = pipeline  # The only version that may run its jobs.
+        self.pipeline = pipeline  # The only version that may run the lease's jobs.
         self.environment: Environment | None = None  # None if the lease only records exclusions.
         self.received_at = now
         self.inputs_digest = hash_manifests(grant.inputs)

@@ -14,7 +14,7 @@ from skyledger.registry.validation import validate_outcome
 from skyledger.system.clock import get_time
 
 # Large reports wait here rather than in Raft's backlog, which would delay or refuse every other entry too.
-MAX_LARGE_REPORTS = 8  # Together they fit the log's cache.
+MAX_LARGE_REPORTS = 8  # This many large reports together fit in the log's cache.
 LARGE_REPORT_BYTES = 256 << 10
 MIN_GROUP_INTERVAL_S = 0.02
 GROUPS_PER_BATCH_INTERVAL = 2

@@ -20,7 +20,7 @@ MAX_TIME_LIMIT_SHARE = 0.75
 class JobDemands:
     def __init__(self, campaign: SiteCampaign) -> None:
         self._campaign = campaign
-        self._raised_jobs: dict[int, dict[Resources, BitMap]] = {}  # By block. Its sets are disjoint.
+        self._raised_jobs: dict[int, dict[Resources, BitMap]] = {}  # By block, with disjoint sets of jobs.
 
     def get_initial_demand(self, block: int) -> Resources:
         return get_stage_resources(self._get_stage(block))

@@ -34,7 +34,7 @@ class ActiveLease(_Untracked):
     attempt: int = 1
     queue_s: float = 0.0  # The expected time from the grant until its last job starts.
     generation: int = 0  # 1 for a speculative copy, 2 for a copy of that.
-    is_confirmed: bool = False  # A poll has listed it.
+    is_confirmed: bool = False  # A poll has listed the lease.
     is_cancelled: bool = False
     is_exclusion: bool = False
     is_probe: bool = False
@@ -50,14 +50,14 @@ class WorkerState(_Untracked):
     name: str
     machine: str
     join_index: int  # A worker that joins later has a higher index.
-    last_join_index: int = 0  # The highest `join_index` at its latest poll.
+    last_join_index: int = 0  # The highest `join_index` of any worker at this worker's latest poll.
     deadline: float = math.inf  # The time of the worker's time limit.
     is_draining: bool = False
     sequence: int = -1
     slot_count: int = 0
     resources: Resources = NO_RESOURCES
     pipeline_version: str | None = None
-    problem: str | None = None  # Why it cannot run jobs.
+    problem: str | None = None  # Why the worker cannot run jobs.
     backlog: Backlog | None = None
     leases: dict[int, ActiveLease] = field(default_factory=dict)
     unfinished_count: int = 0  # The total over the worker's leases.
@@ -90,7 +90,7 @@ class LeaseTable:
         self.last_lease_id = 0
         self._join_count = 0
         self._latest_starts: dict[tuple[str, str], WorkerState] = {}  # By `restart_key`.
-        self.usable_workers: dict[str, int] = {}  # The slot counts of those with slots and no `problem`.
+        self.usable_workers: dict[str, int] = {}  # The slot count of each worker with slots and no `problem`.
         self.slot_count = 0  # `slot_count` and `idle_slot_count` are totals over `usable_workers`.
         self.idle_slot_count = 0
         self.backlog_slot_counts = Counter[Backlog | None]()  # `slot_count`, by the workers' `backlog`.

@@ -33,7 +33,7 @@ DocumentT = TypeVar("DocumentT")
 
 class VerificationReport(msgspec.Struct, frozen=True):
     problems: list[str]  # Empty if the release is intact.
-    summary: ReleaseSummary | None  # None unless it is intact.
+    summary: ReleaseSummary | None  # None unless the release is intact.
 
 
 class ReleaseAuditor:

@@ -34,7 +34,7 @@ _BORDER_CACHE_BYTES = 256 << 20
 _COLUMN_OVERHEAD_BYTES = 512
 
 LeafReader = Callable[[Table, Sequence[int]], Awaitable[list[Buffer]]]  # Takes indexes into `Table.leaves`.
-FileSink = Callable[[str, bytes], bytes]  # Takes a path and its contents, and returns those of the file.
+FileSink = Callable[[str, bytes], bytes]  # Takes a path and derived contents; returns the file's contents.
 
 
 class PartitionSummaries(NamedTuple):

@@ -28,7 +28,8 @@ class DerivationTask(NamedTuple):
 @dataclass
 class DerivationResult:
     checksums: dict[str, bytes] = field(default_factory=dict)
-    summaries: dict[str, PartitionSummaries] = field(default_factory=dict)  # By table, like the next.
+    # `summaries` and `margin_row_counts` are by table.
+    summaries: dict[str, PartitionSummaries] = field(default_factory=dict)
     margin_row_counts: Counter[str] = field(default_factory=Counter)
 
     def record_file(self, write_file: FileSink, path: str, contents: bytes) -> bytes:

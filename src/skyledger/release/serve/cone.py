@@ -38,7 +38,7 @@ class ConeQuery(NamedTuple):
     dec: float
     radius: float
     verbosity: int = 2
-    columns: tuple[str, ...] = ()  # If not empty, they replace those of `verbosity`.
+    columns: tuple[str, ...] = ()  # If not empty, `columns` replaces the selection by `verbosity`.
 
 
 class ConeResult(NamedTuple):

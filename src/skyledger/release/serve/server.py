@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 MAX_CONCURRENT_REQUESTS = 500
 MAX_CACHED_CATALOGS = 100
-MAX_STARTUP_DELAY_S = 15.0  # After it, the row cache fills in the background.
+MAX_STARTUP_DELAY_S = 15.0  # After this delay, the row cache fills in the background.
 
 _PARQUET_CONTENT_TYPE = "application/vnd.apache.parquet"
 _CONTENT_TYPES = {  # No type that a browser would run, because a pipeline chooses its outputs' suffixes.

@@ -9,7 +9,7 @@ from skyledger.protocol.trace import JobRecord, RowsState
 
 class TracedImage(msgspec.Struct, kw_only=True):
     exposure_id: int | str
-    detector: int | str  # The survey's name for it.
+    detector: int | str  # The survey's name for the detector.
     band: str
     exposure: dict[str, Any]  # The image's row of the exposure table, which may locate the raw file.
     is_exposure_verified: bool = False  # The worker found a checksum of that row to match its file.

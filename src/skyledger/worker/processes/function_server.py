@@ -39,7 +39,7 @@ WORKSPACE_CHECK_INTERVAL_S = 0.1
 class Setup(NamedTuple):
     stage_name: str
     config: StageSpec
-    is_shared: bool  # Whether its calls are concurrent.
+    is_shared: bool  # Whether the process runs calls concurrently.
     uses_debugger: bool
 
 

@@ -24,7 +24,7 @@ from skyledger.worker.processes.workspace import SharedWorkspaceError
 
 # A process is replaced once its memory between calls exceeds twice that after its first call, plus this.
 MAX_LEAKED_BYTES = 512 << 20
-MAX_LEAKED_SHARE = 0.1  # The share of its memory limit, if it has one.
+MAX_LEAKED_SHARE = 0.1  # A fraction of the process's memory limit, if there is one.
 MAX_REQUESTS_PER_WRITE = 32
 
 # Waits until outputs of the given size may be loaded, and counts them while they are.
@@ -67,13 +67,13 @@ class FunctionProcess:
         self.key = key
         self.is_open = True
         self.is_reusable = True
-        self.job_count = 0  # The jobs of all its calls so far.
+        self.job_count = 0  # The total over the process's calls so far.
         self._context = context
         self._config = key.pipeline.stages[key.stage_name].config
         self._on_idle = on_idle
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
-        self._requests = asyncio.Queue[Request]()  # The slots of its calls bound it.
+        self._requests = asyncio.Queue[Request]()  # The calls' slots bound the queue's length.
         self._deadline = asyncio.timeout(None)
         self._baseline_bytes = 0
         self._task = context.tasks.create_task(self._run(limit or contextlib.nullcontext()))

@@ -45,7 +45,7 @@ class Launch(NamedTuple):
 
 
 class Exit(NamedTuple):
-    code: int  # After a signal, its negated number.
+    code: int  # The exit code, or the negated number of the signal that ended the process.
     peak_memory_mib: int = 0  # The largest resident set of the program, or of a process that it waited for.
     has_exceeded_memory: bool = False
 
