@@ -23,7 +23,7 @@ _MAX_SHIFT = sky.DETECTOR_SIDE / 16
 _MAX_ROTATION = 1 / 8  # Moves a pixel by half a bin of the stack, relative to its neighbour.
 _VIGNETTING = 0.06
 _DETECTION_THRESHOLD = 3 * NOISE_SIGMA
-_CHUNK_BYTES = 1 << 18  # Chunks of finished images this small keep the temporary arrays in the CPU cache.
+_CHUNK_BYTES = 1 << 18  # Of finished images; keeps the temporary arrays in the CPU cache.
 
 Records = NDArray[np.void]
 

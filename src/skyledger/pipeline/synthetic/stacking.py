@@ -20,7 +20,7 @@ _MIN_BIN_SIDE = sky.DETECTOR_SIDE / 8 / 4.21
 _OVERSAMPLING = 4  # Bins of the stack per pixel of the coadd, on each axis.
 _MAX_COADD_PIXELS = 128
 _MIN_INJECTED_DEPTH = 0.5  # A star outside the images is not flagged.
-_MAX_FLUX_ERROR = 1e6  # The error at a position that no image covers, where the flux is about 0.
+_MAX_FLUX_ERROR = 1e6  # That of a position which no image covers. Its flux is about 0.
 _CHUNK_VALUES = 1 << 16  # Keeps the temporary arrays in the CPU cache.
 # Added to each pixel, so that one pass accumulates both the sum and the count of a bin.
 _COUNT_UNIT = 2.0**30
