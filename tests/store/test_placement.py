@@ -57,15 +57,11 @@ def test_only_large_packs_leave_the_stores_of_their_block():
 
 def test_ring_positions_load_the_stores_of_any_site_evenly():
     source, target = make_placement(400, 400), make_placement(250, 250)
-    ring_positions = [source.get_ring_position(store) for store in source.stores]
-    assert [source.rank_stores(ring_position)[0] for ring_position in ring_positions] == source.stores
+    positions = [source.get_ring_position(store) for store in source.stores]
+    assert [source.rank_stores(position)[0] for position in positions] == source.stores
     assert set(
-        Counter(
-            store for ring_position in ring_positions for store in source.rank_stores(ring_position)[:3]
-        ).values()
+        Counter(store for position in positions for store in source.rank_stores(position)[:3]).values()
     ) == {3}
     assert set(
-        Counter(
-            store for ring_position in ring_positions for store in target.rank_stores(ring_position)[:2]
-        ).values()
+        Counter(store for position in positions for store in target.rank_stores(position)[:2]).values()
     ) == {3, 4}

@@ -56,7 +56,7 @@ class Outcomes:
     attempt: ArrayLike
     finished_at: ArrayLike  # Unix seconds.
     exclusions: Mapping[int, str] = field(default_factory=dict)  # Reasons by job number, not by index.
-    duration_s: ArrayLike = 0.0  # 0 if it was not measured, like the next.
+    duration_s: ArrayLike = 0.0  # `duration_s` and `peak_memory_mib` are 0 if not measured.
     peak_memory_mib: ArrayLike = 0
     external_inputs: NDArray[np.object_] | None = None  # See `Rows.external_inputs`.
 

@@ -261,11 +261,8 @@ class StoreClient:
 
     async def seal_block(self, request: SealRequest) -> Seal:
         """Have a store build the block's manifest and store `pack_copies` copies of it."""
-        key = (
-            get_block_key(request.campaign, request.block)
-            if request.ring_position is None
-            else request.ring_position
-        )
+        position = request.ring_position
+        key = get_block_key(request.campaign, request.block) if position is None else position
         return await self._call_first_store(key, SEAL_BLOCK, request, BUILD_TIMEOUT_S, CONTROL_LANE)
 
     async def match_block(self, request: MatchRequest, shard: int) -> list[Completion]:
