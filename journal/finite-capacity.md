@@ -54,13 +54,14 @@ backpressure, 2,026 started jobs were undone when the overload ended. That is R1
 ## Random seeds
 
 Their small campaign never fills a queue for the 20 s that cause a refusal, so a fault fills the real limiter's queues instead, and 16 KiB need credit.
-Slow nodes exposed three wrong assumptions of the checkers:
+The runs exposed four wrong assumptions of the checkers:
 
 | Seed and source | Report | Cause | Check now |
 | --- | --- | --- | --- |
 | 3196 at 636ed97 | R9: a silent site is not stale | The status was built early enough, and then waited 0.8 s for its frozen view to commit | Silence counts until the handler starts, as in the histories |
 | 3220 at 636ed97 | An unretrieved `DialError` | The run ended in the instant in which a paused process resumed, before the task's waiter ran | A task that has just failed gets 0.1 s |
 | 2769 at 1e4d0cd | No `too_few_stores` problem | The stores were up for 0.25 s between two polls | Each start of a process is observed |
+| 12079 at 43950b0 | Liveness | A mount was missing for 326 s, beyond the timeout of 180 s, and retries wait up to as long again | For that fault, the timeout starts when the retry is due |
 
 Seed 6046 at 2275267 found a fault in the product, because stopping now takes time. A put that was running while a replaced store exited raised
 `RuntimeError` from the store's finished task group. It now answers `UNREACHABLE`.

@@ -86,6 +86,7 @@ class SimulatedCluster:
             for site in settings.storage_sites
         }
         self.operators: dict[str, OperatorClient] = {}
+        self.blocked_until = 0.0  # A fault makes acceptance impossible until this time.
         self.surviving_sites = list(SITES)
         self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
         self.trace = hashlib.sha256()  # Of the time, endpoints and method of every call.
@@ -175,6 +176,7 @@ class SimulatedCluster:
     async def wait_until(self, predicate: Callable[[], object], description: str) -> None:
         deadline = get_time() + self.settings.liveness_timeout_s
         while not predicate():
+            deadline = max(deadline, self.blocked_until + self.settings.liveness_timeout_s)
             if get_time() > deadline:
                 error = ViolationError("liveness", f"timeout at {deadline:.1f} s waiting until {description}")
                 for site, status in self._latest_statuses.items():

@@ -73,6 +73,8 @@ class MachineFaults:
 
     async def remove_site_mount(self, host: Host, duration_s: float) -> None:
         """Every machine of the site lacks a third of the raw files."""
+        end_time = get_time() + 2 * PARTIAL_FAULT_SCALE * duration_s  # The delay between retries doubles.
+        self._cluster.blocked_until = max(self._cluster.blocked_until, end_time)
         await self._fail_jobs(
             lambda worker, key: worker.startswith(host.site) and sum(key) % 3 == 1,
             PARTIAL_FAULT_SCALE * duration_s,
