@@ -44,9 +44,11 @@ With `--bottleneck s3 --capacity 40 --workers 150`. A job needs about 11 request
 | Workers' retries at most 3 s apart, at load 0.9 instead of 3 | 34.1 | 34.2 | |
 | Workers' retries at most 3 s apart | 32.8, 32.9 | 29.8, 28.6 | 20.4, 19.4 |
 | The same, without permits | 31.1 | 26.7 | |
-| **Final: reads at most 0.75 s apart** | 35.5 | 32.5 | 19.4 |
+| **Final: reads at most 0.75 s apart** | 35.5, 34.1 | 32.5, 30.1 | 19.4 |
+| 1ef9322, which wrote each file 4.0 times | 2.0 | 0.2 | |
 
-In a shorter run with 300 workers, 1ef9322 accepted 7.3 jobs/s, wrote each file 1.25 times, and did 4.9 of 25 jobs/s afterwards.
+The final runs reached 95% and 88% of 34.2, against a target of 90%. The second ran on the other machine. Jobs are done at the peak rate, so
+the shortfall is the growth of the unaccepted ones, by 900 to 1,200.
 
 The one layer of retries is the request, and boto3's own are off. Retrying only at the outermost caller was not built: with 60% of requests
 refused, a seal or a multipart upload would almost never finish. The delay sets the priority: stores first, then reads, which finish shards, then workers' writes.
