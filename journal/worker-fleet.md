@@ -46,6 +46,8 @@ Each figure is from one run. Changes in one row were not measured separately.
 
 ## Saturated stores still collapse
 
+[A later entry](fleet-overload.md) resolves this, and measures the remaining limits again.
+
 `scenarios/fleet.toml` has three stores per site, or 2,667 workers for each of Lyra's; the run on 32 machines had 1,667. Neither run
 on one 32-core machine finished. Both shared it with tests.
 
