@@ -92,8 +92,6 @@ class Checkpointer:
                 planner.record_traffic(site, received_bytes, get_time() - aged.age_s)
             scheduler = self._dispatcher.scheduler
             schedule = scheduler.queue.ranks if scheduler and scheduler.campaign is planner.campaign else ()
-            if self._dispatcher.has_upload_backlog:
-                schedule = ()  # Unlike a congested link, slow stores must not postpone checkpoints (R15).
             for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time(), schedule):
                 self._context.start_task(self._run_handoff, planner, handoff)
             await asyncio.sleep(_compute_planning_interval(planner))

@@ -76,10 +76,6 @@ class Dispatcher:
     def is_paused(self) -> bool:
         return self._machine.is_paused
 
-    @property
-    def has_upload_backlog(self) -> bool:
-        return self.leases.backlog_slot_counts[Backlog.UPLOADS] > OVERLOAD_SLOT_SHARE * self.leases.slot_count
-
     def get_batch_interval(self) -> float:
         return min(BATCH_INTERVAL_PER_WORKER_S * len(self.leases.workers), MAX_BATCH_INTERVAL_S)
 
@@ -206,8 +202,8 @@ class Dispatcher:
 
     def _find_overload(self) -> Iterator[Problem]:
         context, table = self._context, self._machine.sessions
-        if self.has_upload_backlog and self._has_stores:
-            share = self.leases.backlog_slot_counts[Backlog.UPLOADS] / self.leases.slot_count
+        share = self.leases.backlog_slot_counts[Backlog.UPLOADS] / max(1, self.leases.slot_count)
+        if share > OVERLOAD_SLOT_SHARE and self._has_stores:
             yield self._stores.explain_slow_uploads(f"{share:.0%} of the slots wait for uploads")
         delay_s = max(
             table.max_queue_delay_s, get_time() - min(context.report_arrival_times, default=math.inf)
