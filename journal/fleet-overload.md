@@ -95,14 +95,14 @@ and requeuing a lost worker's job without visiting its block's other leases.
 
 ## 100,020 workers
 
-Five times `fleet.toml`, at `8c93b43` before its rebase, on 25 machines with 150 ms between sites: one for each registry, eleven for 66 stores and eleven for workers.
+Five times `fleet.toml`, shortly before `325f3fe`, on 25 machines with 150 ms between sites: one for each registry, eleven for 66 stores and eleven for workers.
 
 | Measure | Result |
 | --- | --- |
 | Start | All workers had joined after about 15 s |
 | Steady rate, through churn and both failovers | 2,279 of 2,308 jobs/s, or 0.987 |
 | Elections | Only those of the two faults |
-| Workers back after a failover | Within one or two samples of 10 s |
+| Workers back after a failover | Within 20 s |
 | Slowest `status` | 0.72 s with the leader killed, 4.5 s with it paused, and 1.45 s during the next leader's audit. Otherwise under 1 s |
 | Duplicate work in the minute after each failover | 100 and 325 slot-seconds, as at other times |
 | Leaders' cores | Lyra 0.52; Northmoor 0.35; Westhaven, with churn and the ledger's leader, 0.6 to 0.85 |
@@ -119,15 +119,17 @@ All 20,000 workers, nine stores and nine registry nodes on one such machine are 
 | Two stores per site | `5720669` | 1,049 | 2 |
 | Jobs a third as long | `8037f43` | 637 | At most 1 |
 | Unchanged, on a slower machine | `8037f43` | 1,399 | About 10 |
-| Unchanged | `325f3fe` | PLAIN | 0 |
+| Unchanged | `325f3fe` | 1,050 | 0 |
 
-These runs found three faults.
+The last had a steady utilization of 0.992. These runs found two faults, and one limit.
 
 - Most workers in a handshake queue of 2,048 were refused after waiting 10 s, and came back within 10 s. With two stores per site, 30,000 jobs were done after 240 s.
-  A queue of 512, a longer backoff and a random delay before loading the plan made that 165 s. Lyra's first 150 to 300 s are still slow.
+  A queue of 512, a longer backoff and a random delay before loading the plan made that 165 s, on another machine. Lyra's first 150 to 300 s are still slow.
 - A worker lists a new lease up to half a heartbeat later, so a new leader leased such jobs again. Failovers cost up to 16,000 slot-seconds. Front ends now list those
   leases (`325f3fe`), and the next run's two failovers cost under 100. One later pause still added 3,200, probably from repeated reports, which the same counter includes.
-- CHECKPOINT
+- In the slowest run, 22% of the jobs were accepted when 94% were done, and Lyra had 29 sealed shards but no transfer. I guessed that slow handoffs count as a congested link,
+  whose checkpoints wait for unfinished shards. "Checkpoint sealed shards while the stores are overloaded" prevented that, but with jobs a third as long it had accepted 134,000 of 256,000
+  done jobs, against about 133,000, and published after 661 s. It is reverted. No machine was slow enough to repeat the first case.
 
 ## Remaining limits
 
