@@ -118,23 +118,12 @@ class Network(Protocol):
     bytes. Traffic to another site passes through the third site while the direct link is down.
     """
 
-    @property
-    def identity(self) -> Identity: ...
-
-    @property
-    def validator(self) -> PeerValidator: ...
-
-    @property
-    def expiry_tracker(self) -> ExpiryTracker: ...
-
-    @property
-    def limiter(self) -> "Limiter": ...
-
-    @property
-    def retry_budget(self) -> "RetryBudget": ...
-
-    @property
-    def health(self) -> Mapping[str, "SiteHealth"]: ...
+    identity: Identity
+    validator: PeerValidator
+    expiry_tracker: ExpiryTracker
+    limiter: "Limiter"
+    retry_budget: "RetryBudget"
+    health: dict[str, "SiteHealth"]
 
     async def call(
         self,

@@ -2,7 +2,7 @@
 
 import asyncio
 import hashlib
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from functools import partial
 from typing import Any, TypeVar
 
@@ -40,7 +40,6 @@ from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
 ItemT = TypeVar("ItemT")
-_ReplicaReply = Sequence[Availability | None] | RpcError
 
 # Keepalives detect a dead store, and a store ends a transfer that has stalled, so this is only a bound.
 REPLICATION_TIMEOUT_S = 24 * 3600.0
@@ -198,32 +197,22 @@ class StoreClient:
 
     async def ensure_replicas(self, files: Sequence[FileRef], options: FetchOptions) -> list[Availability]:
         """Make this site hold the required copies of `files`. Waits as long as transfers progress."""
-
-        async def send_request(store: str, batch: list[FileRef]) -> _ReplicaReply:
-            request = ReplicaRequest(batch, options)
-            return await self._peers.call_store(
-                store, ENSURE_REPLICAS, request, timeout_s=REPLICATION_TIMEOUT_S
-            )
-
-        return await self._replicate_items(files, [get_file_key(file) for file in files], send_request)
+        keys = [get_file_key(file) for file in files]
+        return await self._replicate_items(
+            files, keys, ENSURE_REPLICAS, partial(ReplicaRequest, options=options)
+        )
 
     async def ensure_block_replicas(self, blocks: Sequence[BlockFiles]) -> list[Availability]:
         """Do as `ensure_replicas` for each manifest and the packs of the given kinds that it names."""
-
-        async def send_request(store: str, batch: list[BlockFiles]) -> _ReplicaReply:
-            return await self._peers.call_store(
-                store, ENSURE_BLOCK_REPLICAS, batch, timeout_s=REPLICATION_TIMEOUT_S
-            )
-
-        return await self._replicate_items(
-            blocks, [get_file_key(block.manifest) for block in blocks], send_request
-        )
+        keys = [get_file_key(block.manifest) for block in blocks]
+        return await self._replicate_items(blocks, keys, ENSURE_BLOCK_REPLICAS, list)
 
     async def _replicate_items(
         self,
         items: Sequence[ItemT],
         keys: list[PlacementKey],
-        send_request: Callable[[str, list[ItemT]], Awaitable[_ReplicaReply]],
+        method: Method[RequestT, Any],
+        build_request: Callable[[list[ItemT]], RequestT],
     ) -> list[Availability]:
         """Send each item to the first working store for its key, where requests for one file meet."""
         results = [Availability.UNREACHABLE] * len(items)
@@ -243,7 +232,8 @@ class StoreClient:
             )
 
         async def send_batch(store: str, tried: tuple[str, ...], indexes: list[int]) -> None:
-            reply = await send_request(store, [items[index] for index in indexes])
+            request = build_request([items[index] for index in indexes])
+            reply = await self._peers.call_store(store, method, request, timeout_s=REPLICATION_TIMEOUT_S)
             unsettled = indexes
             if not isinstance(reply, RpcError):
                 unsettled = []
