@@ -1,6 +1,7 @@
 """Refused releases, and a campaign that follows a release."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -12,6 +13,7 @@ from skyledger.protocol.ledger import PROPOSE_COMMAND, Proposal, Publish
 from skyledger.protocol.records import Release
 from skyledger.protocol.release import BUILD_RELEASE
 from skyledger.protocol.sites import CONFIRM_FILES
+from skyledger.protocol.store import PUT_PIECES, READ_RANGES
 from skyledger.registry.leader.replication import describe_loss
 from skyledger.release.publish import publish_release
 from skyledger.release.verify_cluster import verify_stored_release
@@ -171,6 +173,23 @@ async def test_an_expired_confirmation_does_not_refuse_the_release(cluster: Simu
     cluster.fabric.refusals.append((lambda event: event.method is CONFIRM_FILES, ErrorCode.EXPIRED))
     asyncio.get_running_loop().call_later(10, cluster.fabric.refusals.clear)
     assert await publish_release(cluster.operators[LYRA]) == cluster.campaign.release
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.01})
+async def test_refused_transfers_restart_no_build_or_audit(cluster: SimulatedCluster) -> None:
+    def is_refused(event) -> bool:
+        return event.method in (READ_RANGES, PUT_PIECES) and next(call_numbers) % 2 == 1
+
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(0.5)
+    call_numbers, events = itertools.count(), []
+    cluster.fabric.refusals.append((is_refused, ErrorCode.OVERLOADED))
+    cluster.fabric.observers.append(events.append)
+    async with asyncio.timeout(120):
+        await publish_release(cluster.operators[LYRA])
+        assert (await verify_stored_release(cluster.operators[LYRA]))[0].problems == []
+    assert sum(event.kind == "request" and event.method is BUILD_RELEASE for event in events) == 1
 
 
 @simulate_cluster(pipeline={"job_seconds": 0.01})

@@ -44,15 +44,14 @@ class RetryBudget:
     ) -> ResultT:
         """Repeat `call` until it succeeds or `choose_delay` returns None. No delay is below `retry_after_s`.
 
-        A task that serves a request passes overload on to its own caller, so only the outermost one retries.
+        A handler retries until its deadline, when its caller has left, so nested retries never multiply.
         """
         is_retry = False
         while True:
             try:
                 result = await call()
             except RpcError as error:
-                is_nested = get_deadline() < math.inf
-                if (error.is_overload and is_nested) or (delay_s := choose_delay(error)) is None:
+                if get_time() >= get_deadline() or (delay_s := choose_delay(error)) is None:
                     raise
                 delay_s = max(delay_s, error.retry_after_s)
             else:

@@ -98,7 +98,7 @@ class StorePeers:
     ) -> ReplyT | RpcError:
         """Return the reply, or the error if another store may succeed. Raise any other error.
 
-        An overloaded store is never replaced: the outermost caller waits for it, and a nested one raises.
+        An overloaded store is never replaced: only the refused request is repeated, at the same store.
         """
 
         def choose_delay(error: RpcError) -> float | None:

@@ -123,8 +123,7 @@ class Publisher:
             stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
             request = BuildRequest(collect_records(campaign), stale_sites, is_check_only)
             try:
-                # A task of its own waits for an overloaded store, instead of failing the publication.
-                built = await asyncio.create_task(self._context.stores.build_release(request))
+                built = await self._context.stores.build_release(request)
             except RpcError as error:
                 built = PublishReply([f"no store at {campaign.site} can build the release: {error}"])
         documents = campaign.ledger.list_documents()
