@@ -12,7 +12,7 @@ All six were new since 1ef9322, or worse. Each has a regression test.
 | The listener's thread sent `BUSY` to every dialing worker, even if the event loop was hung. By the constants, the worker waited 18 s instead of 2 s, and its polls ended as `EXPIRED`, which causes no failover | A worker dialed a store whose loop slept in one callback | The loop sends `BUSY`. If the loop is late, the existing probe decides |
 | That thread also accepted workers without a bound while the loop was busy, until no file could be opened | 900 dials to a process with 512 descriptors: 324 of 500 `open` calls failed, against 26 at 1ef9322 | The queue stops growing at 90% of the limit: 38 failed. Sockets that have sent nothing yet are still unbounded |
 | Reports and heartbeats shared one limit of 256 MiB, so a backlog of reports refused polls, stores' heartbeats and other sites' liveness calls | The limiter alone | Reports have their own traffic class, which replaces the front end's two queue limits |
-| Sixteen retrying deliveries took every token, and left none for their own calls to failed stores | Simulation: after a 60 s outage, uploads took 5.2 to 6.8 s to finish | Retries leave four tokens: under 4 s |
+| Sixteen retrying deliveries took every token, and left none for their own calls to failed stores | Simulation: after a 60 s outage, uploads took 5.2 to 6.8 s to finish | Four more tokens, which retries leave: under 4 s. Taking them from the 32 made 400 queued writes of one process take 39 s instead of under 22 |
 | A call to another site's leader was not repeated after `EXPIRED`, so a slow confirmation refused a release | Simulation | It is repeated until the caller's own deadline |
 | Only the outermost caller retried, so one refused read restarted a whole build, audit or reread | Simulation: with every second transfer refused, publication did not finish in 120 s | The innermost caller retries, until its inherited deadline |
 

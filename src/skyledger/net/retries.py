@@ -12,10 +12,10 @@ from skyledger.system.deadlines import get_deadline
 
 ResultT = TypeVar("ResultT")
 
-MAX_TOKENS = 32
 TOKENS_PER_REPLY = 0.1
 TOKENS_PER_S = 2.0
 RESERVED_TOKENS = 4  # A retried upload needs further tokens to call the stores that have failed.
+MAX_TOKENS = 32 + RESERVED_TOKENS
 
 
 class RetryBudget:
