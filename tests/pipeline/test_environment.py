@@ -369,3 +369,39 @@ def test_declaration_replaces_inspection(installation):
         installation.measure_stage(FUNCTION, environment="image:latest")
     with pytest.raises(msgspec.ValidationError, match="must be an absolute path"):
         installation.measure_stage(FUNCTION, environment="../conda.lock")
+
+
+@pytest.mark.parametrize(
+    ("stage", "files"),
+    [
+        (FUNCTION, build_stage_file("[os.environ.get(name) for name in 'NAMES'.split()]")),
+        (FUNCTION, build_stage_file("import gains") | {LIBRARY: "os.path.expandvars('NAMES')"}),
+        (FUNCTION | {"files": ["fit.ini"]}, {"pipeline/fit.ini": "NAMES"}),
+        (WRAPPER, build_wrapper_file("echo NAMES")),
+        (WRAPPER, build_wrapper_file("tool") | {"bin/tool": "#!\0NAMES\0"}),
+    ],
+)
+def test_digest_covers_named_variables_except_those_of_a_pilot(installation, monkeypatch, stage, files):
+    ignored_names = ["SLURM_JOB_ID", "SLURMD_NODENAME", "LOCAL_SCRATCH", "HOSTNAME", "ARCHIVE_PASSWORD"]
+    names = " $".join(["CALIB_DIR", *ignored_names])
+    installation.write_files({name: text.replace("NAMES", names) for name, text in files.items()})
+    monkeypatch.setenv("CALIB_DIR", "/calibration/1")
+    digest = installation.measure_stage(stage).digest
+    for name in (*ignored_names, "UNREAD_SETTING"):
+        monkeypatch.setenv(name, "node-17")
+    assert installation.measure_stage(stage).digest == digest
+    monkeypatch.setenv("SKYLEDGER_JOB_CALIB_DIR", "/calibration/2")
+    assert installation.measure_stage(stage).digest not in (digest, "")
+
+
+@pytest.mark.parametrize("edited_name", ["bin/inner", "lib/fitting.py"])
+def test_digest_covers_what_the_script_of_a_library_runs(installation, edited_name):
+    scripts = {"bin/tool": f"{SHELL}inner", "bin/inner": f"{SHELL}python -m fitting", "lib/fitting.py": ""}
+    installation.write_files(build_stage_file("import runner") | scripts)
+    installation.install_distribution("runner", {"runner/__init__.py": "subprocess.run(['tool'])"})
+    installation.check_coverage(FUNCTION, edited_name)
+
+
+def test_program_from_a_row_gives_no_digest(installation):
+    installation.write_files(build_stage_file("subprocess.run([job.row['program'], '-v'])"))
+    assert installation.measure_stage(FUNCTION).digest == ""

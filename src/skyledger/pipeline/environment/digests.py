@@ -11,6 +11,7 @@ from pathlib import Path
 
 from skyledger.pipeline.environment.discovery import SoftwareFinder
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
+from skyledger.pipeline.environment.variables import select_variables
 from skyledger.specs.pipeline import CONTAINER_DIGEST, SYNTHETIC_MODULE, PipelineSpec
 from skyledger.system.errors import InputError
 
@@ -70,11 +71,13 @@ def measure_environment(spec: PipelineSpec, stage_name: str, directory: Path | N
     try:
         finder = SoftwareFinder(spec, stage_name, directory)
         finder.find_software()
-        environment = Environment(finder.labels, finder.groups.values())
+        variables = select_variables(finder.variable_names)
+        labels = finder.labels | {f"${name}={value}" for name, value in variables.items()}
+        environment = Environment(labels, finder.groups.values())
     except (OpaqueEnvironmentError, InputError, OSError, RecursionError, ValueError) as error:
         logger.warning("no %s result is reusable without the key `environment`: %s", stage_name, error)
         return Environment()
-    covered = ", ".join(sorted([*finder.labels, *finder.groups]))
+    covered = ", ".join(sorted([*finder.labels, *variables, *finder.groups]))
     logger.info("the %s stage has environment %s: %s", stage_name, environment.digest, covered)
     return environment
 

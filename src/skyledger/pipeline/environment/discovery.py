@@ -24,6 +24,7 @@ from skyledger.pipeline.environment.libraries import (
 )
 from skyledger.pipeline.environment.programs import ProgramIndex
 from skyledger.pipeline.environment.references import References
+from skyledger.pipeline.environment.variables import find_variable_names
 from skyledger.pipeline.imports import find_module_file
 from skyledger.pipeline.versions import find_code_files, find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
@@ -48,6 +49,7 @@ class SoftwareFinder:
     def __init__(self, spec: PipelineSpec, stage_name: str, directory: Path | None) -> None:
         self.labels: set[str] = set()  # The versions of the interpreters.
         self.groups: dict[str, list[SoftwareFile]] = {}  # By the path of a program or library.
+        self.variable_names: set[str] = set()  # The covered software may read these environment variables.
         self._stage = spec.stages[stage_name]
         self._parameters = spec.get_parameters(stage_name)
         self._parameter_words = references.list_words(repr(self._parameters))
@@ -82,13 +84,13 @@ class SoftwareFinder:
             while visited_count < (visited_count := len(self._visited)):
                 self._follow_words()
                 self._follow_modules()
+                if self._library_words:
+                    self._add_library_programs()
         required_names = {
             name.partition(".")[0] for _, found in self._sources for name in found.required_modules
         }
         if missing_names := required_names - self._located_names - _IGNORED_MODULES:
             raise OpaqueEnvironmentError(f"the module {min(missing_names)} is not on a known path")
-        if self._library_words:
-            self._add_library_programs()
         if self._binary_paths and shutil.which("ldd"):
             listing = subprocess.run(["ldd", *self._binary_paths], capture_output=True, check=False).stdout
             for path in _SHARED_LIBRARY.findall(os.fsdecode(listing)):
@@ -107,7 +109,9 @@ class SoftwareFinder:
             raise OpaqueEnvironmentError("a parameter names a Python interpreter")
         for path in map(Path, self._code_paths):
             if not _is_code_file(path) and path.stat().st_size <= MAX_SETTINGS_BYTES:
-                words |= references.list_setting_words(path.read_text(errors="replace"))
+                words |= references.list_setting_words(text := path.read_text(errors="replace"))
+                self.variable_names |= find_variable_names(text)
+        self.variable_names |= find_variable_names(repr(self._parameters))
         self._sources.append((self._directory, References(words=words)))
         if self._stage.command is None:
             self._add_interpreter(sys.executable, list(map(os.path.abspath, sys.path)))
@@ -124,8 +128,8 @@ class SoftwareFinder:
         self._add_references(None, found)
 
     def _add_references(self, directory: Path | None, found: References) -> None:
-        if found.launcher:
-            raise OpaqueEnvironmentError(f"the stage selects its software with {found.launcher[0].strip()!r}")
+        _refuse_launcher(found)
+        self.variable_names |= found.variable_names
         self._sources.append((directory, found))
         self._modules |= found.modules
         if found.changes_search_path:
@@ -168,13 +172,20 @@ class SoftwareFinder:
         return [path for root in roots for path in self._programs.find_programs_under(root, names)]
 
     def _add_library_programs(self) -> None:
-        """Cover what a library may run, by its own or the stage's name, without following those programs."""
+        """Cover what a library may run, by its own or the stage's name, and what those scripts name."""
         words = self._library_words.union(*(found.words for _, found in self._sources))
         words -= _DEVELOPMENT_TOOLS | _IGNORED_MODULES
         paths = [*filter(_is_code_file, _list_paths(words, None)), *self._programs.find_files(words)]
         for path in paths + self._find_joined_paths():
-            if not _PYTHON_PROGRAM.fullmatch(path.name):
-                self._add_program_file(path)
+            if _PYTHON_PROGRAM.fullmatch(path.name) or not self._mark_visited("library program", path):
+                continue
+            start = self._add_program_file(path)
+            if start.startswith(b"#!") and not str(path).startswith(_SYSTEM_DIRECTORIES):
+                found = references.parse_shell_text(start.decode(errors="replace"))
+                self._add_optional_modules(found.modules)
+                if not _PYTHON_LINE.match(start):
+                    _refuse_launcher(found)
+                    self._library_words |= found.words
 
     def _add_program(self, path: Path) -> None:
         if not (self._mark_visited("program", path) and os.path.isfile(path)):  # Reading a pipe would block.
@@ -197,7 +208,7 @@ class SoftwareFinder:
             start = python_line[0] if python_line else b""
         found = references.parse_shell_text(start.decode(errors="replace"))
         if str(path).startswith(_SYSTEM_DIRECTORIES):  # An ordinary word such as `rename` may have named it.
-            found.launcher = None
+            found.launcher, found.variable_names = None, set()
             found.words = {word for word in found.words if os.path.basename(word) not in _OTHER_INTERPRETERS}
         self._add_references(directory, found)
 
@@ -208,6 +219,8 @@ class SoftwareFinder:
         if os.path.realpath(path) not in self._code_paths:
             offset = python_line.end() if (python_line := _PYTHON_LINE.match(start)) else 0
             self.groups[str(path)] = [SoftwareFile(path.name, str(path), offset=offset)]
+        if not str(path).startswith(_SYSTEM_DIRECTORIES):
+            self.variable_names |= find_variable_names(start.decode("ascii", "replace"))
         if start.startswith(b"\x7fELF"):
             self._binary_paths.add(str(path))
         return start
@@ -215,7 +228,7 @@ class SoftwareFinder:
     def _follow_modules(self) -> None:
         interpreters, directories = list(self._interpreters.values()), list(self._search_directories)
         words = set[str]().union(*(found.words for _, found in self._sources))
-        self._optional_modules |= {word for word in words if word.split(".")[0] not in self._ignored_names}
+        self._add_optional_modules(words)
         self._add_plugins(words)
         if any(found.computes_imports for _, found in self._sources):
             for interpreter in interpreters:
@@ -284,16 +297,24 @@ class SoftwareFinder:
 
     def _add_optional_references(self, files: list[SoftwareFile]) -> None:
         packages = {file.name.removesuffix("/__init__.py") for file in files}
-        ignored = self._ignored_names | packages
         found = references.parse_library([file.path for file in files if _is_used_source(file)])
-        self._optional_modules |= {name for name in found.modules if name.partition(".")[0] not in ignored}
+        self._add_optional_modules(name for name in found.modules if name.partition(".")[0] not in packages)
         self._add_plugins(found.words)
         if not packages & _SELF_CONTAINED_LIBRARIES:
             self._library_words |= found.words
+            self.variable_names |= found.variable_names
+
+    def _add_optional_modules(self, names: Iterable[str]) -> None:
+        self._optional_modules |= {name for name in names if name.split(".")[0] not in self._ignored_names}
 
     def _add_plugins(self, groups: set[str]) -> None:
         for interpreter in self._interpreters.values():
             self._optional_modules |= {module for group, module in interpreter.plugins if group in groups}
+
+
+def _refuse_launcher(found: References) -> None:
+    if found.launcher:
+        raise OpaqueEnvironmentError(f"the stage selects its software with {found.launcher[0].strip()!r}")
 
 
 def _list_paths(words: Iterable[str], directory: Path | None) -> list[Path]:

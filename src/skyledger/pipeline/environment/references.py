@@ -8,6 +8,7 @@ from string import Template
 from typing import TypeGuard
 
 from skyledger.pipeline.environment.programs import read_job_variables
+from skyledger.pipeline.environment.variables import find_variable_names
 from skyledger.pipeline.imports import parse_imports, parse_nodes
 
 MAX_WHOLLY_SCANNED_MODULES = 32
@@ -42,6 +43,7 @@ _LOADING_CALLS = (
 # The name is a whole string, or precedes a command's arguments.
 _QUOTED_NAME = re.compile(r"""["']([\w./+-]+)(?:["':{]| [-{%"'])""")
 _LITERAL_PROGRAM = re.compile(r"""subprocess\.\w+\(\s*[\[(]?\s*["']([\w./+-]+)""")
+_ROW_PROGRAM = re.compile(r"""(?:subprocess\.\w+|os\.system)\(\s*[\[(]?\s*(?:f["']\{|str\()?\w+\.row\b""")
 _LITERAL_MODULE = re.compile(r"""import_module\(\s*["']([\w.]+)""")
 _SHORT_LIBRARY_NAME = re.compile(r"""_library\(\s*["'](?:lib)?([\w+-]+)""")  # As in `find_library`.
 _COMPUTED_IMPORT = re.compile(
@@ -55,6 +57,7 @@ class References:
     required_modules: set[str] = field(default_factory=set)  # If one is not found, inspection has failed.
     words: set[str] = field(default_factory=set)  # Each may name a program, a file or a directory.
     sourced_words: set[str] = field(default_factory=set)  # Each may name a file that a shell executes.
+    variable_names: set[str] = field(default_factory=set)
     executes_files: bool = False  # The code may start a program, or load code by its path.
     computes_imports: bool = False
     changes_search_path: bool = False
@@ -75,7 +78,8 @@ def list_setting_words(text: str) -> set[str]:
 
 def parse_shell_text(text: str) -> References:
     """`text` is a command line, or a script in any language but Python."""
-    text = Template(_COMMENT.sub("", text)).safe_substitute(read_job_variables())
+    variable_names = find_variable_names(text := _COMMENT.sub("", text))
+    text = Template(text).safe_substitute(read_job_variables())
     for name, value in _ASSIGNMENT.findall(text):
         text = value.join(re.split(rf"\${name}\b|\$\{{{name}\}}", text))
     return References(
@@ -83,6 +87,7 @@ def parse_shell_text(text: str) -> References:
         required_modules=set(re.findall(rf"python[\d.]*\s+{_MODULE_OPTION.pattern}", text)),
         words=list_words(text),
         sourced_words=list_words(" ".join(_SOURCED_FILE.findall(text))),
+        variable_names=variable_names,
         executes_files=True,
         computes_imports=bool(re.search(r"""python.*\s-m\s*\S*[${]""", text)),
         changes_search_path="PATH=" in text or bool(re.search(r"\bcd\s", text)),
@@ -99,15 +104,17 @@ def parse_python_file(path: Path, package: str) -> References:
     constants = [node.value for node in nodes if isinstance(node, ast.Constant) and node not in docstrings]
     # A string may name the environment variable that holds a path.
     strings = " ".join(f"{item} {variables.get(item, '')}" for item in constants if _is_printable_text(item))
+    programs = "".join(f"{program}\n" for program in _LITERAL_PROGRAM.findall(text))
     return References(
         modules={*imports, *_MODULE_OPTION.findall(strings)},
         required_modules=imports if "sys.path" in text else set(),
         words=list_words(strings if nodes else text) | _find_library_names(text),
+        variable_names=find_variable_names(text),
         executes_files=bool(_EXECUTES_FILES.search(text)),
         computes_imports=bool(_COMPUTED_IMPORT.search(text)),
         changes_search_path="sys.path" in text or "addsitedir" in text,
         uses_own_path="__file__" in text,
-        launcher=_LAUNCHER.search("".join(f"{program}\n" for program in _LITERAL_PROGRAM.findall(text))),
+        launcher=_LAUNCHER.search(programs) or _ROW_PROGRAM.search(text),
     )
 
 
@@ -120,7 +127,12 @@ def parse_library(paths: list[str]) -> References:
     text = "".join(texts if loaders and is_small else loaders)
     words = {*_QUOTED_NAME.findall(text), *_find_library_names(text)}
     named_modules = words if is_small and "import_module(" in text else _LITERAL_MODULE.findall(text)
-    return References(modules={*_find_imports(_IMPORT_LINE, "".join(texts)), *named_modules}, words=words)
+    readers = [text for text in texts if "environ" in text or "getenv" in text or "expandvars" in text]
+    return References(
+        modules={*_find_imports(_IMPORT_LINE, "".join(texts)), *named_modules},
+        words=words,
+        variable_names=find_variable_names("".join(readers)),
+    )
 
 
 def _find_library_names(text: str) -> set[str]:

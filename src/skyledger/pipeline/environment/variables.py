@@ -1,0 +1,32 @@
+"""Selects the environment variables whose values may affect a stage's results."""
+
+import re
+from collections.abc import Collection
+
+from skyledger.config.credentials import is_secret_variable
+from skyledger.pipeline.environment.programs import read_job_variables
+
+_UPPERCASE_NAME = re.compile(r"\b[A-Z][A-Z0-9_]+\b")
+_EXPANDED_NAME = re.compile(r"""(?:\$\{?|(?:environ|environ\.get|getenv)[\[(]\s*["'])(\w+)""")
+# These differ between pilots or logins. For a search path, the digest has the files that it selects.
+_IGNORED_NAME = re.compile(
+    r"_.*|(?:SLURM\w*|SBATCH|SRUN|PBS|LSB|SGE|PMIX?|OMPI|SKYLEDGER|AWS|SSH|XDG|DBUS|SUDO|CONDA|X509|PYTEST)_.*"
+    r"|(?:.*_)?(?:TMP|TMPDIR|P?SCRATCH|CACHE|PROXY|THREADS|VISIBLE_DEVICES|TERM)(?:_.*)?"
+    r"|(?:PYTHON|LD_LIBRARY_|MAN)?PATH|VIRTUAL_ENV|HOME|USER|LOGNAME|HOST(?:NAME)?|(?:OLD)?PWD|TEMP|KRB5CCNAME"
+    r"|SHELL|SHLVL|DISPLAY|COLUMNS|LINES|COLORTERM|TMUX|STY|ENVIRONMENT|INVOCATION_ID|JOURNAL_STREAM",
+    re.IGNORECASE,
+)
+
+
+def find_variable_names(text: str) -> set[str]:
+    """Return the words of `text` that may name an environment variable."""
+    return {*_UPPERCASE_NAME.findall(text), *_EXPANDED_NAME.findall(text)}
+
+
+def select_variables(names: Collection[str]) -> dict[str, str]:
+    """Omit credentials, which are rotated, and which a published digest would let a reader guess."""
+    return {
+        name: value
+        for name, value in read_job_variables().items()
+        if name in names and not (_IGNORED_NAME.fullmatch(name) or is_secret_variable(name, value))
+    }
