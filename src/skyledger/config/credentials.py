@@ -57,7 +57,9 @@ _SETTING = re.compile(
     r"""(?<![\w./-])(?:(-[\w-]++) +(?!-)|([\w-]++)(?:["']?: *(?=[^/])| += *+(?![\w.]+[(\[])))"""
     r"""(?=["']?([^\s"']+))"""
 )
-_USER_OPTION = re.compile(r"""curl\b.*?\s(?:-u *|--user[ =])["']?[^\s:]+:[^\s${"']""", re.DOTALL)
+_USER_OPTION = re.compile(
+    r"""curl\b.*?\s(?:-[a-zA-Z]*?[uU] *|--(?:proxy-)?user[ =])["']?[^\s:]+:(?!//)[^\s${"']""", re.DOTALL
+)
 
 
 def find_credential(text: str) -> str | None:
@@ -84,6 +86,11 @@ def _scan_text(text: str) -> str | None:
         if _is_secret(name, value) or (separator and _is_signature(name, value)):
             return f"a value for {name!r}"
     return _find_setting(text)
+
+
+def find_message_credential(text: str) -> str | None:
+    """Also search the options of a command, which `subprocess` quotes as a list."""
+    return find_credential(text) or _find_setting(re.sub(r"""["'], ["']""", " ", text))
 
 
 def find_named_credential(name: str, value: object) -> str | None:

@@ -5,7 +5,7 @@ import functools
 import os
 import re
 
-from skyledger.config.credentials import find_credential, is_secret_variable
+from skyledger.config.credentials import find_message_credential, is_secret_variable
 
 REDACTED = "[redacted]"
 MAX_SCANNED_LENGTH = 10_000  # More than any stored text keeps.
@@ -20,7 +20,7 @@ _QUERY = re.compile(r"""(?<=\S[?#])[\w.%-]+=[^\s"'<>)]*""")
 def redact_credentials(text: str) -> str:
     """Remove URLs' user information and queries, and cut `text` at any other credential. Idempotent."""
     text = _QUERY.sub(REDACTED, _USER_INFO.sub("", text[:MAX_SCANNED_LENGTH]))
-    if not find_credential(text):
+    if not find_message_credential(text):
         return text
     words = re.findall(r"\s*\S+", text)
 
@@ -29,7 +29,7 @@ def redact_credentials(text: str) -> str:
 
     # The marker is tested too, because after "password:" it would count as the value.
     word_count = bisect.bisect(
-        range(1, len(words)), False, key=lambda count: bool(find_credential(cut_text(count)))
+        range(1, len(words)), False, key=lambda count: bool(find_message_credential(cut_text(count)))
     )
     return cut_text(word_count)
 
