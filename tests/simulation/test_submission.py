@@ -6,9 +6,10 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from skyledger.client.ancestors import read_ancestry
 from skyledger.client.supersession import save_done_work
 from skyledger.config.reuse import RerunConfig
-from skyledger.protocol.control import Cancel
+from skyledger.protocol.control import Cancel, Pause, Resume
 from skyledger.system.errors import InputError
 from tests.simulation.invariants.reuse import read_accepted_rows
 from tests.simulation.pipeline import PIPELINE
@@ -105,15 +106,30 @@ async def test_supersession_saves_finished_blocks_and_counts_the_other_done_jobs
     await wait_until_blocked(cluster)
     blocks = [job_set.block for job_set in describe_exclusion(plan, images).jobs]
     lost_job_count = sum(plan.graph.job_counts[block] for block in blocks) - len(images)
+    await client.commit_action("a", Pause())  # An ordinary pause must copy no further block.
     await asyncio.sleep(5)
     status = await client.get_status()
     assert status.done_job_count - status.accepted_job_count > lost_job_count > 0
-    for limit in (None, lost_job_count - 1):
+    for limit, is_paused in ((None, True), (lost_job_count - 1, False)):
         with pytest.raises(InputError, match=f"--discard-done {lost_job_count}$"):
             async with save_done_work(client, "a", limit, print):
                 pytest.fail("the loss was not confirmed")
-        assert (await client.get_status()).state != "paused"
+        assert ((await client.get_status()).state == "paused") == is_paused
+        assert not cluster.find_leader(LYRA).node.registry.ledger.campaigns["a"].awaits_supersession
+        await client.commit_action("a", Resume())
     cluster.pipeline.failing_jobs = {}
     async with save_done_work(client, "a", lost_job_count, print) as discarded_job_count:
         jobs = await run_campaign(cluster, "b", plan, reuse_from="a")
     assert discarded_job_count == lost_job_count == sum(len(key) == 2 for key in jobs - images)
+
+
+@simulate_cluster(**FAST)
+async def test_rejection_during_a_submission_refuses_it(cluster):
+    plan, client = await start_first_campaign(cluster), cluster.operators[LYRA]
+    config = replace(cluster.settings.build_campaign_config("c"), reuse_from="a")
+    ancestry = await read_ancestry(client, config, supersedes=True)
+    await submit_plan(cluster, "b", plan, reuse_from="a", rerun=RerunConfig(stage="patch"))
+    await client.commit_action("b", Cancel())
+    with pytest.raises(InputError, match="another campaign was created"):
+        await client.submit_campaign(config, plan, ancestry)
+    assert await run_campaign(cluster, "c", plan, reuse_from="a") == list_patch_inputs(plan).keys()

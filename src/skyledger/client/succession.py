@@ -1,4 +1,4 @@
-"""What a new campaign takes from earlier ones: sources, exclusions, owners and the catalog schema (R17)."""
+"""What a new campaign takes from earlier ones: sources, rejections, exclusions and owners (R17)."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -50,6 +50,7 @@ class Ancestry:
     sources: Sequence[Ancestor] = ()  # Nearest first.
     superseded: Ancestor | None = None
     rejections: Mapping[str, tuple[RerunRule, ...]] = field(default_factory=dict)  # Earlier rules, by source.
+    campaign_count: int = 0  # The number of campaigns that `rejections` covers.
 
     @property
     def base_shards(self) -> Shards | None:
@@ -84,6 +85,7 @@ class Ancestry:
             exclusion_counts={
                 item.name: len(list_operator_exclusions(item.records.actions)) for item in predecessors
             },
+            campaign_count=self.campaign_count if self.sources else 0,
         )
 
     def assign_blocks(self, plan: Plan, shares: Mapping[str, float]) -> list[str]:

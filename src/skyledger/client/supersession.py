@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.control import Pause, Resume
+from skyledger.protocol.control import Pause, PrepareSupersession, Resume
 from skyledger.protocol.operator import Status
 from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError
@@ -28,33 +28,37 @@ async def save_done_work(
     if status.accepted_job_count == status.total_job_count:
         yield 0
         return
-    needs_pause = status.state != "paused"
+    undo_action, undo_command = (Pause(), "pause") if status.state == "paused" else (Resume(), "resume")
     notify(f"pausing campaign {campaign} until its finished blocks are accepted")
     try:
-        if needs_pause:
-            await client.commit_action(campaign, Pause(), "submit --supersede")
+        await client.commit_action(campaign, PrepareSupersession(), "submit --supersede")
         yield _confirm_loss(await _wait_for_acceptance(client, campaign), max_discarded_job_count)
     except BaseException:
         try:
-            if needs_pause:
-                await client.commit_action(campaign, Resume(), "submit --supersede did not succeed")
+            await client.commit_action(campaign, undo_action, "submit --supersede did not succeed")
         except (RpcError, InputError):
-            notify(f"warning: if campaign {campaign} is still open and paused, run `skyledger resume`")
+            notify(f"warning: if campaign {campaign} is still open, run `skyledger {undo_command}`")
         raise
 
 
 async def _wait_for_acceptance(client: OperatorClient, campaign: str) -> Status:
     """The counts must stay constant for STALE_AFTER_S, so that every live site has reported since."""
-    counts, changed_at = None, get_time()
+    counts, byte_count = None, None
+    changed_at = copied_at = get_time()
     while True:
         status = await client.get_status(campaign)
         if counts != (status.done_job_count, status.accepted_job_count):
             counts, changed_at = (status.done_job_count, status.accepted_job_count), get_time()
-        if get_time() - changed_at > (
-            PROGRESS_TIMEOUT_S if _count_acceptable_jobs(status) else STALE_AFTER_S
-        ):
+        if byte_count != (byte_count := _count_copied_bytes(status)):  # One block may take many minutes.
+            copied_at = get_time()
+        is_stalled = get_time() - max(changed_at, copied_at) > PROGRESS_TIMEOUT_S
+        if is_stalled or (not _count_acceptable_jobs(status) and get_time() - changed_at > STALE_AFTER_S):
             return status
         await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def _count_copied_bytes(status: Status) -> int:
+    return sum(sum(link.values()) for site in status.sites.values() for link in site.inbound_links.values())
 
 
 def _count_acceptable_jobs(status: Status) -> int:
@@ -76,7 +80,7 @@ def _confirm_loss(status: Status, max_discarded_job_count: int | None) -> int:
     ]
     lines += [f"{site} is silent, and may have done more jobs" for site in silent_sites]
     if acceptable_count := _count_acceptable_jobs(status):
-        lines.append(f"{acceptable_count:,} wait for a second site; run `skyledger pause`, and submit later")
+        lines.append(f"{acceptable_count:,} wait for a second site; see `skyledger status`, and submit again")
     if job_count > acceptable_count:
         lines.append(
             "a block is accepted only whole; to keep its jobs, let the campaign run, and use "

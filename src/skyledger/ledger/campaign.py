@@ -54,6 +54,7 @@ class Campaign:
         self.actions: list[AuditRecord] = []
         self.max_excluded_fraction = spec.policy.max_excluded_fraction
         self.is_paused = False
+        self.awaits_supersession = False
         self.is_cancelled = False
         self.superseded_by: str | None = None
         self.prune_sequence = 0  # Set once the campaign is pruned.
@@ -209,10 +210,9 @@ class Campaign:
         self._action_sequences.append(sequence)
         self.work_sequence = sequence
         match record.action:
-            case control.Pause():
-                self.is_paused = True
-            case control.Resume():
-                self.is_paused = False
+            case control.Pause() | control.PrepareSupersession() | control.Resume() as action:
+                self.is_paused = action != control.Resume()
+                self.awaits_supersession = action == control.PrepareSupersession()
             case control.Cancel():
                 self.is_cancelled = True
             case control.Superseded(successor):

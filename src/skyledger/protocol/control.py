@@ -15,8 +15,12 @@ class Pause(Message, frozen=True, tag="pause"):
     """No site starts a job until `Resume`."""
 
 
+class PrepareSupersession(Message, frozen=True, tag="prepare_supersession"):
+    """Like `Pause`, but sites also copy every sealed block to a second site, to get it accepted (R18.5)."""
+
+
 class Resume(Message, frozen=True, tag="resume"):
-    """Ends a `Pause`."""
+    """Ends a `Pause` or a `PrepareSupersession`."""
 
 
 class Cancel(Message, frozen=True, tag="cancel"):
@@ -80,6 +84,7 @@ class Published(Message, frozen=True, tag="publish"):
 SiteAction = DrainSite | FenceSite | ResumeSite
 Action = (
     Pause
+    | PrepareSupersession
     | Resume
     | Cancel
     | Prune

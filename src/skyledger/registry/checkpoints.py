@@ -109,7 +109,7 @@ class CheckpointPlanner:
     def _find_frontier(self, seals: dict[int, Seal], schedule: Iterable[int], now: float) -> set[int]:
         """Return the image blocks whose INPUT packs must be copied before the target can be accepted."""
         campaign, is_congested = self.campaign, self._detect_congestion(now)
-        if campaign.ledger.is_paused:  # The unfinished readers may never run, since a successor may follow.
+        if campaign.ledger.awaits_supersession:  # The unfinished readers will never run.
             readers = campaign.ledger.list_unaccepted_readers
             return {block for block in seals if any(reader not in seals for reader in readers(block))}
         self._target = {

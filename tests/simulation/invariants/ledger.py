@@ -3,7 +3,16 @@
 from typing import NamedTuple
 
 from skyledger.ledger.state import Ledger
-from skyledger.protocol.control import AuditRecord, Cancel, CommitAction, Pause, Prune, Resume, Superseded
+from skyledger.protocol.control import (
+    AuditRecord,
+    Cancel,
+    CommitAction,
+    Pause,
+    PrepareSupersession,
+    Prune,
+    Resume,
+    Superseded,
+)
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.ledger import Checkpoint, CreateCampaign, Decision, Proposal, Reassign
 from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, Release
@@ -62,8 +71,12 @@ class CampaignFacts(NamedTuple):
 
     @property
     def is_paused(self) -> bool:
-        changes = [record.action for record in self.actions if isinstance(record.action, Pause | Resume)]
-        return changes[-1:] == [Pause()]
+        changes = [
+            record.action
+            for record in self.actions
+            if isinstance(record.action, Pause | PrepareSupersession | Resume)
+        ]
+        return changes[-1:] not in ([], [Resume()])
 
 
 LedgerFacts = dict[str, CampaignFacts]
