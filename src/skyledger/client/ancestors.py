@@ -34,7 +34,7 @@ async def read_ancestry(client: OperatorClient, config: CampaignConfig, *, super
         if supersedes and campaign.state not in CLOSED_STATES and name != config.name:
             superseded = sources.get(name) or await _read_ancestor(client, name)
     rejections = await _read_rejections(client, config, campaigns, sources)
-    return Ancestry(list(sources.values()), superseded, rejections, len(campaigns))
+    return Ancestry(list(sources.values()), superseded, rejections, len(campaigns) if sources else 0)
 
 
 async def _read_rejections(

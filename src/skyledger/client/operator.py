@@ -163,7 +163,7 @@ class OperatorClient:
             get_operator_name(),
             reuse,
         )
-        return operator.SubmitRequest(spec, owners, succession), contents
+        return operator.SubmitRequest(spec, owners, succession, ancestry.campaign_count), contents
 
     async def list_campaigns(self) -> list[operator.CampaignListing]:
         return await self.call_leader(operator.LIST_CAMPAIGNS, None)

@@ -85,7 +85,6 @@ class Ancestry:
             exclusion_counts={
                 item.name: len(list_operator_exclusions(item.records.actions)) for item in predecessors
             },
-            campaign_count=self.campaign_count if self.sources else 0,
         )
 
     def assign_blocks(self, plan: Plan, shares: Mapping[str, float]) -> list[str]:

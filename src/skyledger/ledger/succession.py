@@ -15,7 +15,7 @@ def find_creation_refusal(ledger: Ledger, command: CreateCampaign) -> str | None
             f"campaign {latest.name!r} is not yet published or cancelled; "
             "`skyledger submit --supersede` closes it and keeps its accepted results"
         )
-    if succession.campaign_count not in (0, len(ledger.campaigns)):
+    if command.campaign_count not in (0, len(ledger.campaigns)):
         return "another campaign was created during the submission, and may reject results; submit again"
     for name, action_count in succession.exclusion_counts.items():
         predecessor = ledger.campaigns.get(name)

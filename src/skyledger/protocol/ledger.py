@@ -31,14 +31,14 @@ class Succession(Message, frozen=True):
     exclusions: list[AuditRecord] = []
     exclusion_counts: dict[str, int] = {}  # By campaign: how many such actions the submitter has read.
     schema_source: str | None = None  # Only before version 3: the source that supplies the catalog schema.
-    # The number of campaigns whose `rerun` rules the submitter has read (R18.5). 0 without sources.
-    campaign_count: Annotated[int, AddedIn(3)] = 0
 
 
 class CreateCampaign(Message, frozen=True, tag="create"):
     spec: CampaignSpec
     owners: list[str]
     succession: Annotated[Succession, AddedIn(2)] = Succession()
+    # The number of campaigns whose `rerun` rules the submitter has read (R18.5). 0 without sources.
+    campaign_count: Annotated[int, AddedIn(3)] = 0
 
 
 class CheckpointBlock(Message, frozen=True):

@@ -28,6 +28,7 @@ class SubmitRequest(Message, frozen=True):
     spec: CampaignSpec  # The plan of `spec` is already in this site's stores.
     owners: list[str]  # The first owner of each block.
     succession: Succession = Succession()
+    campaign_count: int = 0  # See `CreateCampaign`.
 
 
 class CampaignQuery(Message, frozen=True):

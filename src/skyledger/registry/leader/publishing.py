@@ -71,7 +71,7 @@ class Publisher:
                 ErrorCode.UNAVAILABLE, f"the plan is at {holder_count} site(s); expected {REQUIRED_SITES}"
             )
         decision = await self._link.commit_operator_command(
-            CreateCampaign(request.spec, request.owners, request.succession)
+            CreateCampaign(request.spec, request.owners, request.succession, request.campaign_count)
         )
         if decision.refusal:
             raise RpcError(ErrorCode.INVALID, decision.refusal)
