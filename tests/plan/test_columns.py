@@ -18,16 +18,24 @@ def load_text(directory, text, camera, **columns):
 
 
 @pytest.mark.parametrize(
-    ("text", "columns", "has_warning"),
+    ("text", "columns"),
     [
-        ("observationId,fieldRA,fieldDec,rotSkyPos\n1,10,20,30\n", {}, False),
-        ("id,ra,dec,instrument\n1,10,20,LSSTCam\n", {}, True),
-        ("id,ra,dec,instrument\n1,10,20,LSSTCam\n", {"rotation": ""}, False),
+        ("observationId,fieldRA,fieldDec,rotSkyPos\n1,10,20,30\n", {}),
+        ("id,ra,dec,instrument\n1,10,20,LSSTCam\n", {"rotation": ""}),
     ],
 )
-def test_table_identifies_lsstcam(tmp_path, caplog, text, columns, has_warning):
+def test_table_identifies_lsstcam(tmp_path, caplog, text, columns):
     assert load_text(tmp_path, text, NO_CAMERA, **columns).camera.is_lsstcam
-    assert ("has no rotation" in caplog.text) == has_warning
+    assert "has no rotation" not in caplog.text
+
+
+@pytest.mark.parametrize("name", ["instrument", "fiveSigmaDepth", "physical_filter", "roll", "cam_angle"])
+def test_table_of_a_rotating_camera_must_state_its_rotation(tmp_path, caplog, name):
+    load_text(tmp_path, "id,ra,dec,note\n1,10,20,LSSTCam\n", LSSTCAM)
+    assert "has no rotation" in caplog.text
+    with pytest.raises(InputError, match=r"has no rotation; set exposures\.columns\.rotation"):
+        load_text(tmp_path, f"id,ra,dec,{name}\n1,10,20,LSSTCam\n", LSSTCAM)
+    load_text(tmp_path, f"id,ra,dec,{name}\n1,10,20,LSSTCam\n", LSSTCAM, rotation="")
 
 
 def test_bare_pointings_are_lsstcam_for_the_synthetic_pipeline(tmp_path):

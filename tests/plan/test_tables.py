@@ -59,7 +59,7 @@ TEXT_VARIANTS = {
     "padded": CLEAN_CSV.replace(",", " , "),
     "title-and-empty-rows": "Visits by id ra dec band mjd\n\n" + CLEAN_CSV.replace("\n", "\n,,,,\n"),
     "concatenated": CLEAN_CSV * 2,
-    "opsim-names": CLEAN_CSV.replace("id,ra,dec,band", "OBSERVATIONID,Field RA (deg),fielddec,Filter"),
+    "other-names": CLEAN_CSV.replace("id,ra,dec,band", "EXPNUM,Tel RA (deg),teldec,Filter"),
     "sexagesimal": CLEAN_CSV.replace("150.5,-0.5", "10:02:00.0,-00:30:00").replace(
         "7.5,30.25", "0h30m,+30 15 00"
     ),

@@ -1,6 +1,5 @@
 """Interprets a survey's exposure table."""
 
-import logging
 import math
 from collections.abc import Mapping
 from dataclasses import replace
@@ -28,7 +27,7 @@ from skyledger.plan.tables.grouping import (
     find_distinct_rows,
     varies_within_exposure,
 )
-from skyledger.plan.tables.instrument import check_instrument, identify_camera
+from skyledger.plan.tables.instrument import check_instrument, check_missing_rotation, identify_camera
 from skyledger.plan.tables.readability import parse_site_sets
 from skyledger.plan.tables.values import (
     convert_to_scalars,
@@ -39,8 +38,6 @@ from skyledger.plan.tables.values import (
 )
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table
-
-logger = logging.getLogger(__name__)
 
 _ANGLE_KEYS = ("ra", "dec", "rotation")
 
@@ -103,11 +100,7 @@ def read_exposure_table(
     if mosaic:
         check_instrument(table, columns, mosaic)
         if "rotation" not in columns.keys() | config.columns.keys():
-            logger.warning(
-                "warning: %s has no rotation, so the camera's +y points north in every exposure; "
-                'add the column, or confirm this with exposures.columns.rotation = ""',
-                path,
-            )
+            check_missing_rotation(table, columns, mosaic)
     if "detector" not in columns:
         if mosaic:
             check_field_size(table, rows, mosaic)
