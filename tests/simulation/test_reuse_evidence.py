@@ -84,6 +84,8 @@ async def test_mixed_fleet_reuses_the_results_of_the_environments_that_remain(cl
     cluster.pipeline.describe_environment = lambda worker, _: worker
     await run_campaign(cluster, "a", plan := build_plan(cluster))
     assert await run_campaign(cluster, "b", plan, reuse_from="a") == set()
+    problems = (await cluster.operators[LYRA].get_status()).problem_details
+    assert ProblemKind.ENVIRONMENTS in {problem.kind for problem in problems}
 
     rows = read_rows(cluster)
     upgraded = rows[max(rows, key=len)]["worker"].rpartition(".")[0]

@@ -1,15 +1,18 @@
 """R17.5: a successor inherits only the catalog schema of leaves that it can reuse."""
 
+import asyncio
 from unittest import mock
 
 from msgspec.structs import replace
 
 from skyledger.config.reuse import RerunConfig
 from skyledger.protocol.control import UpdatePipeline
+from skyledger.protocol.records import MoveReason
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.leader.reusing import Reuser
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
-from tests.simulation.settings import LYRA
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 from tests.simulation.successors import build_variant_plan, submit_plan
 from tests.simulation.test_successors import (
     FAST,
@@ -68,3 +71,26 @@ async def test_reused_leaf_fixes_the_schema_without_a_sealed_block(cluster: Simu
     plan = await start_first_campaign(cluster)
     with mock.patch.object(SiteCampaign, "find_sealed_schema", return_value=None):
         assert await run_campaign(cluster, "b", plan, reuse_from="a") == set()
+
+
+@simulate_cluster(**FAST)
+async def test_shard_of_new_leaves_does_not_displace_the_inherited_schema(cluster: SimulatedCluster) -> None:
+    plan = await start_first_campaign(cluster)
+    add_catalog_column(cluster)
+    cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)
+    match_block, may_match = Reuser._match_block, asyncio.Event()
+
+    async def delay_match(reuser, campaign, request):
+        if campaign.site == LYRA and campaign.graph.is_patch_block(request.block):
+            await may_match.wait()
+        await match_block(reuser, campaign, request)
+
+    with mock.patch.object(Reuser, "_match_block", delay_match):
+        rule = RerunConfig(stage="patch", site=(NORTHMOOR, WESTHAVEN))
+        await submit_plan(cluster, "b", plan, reuse_from="a", rerun=rule)
+        await asyncio.sleep(10)
+        assert cluster.find_leader(WESTHAVEN).node.registry.latest_campaign.find_sealed_schema()
+        may_match.set()
+        campaigns = cluster.find_leader(LYRA).node.registry.ledger.campaigns
+        await cluster.wait_until(lambda: campaigns["b"].catalog_schema, "the schema is fixed")
+    assert campaigns["b"].catalog_schema == campaigns["a"].catalog_schema

@@ -22,6 +22,7 @@ class ProblemKind(enum.StrEnum):
     CHECKPOINT = enum.auto()
     DISK = enum.auto()
     DROPPED_ROWS = enum.auto()
+    ENVIRONMENTS = enum.auto()
     EXCLUSION_LIMIT = enum.auto()
     EXTERNAL_INPUT = enum.auto()
     FAILED_JOBS = enum.auto()
@@ -50,6 +51,7 @@ _SEVERITIES = {
     ProblemKind.CERTIFICATE: Severity.WARNING,
     ProblemKind.DISK: Severity.WARNING,
     ProblemKind.DROPPED_ROWS: Severity.WARNING,
+    ProblemKind.ENVIRONMENTS: Severity.WARNING,
     ProblemKind.FAILED_JOBS: Severity.WARNING,
     ProblemKind.INTERNAL_ERROR: Severity.WARNING,
     ProblemKind.LINK: Severity.WARNING,

@@ -63,6 +63,7 @@ class SiteReport(Message, frozen=True):
     done_blocks: tuple[tuple[int, int, int], ...] = ()  # Unaccepted (block, epoch, done job count).
     capacity: Capacity = Capacity()
     is_quiescent: bool = False  # Nothing is running or can be started, sealed, fetched or proposed.
+    may_inherit_schema: bool = False  # The site has reused a leaf, or has a shard that is not yet matched.
     problems: tuple[Problem, ...] = ()
     activity: Activity = Activity()
     refused_workers: tuple[RefusedWorkers, ...] = ()

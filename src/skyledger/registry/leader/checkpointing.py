@@ -71,6 +71,8 @@ class Checkpointer:
         seal, planner = campaign.get_local_seal(block), self._planner
         if seal and planner and (handoff := planner.describe_handoff(seal, get_time())):
             return handoff
+        if campaign.state.schemas.get_schema(block) and campaign.ledger.catalog_schema is None:
+            return "waits for the catalog schema to be inherited or fixed"
         if campaign.awaits_checkpoint(block):
             return "waits for a second site's receipt and a checkpoint"
         readers = ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block)))

@@ -19,6 +19,7 @@ from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.replication import BlockReplicator, describe_loss
+from skyledger.registry.leader.reusing import Reuser
 from skyledger.registry.leader.sealing import Sealer
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.system.clock import get_time
@@ -40,6 +41,7 @@ class Reporter:
         sealer: Sealer,
         checkpointer: Checkpointer,
         node_health: NodeHealthMonitor,
+        reuser: Reuser,
     ) -> None:
         self._context = context
         self._peers = peers
@@ -51,6 +53,7 @@ class Reporter:
         self._sealer = sealer
         self._checkpointer = checkpointer
         self._node_health = node_health
+        self._reuser = reuser
         self._versions = itertools.count(1)
         self._report = SiteReport(context.site)
         self._built_at = float("-inf")
@@ -119,6 +122,7 @@ class Reporter:
                 state.needs_operator for state in exhausted if state is not ExhaustedState.PROVEN
             )
             and self._is_quiescent(campaign),
+            may_inherit_schema=self._reuser.may_inherit_schema(campaign),
             activity=Activity(
                 has_plan=campaign.state.has_plan,
                 lease=self._describe_oldest_lease(),

@@ -20,7 +20,7 @@ from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHel
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.file_checks import FileCheckDispatcher
-from skyledger.specs.reuse import STAGE_NAMES
+from skyledger.specs.reuse import STAGE_NAMES, StageName
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 from skyledger.system.events import EventSource
@@ -56,7 +56,7 @@ class Reuser:
         # By campaign: the schema of its first reused leaf, which it inherits (R17.5).
         self.reused_schemas: dict[str, CatalogSchema] = {}
         self._changed: EventSource[()] = EventSource()
-        context.problem_sources.append(self._find_problems)
+        context.problem_sources += [self._find_problems, self._find_mixed_environments]
 
     def start(self) -> None:
         context = self._context
@@ -77,6 +77,12 @@ class Reuser:
             for record in map(source.ledger.records.get, query.blocks)
             if record and record.seal
         }
+
+    def may_inherit_schema(self, campaign: SiteCampaign) -> bool:
+        shards = filter(campaign.graph.is_patch_block, campaign.ledger.unaccepted_blocks[campaign.site])
+        return bool(campaign.ledger.spec.reuse and campaign.ledger.catalog_schema is None) and (
+            campaign.name in self.reused_schemas or any(map(campaign.awaits_reuse, shards))
+        )
 
     def _observe_entry(self, entry: Entry) -> None:
         if (campaign := self._campaign) is None or campaign.ledger.spec.reuse is None:
@@ -131,6 +137,11 @@ class Reuser:
         self._loading_deadline = self._loading_deadline or get_time() + MAX_LOADING_S
         return get_time() >= self._loading_deadline or not table.has_loading_workers(campaign.name, version)
 
+    def _list_digests(self, campaign: SiteCampaign, stage: StageName) -> list[str]:
+        table, version = self._dispatcher.leases.evidence, campaign.ledger.pipeline.version
+        digests = {item[STAGE_NAMES.index(stage)] for item in table.list_environments(campaign.name, version)}
+        return sorted(digests - {""})
+
     async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         context, block, failures = self._context, request.block, self._failures
         try:
@@ -166,10 +177,6 @@ class Reuser:
         assert ledger.spec.reuse is not None
         sources, stage_spec = [], ledger.pipeline.stages[stage]
         confirmed_jobs = serialize_jobs(BitMap()) if stage_spec.external_inputs else None
-        environments = self._dispatcher.leases.evidence.list_environments(
-            ledger.name, ledger.pipeline.version
-        )
-        current_digests = {item[STAGE_NAMES.index(stage)] for item in environments} - {""}
         for source in ledger.spec.reuse.sources:
             ancestor = self._context.machine.ledger.campaigns[source.campaign]
             digests = {schema.digest for schema in (ledger.catalog_schema, ancestor.catalog_schema) if schema}
@@ -185,7 +192,7 @@ class Reuser:
             jobs=serialize_jobs(jobs),
             sources=sources,
             versions=ledger.spec.reuse.list_reusable_versions(ledger.pipeline, stage),
-            environments=[*sorted(current_digests), *stage_spec.reuse_environments],
+            environments=[*self._list_digests(campaign, stage), *stage_spec.reuse_environments],
             skips_unreachable=failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s),
         )
 
@@ -199,6 +206,18 @@ class Reuser:
         if (final := campaign.ledger.catalog_schema) and final.digest == schema.digest:
             return replace(completion, catalog_schema_ids=(final.schema_id,))
         return replace(completion, catalog_schema_ids=(schema.schema_id,), candidate_schema=schema)
+
+    def _find_mixed_environments(self) -> Iterator[Problem]:
+        if (campaign := self._context.machine.latest_campaign) is None:
+            return
+        for stage in STAGE_NAMES:
+            if len(digests := self._list_digests(campaign, stage)) > 1:
+                yield Problem(
+                    ProblemKind.ENVIRONMENTS,
+                    f"{campaign.site}'s workers have {len(digests)} environments for the {stage} stage, such "
+                    f"as {digests[0][:12]} and {digests[1][:12]}, and the results of each are reusable",
+                    "compare the workers' logs; unless this is intended, stop or upgrade the outdated ones",
+                )
 
     def _find_problems(self) -> Iterator[Problem]:
         for block, failure in itertools.islice(self._failures.items(), 1):

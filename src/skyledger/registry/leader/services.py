@@ -56,6 +56,7 @@ class LeaderServices:
             sealer,
             checkpointer,
             node_health,
+            self.reuser,
         )
         external_inputs = ExternalInputMonitor(context, peers)
         self.queries = QueryHandler(context, link, self.reporter, external_inputs)
@@ -82,7 +83,7 @@ class LeaderServices:
         external_inputs.start()
         DocumentFetcher(context, replicator).start()
         node_health.start()
-        SchemaProposer(context, link, self.reuser).start()
+        SchemaProposer(context, link, self.reuser, self.reporter).start()
         JobExcluder(context, self.dispatcher, self.reporter).start()
         Reassigner(context, link, peers, self.dispatcher, self.reporter).start()
         relocation.start_relocation(context)
