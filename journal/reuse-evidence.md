@@ -78,8 +78,24 @@ The strings of astropy and pyarrow named `vim`, `ssh`, `curl` and `git`, so a ro
 a few such libraries are ignored.
 
 `submit` chose the schema to inherit, but cannot know whether a leaf is reusable. After a library fix, an integer column stayed `double`, and a
-new column failed every patch job. The registry that reuses the first leaf now proposes its schema. A shard of new leaves can finish earlier and fix
-another one, as in a campaign from scratch.
+new column failed every patch job. The registry that reuses the first leaf now proposes its schema.
 
 An unchanged successor reused 4 of 6 jobs in most runs, and 1ef9322 all 6. While a site's workers measured their environment, rebalancing moved
 the shards whose inputs are all borders. A shard now stays until one of its inputs has reused nothing.
+
+## Second review
+
+Added exposures whose fluxes were whole numbers finished while the site with the reusable leaves was paused. They fixed `int64`, no leaf was reused, and
+the four earlier patch jobs failed: the campaign was blocked. With the fix it completed, and reused all 6 earlier jobs.
+
+| Option | Outcome |
+| --- | --- |
+| Seals list their environments, and equal software inherits at once | A new column that comes from the rows or an external input would fail every patch job |
+| Propose any provisional schema that a source has | One narrow first leaf would fix the old type after a library fix |
+| A schema that no source has waits until no site has an unmatched shard | Chosen. The wait ends after 10 minutes, because `max_unaccepted_jobs` can prevent the last matches |
+
+A successor kept the old fluxes after `CALIB_GAIN` changed. The digest now has each variable that the covered software names. With only a new `SLURM_JOB_ID`, which
+the job also read, 6 of 6 jobs were reused. Covering all variables would deny reuse after every login. The ignored names are a list, so a site's own variable that differs
+by pilot costs reuse; the `environments` warning shows that. An audit hook was rejected again, since it sees no command, wrapper script or compiled library.
+
+The comparisons of external inputs in `status`, publication and `verify` share one index and one reader. R18.3 needs the first two, and `verify` must not trust the cluster.

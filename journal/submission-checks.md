@@ -34,14 +34,16 @@ pipeline, which is also the one that workers get.
 
 Copying the superseded campaign's rules fixed the reported case only. The results also returned after that campaign was published or cancelled,
 and through a sibling that had reused them. A rule now applies to every earlier campaign with a common ancestor, which replaced inheritance.
-One mistaken rule could then forbid a year's reuse for ever, hence `ignore_reruns_of`.
+One mistaken rule could then forbid a year's reuse for ever, hence `ignore_reruns_of`. The ledger compares the number of campaigns that
+the submitter has read, because one that was created and cancelled meanwhile lost its rules.
 
 A warning about an exclusion whose row changed came too late: the successor existed by then, and for the next one the row was unchanged. It is a refusal.
 
 ## Done work
 
-The manual's advice, to pause first, saved no image block, because checkpoints aimed only at patch blocks. A paused campaign now copies and accepts
-every sealed block. A flag on the pause would spare ordinary pauses that traffic, but adds a ledger state; the links are idle then anyway.
+The manual's advice, to pause first, saved no image block, because checkpoints aimed only at patch blocks. At first every paused campaign copied and accepted
+every sealed block, which for real images is terabytes. Only the action `prepare_supersession` does that now. `submit` counts copied bytes as progress, since one
+block can take longer than its timeout.
 
 A block with one unfinished job still cannot be accepted. Excluding such jobs automatically would save it, but a refused submission would leave
 permanent exclusions behind. `submit` counts the loss and names `jobs exclude`. The ledger has no done counts, so it cannot enforce the confirmed one.
@@ -52,7 +54,8 @@ The two remaining guesses are refused, which also removed the recognition of Rub
 synthetic pipeline, which has no real image to lose. A missing rotation is as harmful: ten exposures of
 `lsstcam` at random rotations lose 13,560 of 18,581 image-patch pairs when planned with 0. But 0 is right for a camera on an equatorial mount, and
 real tables such as the High Cadence Transient Survey's have no such column. It stays the default, now with a warning. A column that looks
-like a rotation, or detector positions that contradict it, were already refused.
+like a rotation, or detector positions that contradict it, were already refused. So is now a table with Rubin's own columns. Refusing every
+corner table was tried too, and refused DECam's real pointings under DECam's real corners, where 0 matches a measured position.
 
 ## Published text
 
