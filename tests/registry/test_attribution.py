@@ -9,7 +9,6 @@ from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import DurationSample
 from skyledger.registry.failure_queries import describe_waiting_jobs
 from skyledger.registry.failures import ExhaustedState, names_infrastructure_fault
-from skyledger.registry.scheduling.attribution import IDLE_PROBES_PER_JOB
 from skyledger.registry.scheduling.machines import ABSENCE_TIMEOUT_S
 from tests.ledger.fixtures import I1, LedgerHarness
 from tests.registry.fixtures import SiteHarness, decode_jobs
@@ -161,6 +160,55 @@ def exhaust_last_job():
     return site
 
 
+def run_without_file(site, names, now):
+    """Return the workers that got a lease."""
+    leases = {name: site.poll_work(name, 1, now=now) for name in names}
+    for name in names:
+        for lease in leases[name]:
+            assert not lease.is_probe
+            site.fail_jobs(I1, [0], lease.attempt, "FileNotFoundError: no raw image", worker=name)
+    return [name for name in names if leases[name]]
+
+
+def test_an_absent_file_needs_an_operator_within_seconds_however_long_a_probe_takes():
+    site = exhaust_last_job()
+    for now in range(8):
+        run_without_file(site, "a", now)
+    assert site.list_states() == {ExhaustedState.INFRASTRUCTURE: [(I1, 0)]}
+
+
+def test_an_interrupted_job_keeps_trying_every_machine():
+    site = exhaust_last_job()
+    names = [name for now in range(600) for name in run_without_file(site, "ab", now)]
+    assert set(names[-3:]) == {"a", "b"}
+
+
+def test_a_job_that_is_always_given_back_blocks_the_campaign_until_a_retry():
+    site, start_times = RunningSite(), []
+    leave_one_job(site)
+    for now in range(0, 60, 5):
+        if site.poll_work("a", 1, now=now):
+            site.poll_work("a", 0, now=now, problem="TMPDIR is too small")
+            start_times.append(now)
+    assert start_times == [0, 5, 10, 15, 20, 30, 50]
+    (problem,) = site.scheduler.attributor.find_returned_jobs()
+    assert problem.is_blocking and not site.scheduler.queue.has_jobs
+    (group,) = site.scheduler.attributor.list_returned_groups()
+    commit_action(site, RetryJobs(group.exhausted))
+    assert not list(site.scheduler.attributor.find_returned_jobs())
+    assert [lease.attempt for lease in site.poll_work("a", 1, now=60)] == [1]
+
+
+def test_jobs_that_were_given_back_with_a_faulty_one_finish_without_it():
+    site = RunningSite()
+    for now in range(10):
+        for lease in site.poll_work("a", 100, now=now):
+            if lease.block != I1 or BAD_JOB[1] not in decode_jobs(lease):
+                site.complete_jobs(lease.block, decode_jobs(lease))
+        site.poll_work("a", 0, now=now, problem="TMPDIR is too small")
+    assert site.count_done_jobs() == IMAGE_JOB_COUNT - 1
+
+
 def test_confirmations_that_end_their_workers_become_rare():
     site, loss_count = exhaust_last_job(), 0
     for now in range(600):
@@ -183,9 +231,9 @@ def test_jobs_that_shared_their_workers_with_one_that_ends_them_need_no_operator
     assert site.list_states() == {ExhaustedState.INFRASTRUCTURE: [BAD_JOB]}
 
 
-def test_one_bad_job_starts_few_probes_on_many_idle_machines():
+def test_one_bad_job_starts_no_probe_on_many_idle_machines():
     site = exhaust_last_job()
-    assert sum(len(site.poll_work(str(index), 1)) for index in range(100)) == IDLE_PROBES_PER_JOB
+    assert [lease.is_probe for index in range(100) for lease in site.poll_work(str(index), 1)] == [False]
 
 
 def test_pilots_with_time_for_one_success_can_prove_a_job():

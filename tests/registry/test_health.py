@@ -23,16 +23,16 @@ def test_a_failed_probe_attributes_failures_to_the_machine():
     health = MachineHealth()
     health.record_failure(FIRST, BitMap([0]), 1, 1)
     assert health.record_failed_probe(0.0) == {FIRST: BitMap([0])}
-    assert health.is_suspect and not health.is_verified
+    assert health.is_suspect and health.has_failed
     assert health.record_success(9) == {}
-    assert health.is_verified and not health.is_suspect
+    assert not health.needs_success and not health.is_suspect
 
 
 def test_failures_in_a_lease_with_a_success_raise_no_suspicion():
     health, jobs = MachineHealth(), BitMap(range(FAILURES_TO_SUSPECT))
     health.record_success(1)
     health.record_failure(FIRST, jobs, 1, 2)
-    assert health.is_verified
+    assert not health.has_failed
     health.record_failure(FIRST, jobs, 2, 2)
     assert health.is_suspect
 

@@ -31,10 +31,10 @@ class TriageHandler:
     async def list_failures(self, _caller: Identity, query: CampaignQuery) -> list[FailureGroup]:
         campaign = await self._context.read_campaign(query.campaign)
         scheduler = self._explainer.dispatcher.scheduler
-        states = (
-            scheduler.attributor.classify_all_jobs() if scheduler and scheduler.campaign is campaign else {}
-        )
-        return failure_queries.list_failure_groups(campaign, states)
+        if scheduler is None or scheduler.campaign is not campaign:
+            return failure_queries.list_failure_groups(campaign, {})
+        groups = failure_queries.list_failure_groups(campaign, scheduler.attributor.classify_all_jobs())
+        return groups + scheduler.attributor.list_returned_groups()
 
     async def list_reports(self, _caller: Identity, query: JobQuery) -> list[FailureReport]:
         campaign = await self._context.read_campaign(query.campaign)

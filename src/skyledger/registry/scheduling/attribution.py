@@ -1,26 +1,33 @@
-"""Decides where failed jobs run again, and which exhausted jobs fail by their own fault (R20).
+"""The model of machine health: where failed jobs run again, and whose fault their failures were (R20).
 
-An exhausted job gets *confirmations*: extra attempts, one at a time, on a machine whose latest job succeeded.
-A failed confirmation counts once that machine has succeeded again, and two that count prove the job's fault.
-An outage that starts and ends once therefore proves nothing, however many attempts it used.
+1. A failure is *unattributed* until its machine succeeds at a later lease, which makes it the job's fault,
+   or fails a *probe*, which makes it the machine's. A probe runs a done job again (`MachineHealth`).
+2. A machine with a failed probe, or many failures in a row, is *suspect* until its next success. While
+   another machine is healthy it gets only probes. Retries prefer machines where the job has not failed.
+3. An exhausted job gets *confirmations*: extra attempts, one at a time, on a machine whose latest outcome is
+   not a failure. Two that are the job's fault, on two machines if the site has two, let the policy exclude
+   it (`FailureHistory`). A success separates them, so one outage cannot cause both.
+4. A confirmation that loses its worker or names a storage error is an *interruption*, and so is an attempt
+   that a worker with a local fault gives back again. It is evidence of nothing. The job runs again after a
+   delay that doubles, and blocks the campaign once that delay shows a persistent fault.
 
 The evidence is only in the leader's memory. A new leader excludes nothing until it has gathered its own.
 """
 
 import itertools
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from skyledger.protocol.jobs import FailureGroup, encode_job_sets
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, DurationSample, Failure
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import LOSS_MESSAGE, ExhaustedState, names_infrastructure_fault
-from skyledger.registry.scheduling.failure_history import PERSISTENT_FAULT_DELAY_S, FailureHistory
+from skyledger.registry.scheduling.failure_history import FailureHistory
 from skyledger.registry.scheduling.health import BlockEpoch, MachineHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.machines import FittingMachines, MachineTable
@@ -30,16 +37,10 @@ from skyledger.registry.scheduling.stragglers import DurationEstimator
 
 MIN_PREFERENCE_S = 5.0
 MAX_BLOCKS_PER_GRANT = 16
+MAX_MACHINES_PER_REVIEW = 8
+RETURN_CAUSE = "workers keep giving the job back for a local fault"
+RETURN_SPLIT_RATIO = 16
 RETURN_EXPIRY_S = 120.0  # Deferred jobs are queued again once no job has been deferred for this long.
-IDLE_PROBES_PER_JOB = 4
-
-
-@dataclass(slots=True)
-class _UnprovenJobs:
-    """One stage's exhausted jobs that needed further confirmations at the latest tick."""
-
-    available: dict[int, BitMap] = field(default_factory=dict)  # By block: those that can be leased.
-    counts: Counter[Resources] = field(default_factory=Counter)  # By demand.
 
 
 class FailureAttributor:
@@ -58,9 +59,9 @@ class FailureAttributor:
         for block, progress in campaign.progress.items():
             if progress.exhausted:
                 self._histories[self._get_key(block)] = FailureHistory()
-        self._unproven_jobs: dict[str, _UnprovenJobs] = {}  # By stage.
-        self.idle_probes: list[MachineHealth] = []  # The machines that run a probe only to become verified.
-        self._repeated_return: tuple[BlockEpoch, BitMap, str] | None = None  # The latest, with its cause.
+        # By stage and block, at the latest tick: the jobs whose next confirmation can start. A stage is a key
+        # while it has any unproven job.
+        self._confirmable_jobs: dict[str, dict[int, BitMap]] = {}
         self._deferred_at = 0.0
 
     def record_failure(self, failure: Failure, now: float) -> None:
@@ -78,12 +79,14 @@ class FailureAttributor:
                 lease_id = lease.lease_id
                 if lease.confirmation_jobs and (failed := lease.confirmation_jobs & jobs):
                     lease.confirmation_jobs = lease.confirmation_jobs - jobs  # A report may be repeated.
-                    health.probe_lease_id = None  # An earlier probe cannot detect a fault that began since.
                     history.refunded -= failed
                     if names_infrastructure_fault(failure.message):
                         history.record_interruption(worker.machine, failed, now)
                     else:
                         history.record_failed_confirmation(worker.machine, failed)
+                        health.probe_lease_id = None  # That probe cannot detect a fault that began since.
+        if jobs <= history.delayed:  # A probe after each interruption would postpone the "blocked" state.
+            return
         health.cause = failure.message.partition("\n")[0]
         health.record_failure(key, jobs, lease_id, last_lease_id)
         self._attribute_to_machine(
@@ -99,7 +102,7 @@ class FailureAttributor:
     def record_confirmation(self, lease: ActiveLease) -> None:
         lease.confirmation_jobs = lease.jobs
         self._histories[lease.block, lease.epoch].active |= lease.jobs
-        self._unproven_jobs[self._campaign.get_stage_name(lease.block)].available[lease.block] -= lease.jobs
+        self._confirmable_jobs[self._campaign.get_stage_name(lease.block)][lease.block] -= lease.jobs
 
     def record_lease_end(self, worker: WorkerState, lease: ActiveLease, now: float) -> None:
         if lease.confirmation_jobs and (history := self._histories.get((lease.block, lease.epoch))):
@@ -112,12 +115,13 @@ class FailureAttributor:
 
     def record_local_fault(self, worker: WorkerState, lease: ActiveLease, jobs: BitMap, now: float) -> None:
         """`worker` gave `jobs` back because of its `problem`."""
-        history = self._histories[key := (lease.block, lease.epoch)]
+        history = self._histories[lease.block, lease.epoch]
         # Jobs that are returned repeatedly may cause the fault, and must not delay other jobs.
         if repeated := jobs & history.returned:
             self._queue.defer_jobs(lease.block, repeated)
             self._deferred_at = now
-            self._repeated_return = key, repeated, f"{worker.name}: {worker.problem}"
+            history.record_interruption(worker.machine, repeated, now)
+        history.return_cause = f"{worker.name}: {worker.problem}"[:MAX_FAILURE_MESSAGE_LENGTH]
         history.returned |= jobs
         history.record_failure(worker.machine, jobs, now)
         health = self.get_health(worker, lease.block)
@@ -135,17 +139,17 @@ class FailureAttributor:
     def handle_tick(self, now: float) -> None:
         self.machines.handle_tick(now)
         self.probes.clear_cache()
-        self.idle_probes = [item for item in self.idle_probes if item.probe_lease_id and not item.is_suspect]
-        if now - self._deferred_at >= RETURN_EXPIRY_S:
-            self._repeated_return = None
-        if self._repeated_return is None or not self._queue.can_lease():
-            self._queue.restore_deferred_jobs()
-        self._unproven_jobs = {}
+        self._confirmable_jobs = {}
         for key, history in list(self._histories.items()):
             if self._campaign.is_assigned(*key):
                 self._review_block(key[0], history, now)
             else:
                 del self._histories[key]
+        is_expired = now - self._deferred_at >= RETURN_EXPIRY_S
+        is_idle = not (is_expired or self._queue.can_lease())
+        for block in list(self._queue.deferred_jobs):
+            if is_expired or (is_idle and not self._histories[self._get_key(block)].delayed):
+                self._queue.restore_deferred_jobs(block)
 
     def get_health(self, worker: WorkerState, block: int) -> MachineHealth:
         return self.machines.get_health(worker.machine, self._campaign.get_stage_name(block))
@@ -163,27 +167,22 @@ class FailureAttributor:
             jobs, machine, healthy_machines, is_overdue=self._is_overdue(block, now)
         )
 
+    def split_returned_jobs(self, block: int, jobs: BitMap) -> BitMap:
+        """Return those of `jobs` that may share a lease. One job's fault gives back all jobs of its call."""
+        history = self._histories.get(self._get_key(block))
+        if history and (returned := jobs & history.returned):
+            return returned[: math.ceil(len(returned) / RETURN_SPLIT_RATIO)]
+        return jobs
+
     def list_active_stages(self, machine: str) -> list[str]:
         """Return the stages for which `machine` may need a probe or a confirmation."""
         can_avoid = len(self._leases.machines) > 1
         return [
             stage
             for stage in self._campaign.ledger.pipeline.stages
-            if stage in self._unproven_jobs
+            if stage in self._confirmable_jobs
             or (can_avoid and self.machines.get_health(machine, stage).is_suspect)
         ]
-
-    def can_start_idle_probe(self, worker: WorkerState, stage: str) -> bool:
-        """One bad job must not make every idle machine of a large site fetch a job's inputs."""
-        counts = self._unproven_jobs.get(stage, _UnprovenJobs()).counts
-        job_count = sum(counts[demand] for demand in filter(worker.resources.can_hold, counts))
-        return len(self.idle_probes) < IDLE_PROBES_PER_JOB * job_count
-
-    def has_pending_confirmation(self, machine: str, stage: str) -> bool:
-        histories = map(
-            self._histories.get, self.machines.get_health(machine, stage).list_unattributed_blocks()
-        )
-        return any(history and machine in history.pending for history in histories)
 
     def iterate_confirmations(
         self, worker: WorkerState, stage: str, now: float
@@ -191,7 +190,7 @@ class FailureAttributor:
         """Yield the exhausted jobs that `worker` may run, each set with its block and demand."""
         machine = worker.machine
         health = self.machines.get_health(machine, stage)
-        available = self._unproven_jobs[stage].available if stage in self._unproven_jobs else {}
+        available = {} if health.has_failed else self._confirmable_jobs.get(stage, {})
         for block in list(itertools.islice(available, MAX_BLOCKS_PER_GRANT)):
             if not (unproven := available.pop(block) & self._find_exhausted_jobs(block)):
                 continue
@@ -212,16 +211,25 @@ class FailureAttributor:
 
     def find_returned_jobs(self) -> Iterator[Problem]:
         """Report jobs that local faults keep interrupting. They use no attempt, so nothing else does."""
-        if self._repeated_return is None:
-            return
-        key, jobs, cause = self._repeated_return
-        if self._campaign.select_needed_jobs(*key, jobs):
-            yield Problem(
-                ProblemKind.UNRUNNABLE_JOBS,
-                f"workers at {self._campaign.site} keep giving back jobs of block {key[0]}; "
-                f"{cause[:MAX_FAILURE_MESSAGE_LENGTH]}",
-                "correct that on the workers' machines, or run `skyledger jobs exclude`",
-            )
+        for (block, _), history in self._histories.items():
+            if jobs := self._select_returned_jobs(block, history):
+                yield Problem(
+                    ProblemKind.UNRUNNABLE_JOBS,
+                    f"workers at {self._campaign.site} keep giving back {len(jobs)} job(s) of block {block}; "
+                    f"{history.return_cause}",
+                    "correct that on the workers' machines, or run `skyledger jobs failed` and `jobs exclude`",
+                    is_blocking=history.has_persistent_fault,
+                )
+
+    def list_returned_groups(self) -> list[FailureGroup]:
+        """List blocking returned jobs as exhausted, so that `--all-failed` and `--cause` select them."""
+        waiting, message = {}, ""
+        for (block, _), history in self._histories.items():
+            if history.has_persistent_fault and (jobs := self._select_returned_jobs(block, history)):
+                waiting[block], message = jobs, history.return_cause
+        reasons = (ExhaustedState.INFRASTRUCTURE.value,)
+        group = FailureGroup(RETURN_CAUSE, message, [], encode_job_sets(waiting), [], [], [], "", reasons)
+        return [group] if waiting else []
 
     def classify_all_jobs(self) -> dict[ExhaustedState, dict[int, BitMap]]:
         """Return the results of `classify_jobs` by state, and then by block."""
@@ -241,7 +249,7 @@ class FailureAttributor:
         history, stage = self._histories[self._get_key(block)], self._campaign.get_stage_name(block)
         unproven = self._find_unproven_jobs(block)
         yield ExhaustedState.PROVEN, exhausted - unproven
-        if history.retry_delay_s >= PERSISTENT_FAULT_DELAY_S:
+        if history.has_persistent_fault:
             yield ExhaustedState.INFRASTRUCTURE, unproven & history.interrupted
             unproven = unproven - history.interrupted
         if not self.probes.has_probe(stage):
@@ -259,18 +267,21 @@ class FailureAttributor:
 
     def _review_block(self, block: int, history: FailureHistory, now: float) -> None:
         unproven = self._find_unproven_jobs(block)
-        history.interrupted &= unproven
-        history.delayed &= history.interrupted if now < history.retry_at else BitMap()
+        history.update_delays(unproven | self._select_returned_jobs(block, history), now)
         if not unproven:
             return
         demand = self._demands.get_initial_demand(block)
-        for machine in [name for name in history.pending if not self.machines.is_usable(name, demand)]:
-            history.record_interruption(machine, history.pending[machine], now)
-        stage_jobs = self._unproven_jobs.setdefault(self._campaign.get_stage_name(block), _UnprovenJobs())
-        for demand, jobs in self._demands.split_jobs(block, unproven):
-            stage_jobs.counts[demand] += len(jobs)
+        for machine in list(itertools.islice(history.pending, MAX_MACHINES_PER_REVIEW)):
+            jobs = history.pending[machine] = history.pending.pop(machine)  # Last, so that they take turns.
+            if not self.machines.is_usable(machine, demand):
+                history.record_interruption(machine, jobs, now)
+        stage_jobs = self._confirmable_jobs.setdefault(self._campaign.get_stage_name(block), {})
         if available := unproven - history.active - history.delayed:
-            stage_jobs.available[block] = available
+            stage_jobs[block] = available
+
+    def _select_returned_jobs(self, block: int, history: FailureHistory) -> BitMap:
+        jobs = history.returned & history.interrupted
+        return self._campaign.select_runnable_jobs(block, jobs) if jobs else jobs
 
     def _find_exhausted_jobs(self, block: int) -> BitMap:
         """Unless the policy excludes jobs, only those that lost an attempt to a machine's fault count."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 MIN_RETRY_DELAY_S = 1.0
-PERSISTENT_FAULT_DELAY_S = 8.0  # Once `retry_delay_s` reaches this, `interrupted` jobs need an operator.
+PERSISTENT_FAULT_DELAY_S = 8.0
 
 
 @dataclass(slots=True)
@@ -16,6 +16,7 @@ class FailureHistory:
     failed_at: float = 0.0
     failed: dict[str, BitMap] = field(default_factory=dict)
     returned: BitMap = field(default_factory=BitMap)  # The jobs that a local fault has interrupted.
+    return_cause: str = ""  # The latest such fault, with its worker.
     active: BitMap = field(default_factory=BitMap)  # The jobs with a leased or `pending` confirmation.
     pending: dict[str, BitMap] = field(default_factory=dict)  # Failed confirmations that are unattributed.
     confirmed: dict[str, BitMap] = field(default_factory=dict)  # Failed confirmations attributed to the job.
@@ -24,11 +25,16 @@ class FailureHistory:
     confirmed_on_two_machines: BitMap = field(default_factory=BitMap)
     refunded: BitMap = field(default_factory=BitMap)  # The jobs that lost an attempt to a machine's fault.
     lost: BitMap = field(default_factory=BitMap)  # The jobs for which lost workers have used an attempt.
-    # The jobs whose latest confirmation proved nothing because of a fault of the infrastructure.
+    # The jobs whose latest attempt proved nothing because of a fault of the infrastructure.
     interrupted: BitMap = field(default_factory=BitMap)
     delayed: BitMap = field(default_factory=BitMap)  # The `interrupted` jobs that wait for `retry_at`.
     retry_at: float = 0.0
     retry_delay_s: float = 0.0
+
+    @property
+    def has_persistent_fault(self) -> bool:
+        """Whether the `interrupted` jobs need an operator."""
+        return self.retry_delay_s >= PERSISTENT_FAULT_DELAY_S
 
     def select_preferred_jobs(
         self, jobs: BitMap, machine: str, healthy_machines: Collection[str], *, is_overdue: bool
@@ -67,6 +73,13 @@ class FailureHistory:
         self.interrupted |= jobs
         self.delayed |= jobs
 
+    def update_delays(self, unresolved_jobs: BitMap, now: float) -> None:
+        self.interrupted &= unresolved_jobs
+        self.delayed &= self.interrupted
+        if self.delayed and now >= self.retry_at:
+            self.delayed = BitMap()
+            self.failed_at = now  # The wait for a preferred machine starts when the jobs can run.
+
     def attribute_to_jobs(self, machine: str, jobs: BitMap) -> None:
         if confirmed := self._take_pending_jobs(machine, jobs):
             repeated = confirmed & self.confirmed_once
@@ -87,6 +100,7 @@ class FailureHistory:
         job_sets = self.confirmed_once, self.confirmed_twice, self.confirmed_on_two_machines
         for job_set in (*self.confirmed.values(), *job_sets, self.refunded, self.interrupted):
             job_set.difference_update(jobs)
+        self.returned.clear()  # The block's other jobs may have been given back because of `jobs`.
 
     def _take_pending_jobs(self, machine: str, jobs: BitMap) -> BitMap:
         pending = self.pending.pop(machine, BitMap())

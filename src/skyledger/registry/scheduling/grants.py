@@ -16,6 +16,7 @@ from skyledger.protocol.resources import (
 from skyledger.protocol.work import Lease
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.attribution import FailureAttributor
+from skyledger.registry.scheduling.health import MachineHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.sizing import WorkerBudget
@@ -23,7 +24,6 @@ from skyledger.registry.scheduling.stragglers import DurationEstimator
 
 MAX_LEASES_PER_REPLY = 256
 MAX_SKIPPED_BLOCKS = 16
-JOBS_PER_CONFIRMATION = 3  # A success precedes the confirmation, and another follows it.
 
 
 class _Jobs(NamedTuple):
@@ -89,38 +89,19 @@ class GrantBuilder:
             stragglers.remove(straggler)
 
     def add_confirmations(self, stage: str) -> None:
-        """The machine must be verified, unless it has no outcome yet and no time for an earlier job."""
-        machine = self.worker.machine
-        if (health := self.attributor.machines.get_health(machine, stage)).has_failed:
-            return
         for block, jobs, demand in self.attributor.iterate_confirmations(self.worker, stage, self.now):
-            estimate = self.estimate_duration(block)
-            lacks_time = estimate and self.now + JOBS_PER_CONFIRMATION * estimate.p90_s > self.worker.deadline
-            if (health.is_verified or lacks_time) and self._can_take_job(block, demand):
+            if self._can_take_job(block, demand):
                 attempt, jobs = self.campaign.progress[block].select_next_attempt(jobs)
                 jobs = jobs[: self.budget.size_lease(block, demand, len(jobs))]
                 self.attributor.record_confirmation(self._add_lease(_Jobs(block, jobs, attempt, demand)))
 
-    def add_urgent_probe(self, stage: str) -> None:
-        """Probe first if the machine is suspect, or the next queued job cannot attribute its failure."""
-        machine = self.worker.machine
-        if (health := self.attributor.machines.get_health(machine, stage)).is_suspect:
-            if health.should_try_new_job or not self.attributor.probes.has_probe(stage):
-                self._add_new_job_as_probe(stage)
-            self._add_probe(stage)
-        elif (
-            self.attributor.has_pending_confirmation(machine, stage) and self._find_next_block(stage) is None
-        ):
-            self._add_probe(stage)
-
-    def add_idle_probe(self, stage: str) -> None:
-        """Use a free slot to make the machine eligible for confirmations."""
+    def add_probe(self, stage: str, *, is_idle: bool) -> None:
+        """Probe the machine if it is suspect, or if no queued job can attribute its failures."""
         health = self.attributor.machines.get_health(self.worker.machine, stage)
-        is_eligible = health.is_verified and not health.list_unattributed_blocks()
-        if not (self.leases or is_eligible) and self.attributor.can_start_idle_probe(self.worker, stage):
-            self._add_probe(stage)
-            if self.leases:
-                self.attributor.idle_probes.append(health)
+        if health.is_suspect and (health.should_try_new_job or not self.attributor.probes.has_probe(stage)):
+            self._add_new_job_as_probe(stage, health)
+        if health.is_suspect or (health.needs_success and (is_idle or self._find_next_block(stage) is None)):
+            self._add_done_job_as_probe(stage, health)
 
     def add_queued_jobs(self) -> None:
         """A large job is not skipped in favour of the smaller ones that occupy its room.
@@ -178,7 +159,7 @@ class GrantBuilder:
         for demand, jobs in self.queue.demands.split_jobs(block, candidates):
             if self._accepts_demand(demand) and (jobs := self._select_suitable_jobs(block, jobs, demand)):
                 attempt, jobs = self.campaign.select_next_attempt(block, jobs)
-                return _Jobs(block, jobs, attempt, demand)
+                return _Jobs(block, self.attributor.split_returned_jobs(block, jobs), attempt, demand)
         return _Jobs(block, BitMap())
 
     def _find_next_block(self, stage: str) -> int | None:
@@ -186,10 +167,9 @@ class GrantBuilder:
         block = self.queue.find_next_block(self._accepts_demand)
         return block if block is not None and self.campaign.get_stage_name(block) == stage else None
 
-    def _add_new_job_as_probe(self, stage: str) -> None:
+    def _add_new_job_as_probe(self, stage: str, health: MachineHealth) -> None:
         """An avoided machine must be able to recover even if no done job can run again."""
         machines, machine = self.attributor.machines, self.worker.machine
-        health = machines.get_health(machine, stage)
         if not health.can_probe(self.now, is_new_job=True) or (block := self._find_next_block(stage)) is None:
             return
         jobs, progress = self.queue.unleased[block], self.campaign.progress.get(block)
@@ -208,8 +188,7 @@ class GrantBuilder:
             and self.budget.size_lease(block, demand, 1) > 0
         )
 
-    def _add_probe(self, stage: str) -> None:
-        health = self.attributor.machines.get_health(self.worker.machine, stage)
+    def _add_done_job_as_probe(self, stage: str, health: MachineHealth) -> None:
         if health.can_probe(self.now) and (probe := self.attributor.probes.select_probe(stage)):
             block, job = probe
             ((demand, _),) = self.queue.demands.split_jobs(block, job)

@@ -1,8 +1,4 @@
-"""Whether a machine can run a stage, and so whether its failures were the jobs' faults or its own (R20).
-
-A failure is *unattributed* until the machine succeeds at a later lease, or fails a *probe*, which is a job
-that has already succeeded. Lease ids rise, so they order these events without a clock.
-"""
+"""Whether a machine can run a stage: rules 1 and 2 of `attribution`. Rising lease ids order its outcomes."""
 
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -38,9 +34,9 @@ class MachineHealth:
     _unattributed: dict[BlockEpoch, _Failures] = field(default_factory=dict)  # By rising `last_lease_id`.
 
     @property
-    def is_verified(self) -> bool:
-        """Whether the latest outcome is a success."""
-        return self._succeeded_lease_id >= 0 and not self.has_failed
+    def needs_success(self) -> bool:
+        """Whether a failure is unattributed, or keeps confirmations from the machine."""
+        return self.has_failed or bool(self._unattributed)
 
     @property
     def has_failed(self) -> bool:
@@ -67,9 +63,6 @@ class MachineHealth:
     def can_probe(self, now: float, *, is_new_job: bool = False) -> bool:
         is_first = not (is_new_job or self.has_failed_probe)
         return self.probe_lease_id is None and (is_first or now >= self._next_probe_at)
-
-    def list_unattributed_blocks(self) -> list[BlockEpoch]:
-        return list(self._unattributed)
 
     def get_unattributed_jobs(self, key: BlockEpoch) -> BitMap:
         return self._unattributed[key].jobs if key in self._unattributed else BitMap()

@@ -41,7 +41,7 @@ class RunQueue:
         self._job_bytes: dict[int, float] = {}  # Has only the patch blocks that have been runnable.
         self.max_job_bytes = 0.0
         self.demands = JobDemands(campaign)
-        self._deferred_jobs: dict[int, BitMap] = {}  # By block.
+        self.deferred_jobs: dict[int, BitMap] = {}  # By block.
         self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
         self.unleased: dict[int, BitMap] = {}
@@ -168,18 +168,18 @@ class RunQueue:
             self.max_job_bytes = max(self.max_job_bytes, self._job_bytes[block])
         jobs = BitMap(range(self._graph.job_counts[block]))
         jobs -= self._leases.find_leased_jobs(block, campaign.ledger.records[block].epoch)
-        if jobs := campaign.select_runnable_jobs(block, jobs - self._deferred_jobs.get(block, BitMap())):
+        if jobs := campaign.select_runnable_jobs(block, jobs - self.deferred_jobs.get(block, BitMap())):
             self.unleased[block] = jobs
             self._add_job_count(block, len(jobs))
             self._index_block(block)
 
     def defer_jobs(self, block: int, jobs: BitMap) -> None:
-        self._deferred_jobs.setdefault(block, BitMap()).update(jobs)
+        self.deferred_jobs.setdefault(block, BitMap()).update(jobs)
         self.remove_jobs(block, jobs)
 
-    def restore_deferred_jobs(self) -> None:
-        while self._deferred_jobs:
-            self.refresh_block(self._deferred_jobs.popitem()[0])
+    def restore_deferred_jobs(self, block: int) -> None:
+        del self.deferred_jobs[block]
+        self.refresh_block(block)
 
     def add_matched_block(self, block: int) -> None:
         """An image block without a reused job waits for its turn, so that backpressure applies to it."""

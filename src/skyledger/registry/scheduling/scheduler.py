@@ -245,12 +245,13 @@ class Scheduler:
         )
         if self.attributor.machines.can_run_jobs(worker):
             for stage in stages:
-                grant.add_urgent_probe(stage)
+                grant.add_probe(stage, is_idle=False)
                 grant.add_confirmations(stage)
             grant.add_copies(self._stragglers)
             grant.add_queued_jobs()
             for stage in stages:
-                grant.add_idle_probe(stage)
+                if not grant.leases:
+                    grant.add_probe(stage, is_idle=True)
         grant.add_exclusions()
         return grant.leases
 
