@@ -18,6 +18,7 @@ from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresCon
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
 from skyledger.formats.rows_header import decode_rows
 from skyledger.plan.builder import build_plan
+from skyledger.registry.failures import names_infrastructure_fault
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
 
 # Starts a process that leaves its session and its parent, and records that process's id.
@@ -241,6 +242,19 @@ def test_child_processes_read_the_same_inputs_as_a_plain_function(install_script
     coadd, catalog = packs[0]
     assert coadd.count(b"<") > 1 and catalog.startswith(b"PAR1")
     assert packs[0] == packs[1] == packs[2]
+
+
+UNINTERRUPTIBLE_FUNCTION = """
+def image(job):  # The parent of a vfork sleeps uninterruptibly until the child has opened the FIFO.
+    os.mkfifo("fifo")
+    os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "fifo", os.O_RDONLY, 0)])
+"""
+
+
+def test_timeout_in_uninterruptible_sleep_is_a_fault_of_the_infrastructure(install_pipeline):
+    site = install_pipeline(FUNCTIONS + UNINTERRUPTIBLE_FUNCTION, image={"timeout_s": 1})
+    run_images(site, range(1), slot_count=1)
+    assert names_infrastructure_fault(list_causes(site)[0])
 
 
 def test_function_that_crashes_exits_or_hangs_fails_only_its_own_job(install_pipeline):

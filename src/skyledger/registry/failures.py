@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.protocol.work import Failure
+from skyledger.protocol.work import HUNG_STORAGE_MESSAGE, Failure
 from skyledger.registry.progress import BlockProgress
 from skyledger.specs.stored import StoredArray
 
@@ -21,7 +21,11 @@ OTHER_CAUSES = "other causes"
 LOSS_MESSAGE = "workers were repeatedly lost while holding this job; check their memory and time limits"
 _STORAGE_ERRNOS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.ESTALE, errno.ENODEV)
 _NETWORK_ERRNOS = (errno.ENOTCONN, errno.ECONNREFUSED, errno.ECONNRESET, errno.ETIMEDOUT, errno.EHOSTUNREACH)
-_INFRASTRUCTURE_MESSAGES = (LOSS_MESSAGE, *map(os.strerror, _STORAGE_ERRNOS + _NETWORK_ERRNOS))
+_INFRASTRUCTURE_MESSAGES = (
+    LOSS_MESSAGE,
+    HUNG_STORAGE_MESSAGE,
+    *map(os.strerror, _STORAGE_ERRNOS + _NETWORK_ERRNOS),
+)
 _FILE_MESSAGES = (os.strerror(errno.ENOENT), os.strerror(errno.EACCES))
 _EXTERNAL_PATH = re.compile(r"(?<![\w./])/(?!\S*skyledger-job-|proc/)\w")  # Not in the attempt's directory.
 # An exception without an errno may not name its path, which must then be assumed to be external.

@@ -19,6 +19,8 @@ from typing import NamedTuple
 
 from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.resources import MIB_PER_GB, Resources
+from skyledger.protocol.work import HUNG_STORAGE_MESSAGE
+from skyledger.system.procfs import is_uninterruptible, list_descendants
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
 from skyledger.worker.processes import fork_server, supervisor
 from skyledger.worker.processes.environment import build_job_environment
@@ -29,6 +31,8 @@ from skyledger.worker.processes.supervisor import Exit, Launch
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
 SERVER_EXIT_TIMEOUT_S = 0.2
 IMPORT_TIMEOUT_S = 600.0
+STATE_SAMPLE_COUNT = 5
+STATE_SAMPLE_INTERVAL_S = 0.02
 MAX_PENDING_FORKS = 8  # This many fork requests fit in the socket's buffer, so sending never blocks.
 
 
@@ -44,6 +48,7 @@ class FunctionProgram(NamedTuple):
 class ChildProcess:
     name: str
     resources: Resources
+    supervisor_pid: int
     directory: Path
     log: LogCapture
     _reader: asyncio.StreamReader
@@ -68,6 +73,14 @@ class ChildProcess:
     async def stop(self) -> None:
         """Kill the program and its descendants, and remove its directory."""
         await _stop_supervisor(self._reader, self._writer)
+
+    async def describe_timeout(self, limit: str) -> str:
+        """Call before `stop`. A hung mount keeps a thread in uninterruptible sleep, and is no job's fault."""
+        for _ in range(STATE_SAMPLE_COUNT):
+            if not any(map(is_uninterruptible, list_descendants(self.supervisor_pid))):
+                return f"exceeded {limit}"
+            await asyncio.sleep(STATE_SAMPLE_INTERVAL_S)
+        return f"exceeded {limit} {HUNG_STORAGE_MESSAGE}"
 
     def build_error(
         self, event: str, log: str, error_type: type[ProcessError] = ProcessError
@@ -128,10 +141,10 @@ class ForkServer:
                 stack.push_async_callback(_stop_supervisor, reader, writer)
                 if not (line := await reader.readline()):
                     raise OSError(f"cannot create a job directory: {log.take_text() or 'the fork failed'}")
-            directory = Path(json.loads(line))
+            supervisor_pid, directory = json.loads(line)
             # The directory is still there only if the supervisor was killed.
             removal.push_async_callback(asyncio.to_thread, shutil.rmtree, directory, ignore_errors=True)
-            yield ChildProcess(name, resources, directory, log, reader, writer)
+            yield ChildProcess(name, resources, supervisor_pid, Path(directory), log, reader, writer)
 
     def _request_fork(
         self, core_count: int, descriptors: list[int], function: FunctionProgram | None

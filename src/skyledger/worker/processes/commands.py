@@ -74,8 +74,9 @@ async def _run_program(
         async with asyncio.timeout(timeout_s):
             outcome = await child.wait_for_exit()
     except TimeoutError:
+        event = await child.describe_timeout(f"timeout_s = {timeout_s:g}")
         await child.stop()
-        raise child.build_error(f"exceeded timeout_s = {timeout_s:g}", child.log.take_text()) from None
+        raise child.build_error(event, child.log.take_text()) from None
     log = child.log.take_text()
     if outcome.code != 0:
         last_line = log.strip().rpartition("\n")[2].strip()

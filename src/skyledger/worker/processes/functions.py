@@ -145,7 +145,7 @@ class FunctionProcess:
                 while True:
                     await self._receive_reply(child, channel)
         except TimeoutError:
-            raise child.build_error(f"exceeded {limit}", child.log.take_text()) from None
+            raise child.build_error(await child.describe_timeout(limit), child.log.take_text()) from None
 
     async def _send_requests(self, channel: AsyncChannel) -> None:
         while True:

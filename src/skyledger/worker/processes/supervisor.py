@@ -2,7 +2,7 @@
 
 `fork_server` starts one for each child. It has a socket to the worker, with a JSON line per message:
 
-1. It sends the path of a new directory, in which the worker then writes the job's inputs.
+1. It sends its pid and the path of a new directory, in which the worker then writes the job's inputs.
 2. It receives a `Launch`, and starts the program with its own stdin, stdout and stderr.
 3. When the program exits or exceeds its memory, it kills the remaining descendants and sends an `Exit`.
 4. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
@@ -96,7 +96,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
     with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
         os.mkdir(scratch_directory := os.path.join(directory, SCRATCH_NAME))
         os.chdir(scratch_directory)
-        send_message(directory)
+        send_message((os.getpid(), directory))
         with connection.makefile() as reader:
             if not (line := reader.readline()):
                 return
