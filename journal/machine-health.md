@@ -87,6 +87,37 @@ doubling delay. Messages cannot cover a library's own wording, so the site's maj
 
 Requeueing one failed job still merges all leases of its block, as it did before this design. That dominates the leader's cost when thousands of one-slot workers fail at once.
 
+## Second review
+
+The first four cases ran on real processes, with 962 jobs of which four were affected.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Jobs time out in uninterruptible sleep, as on a hung mount | 4 excluded | 0. The campaign is blocked, and `jobs retry` resumes it |
+| Jobs always fail with `ENOSPC` | `running` for ever, and no command named the jobs | Blocked at the fifth return. `--all-failed` selects exactly those four |
+| Raw files are absent | A probe followed each confirmation, so `blocked` needed a delay longer than a job | Blocked after 7 s of delays, with no further probe |
+| An exception, a segmentation fault, an exit and a timeout, on one machine | | Exactly those four excluded |
+| One job's local fault gives back its whole call | Good jobs could stay behind it | Each return divides the lease by 16 |
+| One of two machines gets its mount back after a long outage | The preference had expired during the delay, so the other could take every confirmation | The preference starts after the delay |
+| 40,000 machines | Each tick visited every machine with a pending confirmation | Eight per block. A test counts the executed lines |
+
+A confirmation needed an earlier success of its machine. That took probes of idle machines, a limit on them, and an exception for short pilots.
+The argument against outages uses only the success that follows, so all three are gone. A machine without any outcome may now confirm, and
+every probe follows a failure of its machine, which bounds their number.
+
+These look redundant, and are not:
+
+| Mechanism | The case that only it covers |
+| --- | --- |
+| The worker's 5 s suspension | A site's only machine is never avoided, so a full `TMPDIR` would be a busy loop. It also reports an unreadable plan |
+| Deferral of returned jobs | Counting returns like lost workers would use attempts during a long outage of `TMPDIR` |
+| Matching messages | A mount with some of the files is down on every machine |
+| The site's majority test | The same outage in a library's own words, where 10% of the stage is millions of jobs |
+
+Two cases still count as the job's fault, because no observation separates them from it: an outage of some files in a library's own words, under 1,000 jobs,
+on all of a site's machines or on its only one; and a network read that hangs interruptibly. Requiring a second machine for ever once a site has had one
+would need an operator for every bad job after a site shrinks.
+
 ## Time limits
 
 Idle workers got work oldest first, which under churn is the pilot nearest to its end: 0 of 8 jobs finished in 100 starts. With the latest

@@ -217,7 +217,7 @@ class FailureAttributor:
                     ProblemKind.UNRUNNABLE_JOBS,
                     f"workers at {self._campaign.site} keep giving back {len(jobs)} job(s) of block {block}; "
                     f"{history.return_cause}",
-                    "correct that on the workers' machines, or run `skyledger jobs failed` and `jobs exclude`",
+                    "see `skyledger jobs failed`, then repair the workers' machines or run `jobs exclude`",
                     is_blocking=history.has_persistent_fault,
                 )
 
