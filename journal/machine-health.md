@@ -99,6 +99,7 @@ The first four cases ran on real processes, with 962 jobs of which four were aff
 | An exception, a segmentation fault, an exit and a timeout, on one machine | | Exactly those four excluded |
 | One job's local fault gives back its whole call | Good jobs could stay behind it | Each return divides the lease by 16 |
 | One of two machines gets its mount back after a long outage | The preference had expired during the delay, so the other could take every confirmation | The preference starts after the delay |
+| Four confirmations of a bad job lose their workers, found by a seed | The campaign was blocked | The first losses are free, as for other attempts |
 | 40,000 machines | Each tick visited every machine with a pending confirmation | Eight per block. A test counts the executed lines |
 
 A confirmation needed an earlier success of its machine. That took probes of idle machines, a limit on them, and an exception for short pilots.

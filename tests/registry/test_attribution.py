@@ -8,7 +8,7 @@ from skyledger.protocol.control import RetryJobs
 from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import DurationSample
 from skyledger.registry.failure_queries import describe_waiting_jobs
-from skyledger.registry.failures import ExhaustedState, names_infrastructure_fault
+from skyledger.registry.failures import LOSS_MESSAGE, ExhaustedState, names_infrastructure_fault
 from skyledger.registry.scheduling.machines import ABSENCE_TIMEOUT_S
 from tests.ledger.fixtures import I1, LedgerHarness
 from tests.registry.fixtures import SiteHarness, decode_jobs
@@ -153,10 +153,10 @@ def test_a_storage_error_proves_nothing_and_the_job_resumes_after_it():
     assert site.count_done_jobs() == IMAGE_JOB_COUNT
 
 
-def exhaust_last_job():
+def exhaust_last_job(message="OSError: bad"):
     site = RunningSite(max_attempts=1)
     leave_one_job(site)
-    site.fail_jobs(I1, [0], 1)
+    site.fail_jobs(I1, [0], 1, message)
     return site
 
 
@@ -209,8 +209,16 @@ def test_jobs_that_were_given_back_with_a_faulty_one_finish_without_it():
     assert site.count_done_jobs() == IMAGE_JOB_COUNT - 1
 
 
+def test_a_few_preempted_confirmations_need_no_operator():
+    site = exhaust_last_job()
+    for now in range(0, 40, 10):
+        assert site.poll_work("a", 1, now=now)
+        site.lose_worker("a", now)
+    assert not any(state.needs_operator for state in site.list_states())
+
+
 def test_confirmations_that_end_their_workers_become_rare():
-    site, loss_count = exhaust_last_job(), 0
+    site, loss_count = exhaust_last_job(LOSS_MESSAGE), 0
     for now in range(600):
         if site.poll_work("a", 1, now=now, samples=[DurationSample(I1, 1.0, 1)]):
             site.lose_worker("a", now)

@@ -7,9 +7,9 @@
 3. An exhausted job gets *confirmations*: extra attempts, one at a time, on a machine whose latest outcome is
    not a failure. Two that are the job's fault, on two machines if the site has two, let the policy exclude
    it (`FailureHistory`). A success separates them, so one outage cannot cause both.
-4. A confirmation that loses its worker or names a storage error is an *interruption*, and so is an attempt
-   that a worker with a local fault gives back again. It is evidence of nothing. The job runs again after a
-   delay that doubles, and blocks the campaign once that delay shows a persistent fault.
+4. A confirmation that names a storage error, or whose job keeps losing workers, is an *interruption*. So is
+   an attempt that a worker with a local fault gives back again. It is evidence of nothing. The job runs again
+   after a delay that doubles, and blocks the campaign once that delay shows a persistent fault.
 
 The evidence is only in the leader's memory. A new leader excludes nothing until it has gathered its own.
 """
@@ -107,8 +107,9 @@ class FailureAttributor:
     def record_lease_end(self, worker: WorkerState, lease: ActiveLease, now: float) -> None:
         if lease.confirmation_jobs and (history := self._histories.get((lease.block, lease.epoch))):
             history.active -= lease.confirmation_jobs
-            if not self.machines.can_run_jobs(worker):
-                history.record_interruption(worker.machine, lease.confirmation_jobs, now)
+            # A job's first few losses are probably preemptions, and must not block the campaign.
+            if (lost := lease.confirmation_jobs & history.lost) and not self.machines.can_run_jobs(worker):
+                history.record_interruption(worker.machine, lost, now)
         if (health := self.get_health(worker, lease.block)).probe_lease_id == lease.lease_id:
             jobs = health.record_failed_probe(now, is_new_job=not lease.is_probe)
             self._attribute_to_machine(worker, lease.block, jobs)
