@@ -82,7 +82,8 @@ class ReportRelay:
                 RELAY_REPORTS, requests, timeout_s=REPORT_TIMEOUT_S, lane=FIRST_BULK_LANE
             )
         except RpcError as error:
-            while self._queue and not self._has_leader:  # Their workers may succeed at another front end.
+            # Queued reports fail too, because their workers may succeed at another front end.
+            while self._queue and not self._has_leader:
                 batch += self._take_batch()
             self._has_leader = False
             code = error.code if error.is_overload else ErrorCode.UNAVAILABLE

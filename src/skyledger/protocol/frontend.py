@@ -12,10 +12,10 @@ EMPTY_BATCH_HOLD_S = 1.0
 
 
 class WorkerStatus(enum.IntEnum):
-    WAITING = 0  # Its poll is open.
+    WAITING = 0  # The worker's poll is open.
     ANSWERED = 1  # The front end has the reply, and the next poll has not arrived.
-    LATE = 2  # It is silent, and may still be running its jobs.
-    LOST = 3  # It has left, or its connection has closed.
+    LATE = 2  # The worker is silent, and may still be running its jobs.
+    LOST = 3  # The worker has left, or its connection has closed.
 
 
 class RelayedPoll(Message, frozen=True):
@@ -32,17 +32,17 @@ class PollBatch(Message, frozen=True):
 
     front_end: str  # Unique to one start of the store.
     session: int
-    is_first: bool  # Of its session.
+    is_first: bool  # The batch is the first of its session.
     is_complete: bool  # The session has now sent every worker at least once.
     polls: list[RelayedPoll]
-    worker_timeout_s: float  # Its workers find another front end within this time.
+    worker_timeout_s: float  # The front end's workers find another front end within this time.
     queue_delay_s: float = 0.0  # The age of its oldest poll or report that waits for the leader.
     loop_delay_s: float = 0.0  # The recent peak delay of the front end's own event loop.
 
 
 class RelayedReply(Message, frozen=True):
     worker: str
-    sequence: int  # Of the poll.
+    sequence: int  # The sequence number of the poll that is answered.
     reply: PollReply | str  # A string is a refusal, on which the front end forgets a silent worker.
 
 

@@ -37,9 +37,9 @@ class Lease(Message, frozen=True):
     jobs: bytes
     attempt: int  # From 1.
     inputs: list[FileRef]  # Manifests of `graph.inputs[block]`, in that order (R4).
-    is_urgent: bool  # Start it before other queued leases.
+    is_urgent: bool  # The worker starts this lease before other queued leases.
     exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
-    resources: Resources = NO_RESOURCES  # Of each job.
+    resources: Resources = NO_RESOURCES  # The resources that each job needs.
     is_probe: bool = False  # The job is already done, and tests the machine. Only a sample reports it (R20).
 
 
@@ -53,10 +53,10 @@ class HeldLease(Message, frozen=True):
     unreported_jobs: bytes  # Finished, with the report not yet answered.
     age_s: float
     resources: Resources = NO_RESOURCES
-    # Those of `unfinished_jobs` that wait for a slot. A job that waits only for its inputs counts as running.
+    # The `unfinished_jobs` that wait for a slot. A job that waits only for its inputs counts as running.
     queued_jobs: bytes | None = None
     last_start_s: float = 0.0  # The lease's age when its youngest running job started.
-    jobs_per_slot: float = 1.0  # Of the running jobs. One call may run several in turn.
+    jobs_per_slot: float = 1.0  # Running jobs per slot; above 1 if one call runs several jobs in turn.
 
 
 class MemoryRequest(Message, frozen=True):
@@ -64,7 +64,7 @@ class MemoryRequest(Message, frozen=True):
 
     block: int
     jobs: bytes
-    memory_mib: int  # For their next lease.
+    memory_mib: int  # The memory for the jobs' next lease.
 
 
 class DurationSample(Message, frozen=True):
@@ -113,13 +113,14 @@ class PollRequest(Message, frozen=True):
     leases: tuple[HeldLease, ...]  # Unlike lists, these tuples are not tracked by the garbage collector.
     samples: tuple[DurationSample, ...]  # Since the last poll.
     unreadable_blocks: tuple[int, ...]  # Inputs that could not be read. Their readers' leases were dropped.
-    pipeline_version: str | None = None  # The version that it has loaded.
-    problem: str | None = None  # A local fault, or why it cannot load the current version.
-    announced: tuple[str, str] | None = None  # The campaign and pipeline version that it was told to load.
-    first_sequence: int = 0  # Of the poll's first revision. All its revisions together get one reply.
+    pipeline_version: str | None = None  # The version that the worker has loaded.
+    problem: str | None = None  # A local fault, or why the worker cannot load the current version.
+    announced: tuple[str, str] | None = None  # The campaign and pipeline version announced to the worker.
+    # The sequence number of the poll's first revision. All revisions of a poll share one reply.
+    first_sequence: int = 0
     hold_s: float = MIN_HOLD_S  # The front end responds after this time, even without a reply.
     is_final: bool = False  # The worker is leaving.
-    resources: Resources = NO_RESOURCES  # Of the whole worker.
+    resources: Resources = NO_RESOURCES  # The worker's total resources.
     memory_requests: tuple[MemoryRequest, ...] = ()  # Since the last poll.
     machine: str = ""  # Workers with the same `machine` share their health (R20).
     remaining_s: float | None = None  # The time until the worker's time limit, if it has one.
@@ -151,12 +152,12 @@ class PollRequest(Message, frozen=True):
 
 
 class PollReply(Message, frozen=True):
-    sequence: int  # Of the revision that it answers.
-    plan: FileRef | None  # Of the running campaign; it is in this site's stores.
+    sequence: int  # The sequence number of the poll revision that is answered.
+    plan: FileRef | None  # The running campaign's plan, which is in this site's stores.
     leases: list[Lease]
     cancelled_lease_ids: list[int]  # Revoked, or all their unfinished jobs are done elsewhere.
     pipeline: PipelineSpec | None = None  # The current version, unless the request named it.
-    recalled_lease_ids: tuple[int, ...] = ()  # Give back their unstarted jobs.
+    recalled_lease_ids: tuple[int, ...] = ()  # The worker returns the unstarted jobs of these leases.
     file_check: FileCheck | None = None
 
 
@@ -176,7 +177,7 @@ class ReusedRows(Message, frozen=True):
 
     manifest: FileRef
     source_jobs: bytes  # A little-endian uint32 for each job of the completion.
-    copies: dict[int, PackCopy]  # Of partly reused packs, by their index in the manifest.
+    copies: dict[int, PackCopy]  # The copies of partly reused packs, by pack index in the manifest.
 
 
 class Completion(Message, frozen=True, tag="completion"):
@@ -191,7 +192,7 @@ class Completion(Message, frozen=True, tag="completion"):
     packs: list[FileRef]  # Already stored (R2).
     rows: memoryview  # See `skyledger.formats.rows`. Decoding does not copy a view.
     catalog_schema_ids: tuple[int, ...] = ()  # The distinct ids of its leaves, if the catalog is published.
-    candidate_schema: CatalogSchema | None = None  # One of them, in case the block has no schema yet.
+    candidate_schema: CatalogSchema | None = None  # One leaf's schema, in case the block has none yet.
     excluded_jobs: Annotated[tuple[int, ...], AddedIn(2)] = ()  # Saves the registry from decoding `rows`.
     reused: Annotated[ReusedRows | None, AddedIn(2)] = None  # If set, `rows` has no records.
 
@@ -221,7 +222,7 @@ class ReportRequest(Message, frozen=True):
     completions: list[Completion]
     failures: list[Failure]
     cancelled_slot_seconds: float  # Used by jobs of cancelled leases since the last report.
-    fetches: FetchUsage | None = None  # Of inputs, since the last report.
+    fetches: FetchUsage | None = None  # The input fetches since the last report.
 
     @property
     def size(self) -> int:

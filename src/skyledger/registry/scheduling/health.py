@@ -6,7 +6,7 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 FAILURES_TO_SUSPECT = 8
-FAILED_PROBES_TO_BREAK = 8  # So many that a pipeline's random failures do not reach it.
+FAILED_PROBES_TO_BREAK = 8  # The count is too high for a pipeline's random failures to reach.
 MIN_PROBE_DELAY_S = 0.05
 MAX_PROBE_DELAY_S = 30.0
 
