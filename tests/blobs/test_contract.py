@@ -70,6 +70,7 @@ def test_listing_has_the_blobs_and_directories_of_one_level(blobs):
     assert blobs.list_names("absent") == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("blobs", [S3], indirect=True)
 def test_listing_continues_after_a_thousand_names(blobs):
     names = [f"{index:04}" for index in range(1001)]

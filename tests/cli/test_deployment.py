@@ -83,6 +83,7 @@ def centers(tmp_path, run_command):
         yield centers
 
 
+@pytest.mark.slow
 @runs_cluster
 def test_centers_deploy_repair_and_stop_a_cluster(centers, monkeypatch):
     machines = {"northmoor": centers.start_machine("northmoor", HOSTS["northmoor"])}

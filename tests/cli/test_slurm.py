@@ -22,6 +22,7 @@ def run_with_slurm():
             yield lambda *command: subprocess.check_output([*prefix, *command], text=True)
 
 
+@pytest.mark.slow
 def test_pilots_start_drain_and_are_replaced(run_with_slurm, run_command, cluster_path):
     (directory := cluster_path.parent / "a b;$(c)%j").mkdir()
     cluster_path = cluster_path.rename(directory / "cluster.toml")

@@ -39,6 +39,7 @@ def build_test_case(values, expected_alerts):
     }
 
 
+@pytest.mark.slow
 def test_rules_fire_for_faults_and_only_for_them(snapshots, tmp_path):
     def scrape_metrics(name):
         lines = encode_metrics(snapshots[name].view).decode().splitlines()

@@ -94,6 +94,7 @@ def list_clipped_elements(page):
     )
 
 
+@pytest.mark.slow
 def test_page_follows_the_cluster_without_a_reload_at_phone_width(page, snapshots):
     page.set_viewport_size({"width": 360, "height": 740})
     checks = {

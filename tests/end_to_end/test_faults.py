@@ -1,5 +1,7 @@
 """Fault actions on real processes."""
 
+import pytest
+
 from tests.end_to_end.commands import read_report, run_command, runs_cluster, write_scenario
 
 pytestmark = runs_cluster
@@ -41,6 +43,7 @@ def format_fault(keys: str) -> str:
     return f"[[faults]]; {keys}; ".replace("; ", "\n")
 
 
+@pytest.mark.slow
 def test_campaign_is_published_through_transient_faults(tmp_path):
     scenario = CAMPAIGN + "".join(format_fault(f"{keys}; duration_s = 1.5") for keys in TRANSIENT_FAULTS)
     run_command("run", write_scenario(tmp_path, scenario), "--output", tmp_path)
@@ -50,6 +53,7 @@ def test_campaign_is_published_through_transient_faults(tmp_path):
     assert [len(fault["nodes"]) for fault in report["faults"]] == [0, 0, 1, 1, 1, 2, 1, 0, 1, 1, 7]
 
 
+@pytest.mark.slow
 def test_two_sites_publish_with_a_minority_of_five_registry_nodes_down(tmp_path):
     scenario = CAMPAIGN + "testbed.registry_nodes = 5\n" + "".join(map(format_fault, SITE_FAULTS))
     run_command("run", write_scenario(tmp_path, scenario), "--output", tmp_path, "--keep-data")

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow.parquet as pq
+import pytest
 
 from skyledger.cli.common import run_coroutine
 from skyledger.config.scenario import load_scenario
@@ -141,6 +142,7 @@ def check_audit_logs(release: Path) -> None:
     assert current == [*expected, ("publish", "lyra", "vera", "")]
 
 
+@pytest.mark.slow
 def test_operator_repairs_a_refused_campaign_drains_a_site_and_publishes(tmp_path, monkeypatch):
     (tmp_path / "survey.py").write_text(PIPELINE)
     scenario_path, release = write_scenario(tmp_path, SCENARIO), tmp_path / "release"

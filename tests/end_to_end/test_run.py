@@ -74,6 +74,7 @@ def test_function_pipeline_beside_the_scenario_is_published(tmp_path):
     assert catalog["match_count"].to_pylist() == patches["input_count"].to_pylist()
 
 
+@pytest.mark.slow
 def test_failing_jobs_refuse_the_release_with_every_reason(tmp_path):
     causes = {3: "bad bias", 150: "bad flat"}  # Messages that differ only in numbers count as one cause.
     arguments = write_inputs(tmp_path, f"if cause := {causes}.get(job.detector): raise ValueError(cause)")
@@ -91,6 +92,7 @@ def test_pipeline_that_cannot_be_loaded_is_bad_input(tmp_path):
     assert "missing_function" in run_command(*arguments, expected_exit_code=2).stderr
 
 
+@pytest.mark.slow
 def test_timeout_fails_the_run(tmp_path):
     arguments = write_inputs(
         tmp_path, "time.sleep(100)", SCENARIO.replace("timeout_s = 120", "timeout_s = 1")
@@ -104,6 +106,7 @@ def count_lower_priority_processes(session_id: int) -> int:
     return sum(os.getpriority(os.PRIO_PROCESS, pid) > niceness for pid in list_session_processes(session_id))
 
 
+@pytest.mark.slow
 @requires_proc
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM], ids=lambda number: number.name)
 def test_signal_leaves_no_process_and_no_node_data(tmp_path, signal_number):

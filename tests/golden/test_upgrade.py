@@ -56,6 +56,7 @@ def directory(request, tmp_path, monkeypatch, run_json):
         yield tmp_path
 
 
+@pytest.mark.slow
 @runs_cluster
 def test_stopped_cluster_upgrades_and_loses_nothing(directory, run_json):
     is_first_release = not (directory / "dr0.toml").exists()

@@ -36,6 +36,7 @@ async def test_window_grows_to_a_fast_link_within_a_few_round_trips():
     assert await time_transfer(cluster, await cluster.put_many_files(1, 40 * MEGABYTE)) < 1.5
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_stores_share_a_slow_link_through_resets():
     cluster = await start_linked_sites(2 * MEGABYTE)

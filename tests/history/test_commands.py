@@ -7,6 +7,8 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from skyledger.cli.common import run_coroutine
 from skyledger.config.cluster import Role
 from skyledger.config.scenario import load_scenario
@@ -60,6 +62,7 @@ async def run_at_lyra(testbed: cluster.Testbed, *arguments: str | Path, exit_cod
     return json.loads((await asyncio.to_thread(run_command, *arguments, expected_exit_code=exit_code)).stdout)
 
 
+@pytest.mark.slow
 def test_published_file_deleted_from_every_site_refuses_the_release(tmp_path: Path) -> None:
     async def run_test() -> None:
         async with open_campaign(tmp_path) as testbed:
@@ -80,6 +83,7 @@ def test_published_file_deleted_from_every_site_refuses_the_release(tmp_path: Pa
     run_coroutine(run_test())
 
 
+@pytest.mark.slow
 def test_reboot_with_a_minority_down_waits_for_the_missing_node(tmp_path: Path) -> None:
     async def run_test() -> None:
         async with open_campaign(tmp_path) as testbed:

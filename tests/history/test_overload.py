@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from skyledger.config.cluster import Role
@@ -19,6 +20,7 @@ OVERLOADS = (
 )
 
 
+@pytest.mark.slow
 @runs_cluster
 def test_overload_voids_no_job(tmp_path: Path) -> None:
     scenario = load_scenario(CAMPAIGN_PATH)

@@ -39,6 +39,7 @@ def run_output(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, RunResul
     return directory, run_checked_scenario(scenario, directory, Workload())
 
 
+@pytest.mark.slow
 @runs_cluster
 def test_promises_hold_under_overlapping_faults(run_output: tuple[Path, RunResult]) -> None:
     _, (errors, coverage) = run_output

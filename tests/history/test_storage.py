@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from skyledger.config.scenario import Action, Fault, FaultRole, load_scenario
@@ -20,6 +21,7 @@ FAULTS = (
 STORAGE_FAULTS = (StorageFault("lyra", None, 2, 3), StorageFault("westhaven", S3Fault.THROTTLED, 3, 4))
 
 
+@pytest.mark.slow
 @requires_seaweedfs
 @runs_cluster
 def test_promises_hold_with_one_site_on_each_backend(tmp_path: Path) -> None:

@@ -42,6 +42,7 @@ def test_changed_cap_is_reloaded_and_keeps_the_digest(tmp_path, monkeypatch):
     asyncio.run(wait_for_reload())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("peer_site", "ab")
 @run_on_loop
 async def test_relay_caps_store_tunnels_but_not_registry_tunnels(harness, peer_site):

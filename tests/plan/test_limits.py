@@ -22,6 +22,7 @@ def test_one_shard_per_smallest_patch_is_refused():
         build_plan_around((10, 10), 3, patch_order=13, shard_order=13)
 
 
+@pytest.mark.slow
 def test_long_detectors_on_a_pole_are_projected_in_bounded_chunks(monkeypatch):
     options = {"camera": build_single_detector_camera("strip", 5, 0.5), "spread_deg": 0.1, "patch_order": 5}
     expected = build_plan_around((0, 90), 30, **options)

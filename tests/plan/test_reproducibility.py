@@ -58,6 +58,7 @@ def test_expansion_is_identical_without_simd_extensions(plan):
     assert output.decode().strip() == EXPECTED_DIGEST
 
 
+@pytest.mark.slow
 def test_chunk_sizes_and_process_count_do_not_change_the_result(plan, monkeypatch):
     monkeypatch.setattr(scan, "_choose_process_count", lambda image_count: 2)
     monkeypatch.setattr(expansion, "_CHUNK_IMAGES", 3001)

@@ -87,6 +87,7 @@ def members(tmp_path):
         yield sorted(members, key=lambda member: not member.group.is_leader)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("busy_indexes", [[0], [1, 2]], ids=["leader", "followers"])
 def test_a_busy_event_loop_causes_no_election(members, busy_indexes):
     term = members[0].group.term

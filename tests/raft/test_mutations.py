@@ -139,6 +139,7 @@ def test_counterexample_fails_only_without_its_rule(mutation, monkeypatch):
     assert scripts.run_script(cluster, mutation.script) == mutation.expected_outcome
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("owner", "attribute", "replacement"),
     [

@@ -40,6 +40,7 @@ async def check_recovery(cluster: SimulatedCluster) -> None:
     assert await list_overload_causes(cluster) == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("has_store_queue", "expected_cause"),
     [
@@ -64,6 +65,7 @@ def test_slow_uploads_withhold_leases(monkeypatch, has_store_queue, expected_cau
     run_script()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("max_relayed_bytes", [0, 1 << 20], ids=["direct", "relayed"])
 def test_a_slow_leader_withholds_leases(monkeypatch, max_relayed_bytes) -> None:
     @simulate_cluster(**SETTINGS)
@@ -81,6 +83,7 @@ def test_a_slow_leader_withholds_leases(monkeypatch, max_relayed_bytes) -> None:
     run_script()
 
 
+@pytest.mark.slow
 @simulate_cluster(**SETTINGS)
 async def test_full_stores_repeat_no_finished_job(cluster: SimulatedCluster) -> None:
     await start_jobs(cluster)

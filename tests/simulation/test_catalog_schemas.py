@@ -34,6 +34,7 @@ async def list_causes(cluster: SimulatedCluster) -> list[str]:
     return [item.cause for item in triage.summarize_failures(await client.list_failures())]
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.5, "failure_rate": 0.1, "exclusion_rate": 0.1})
 async def test_later_catalogs_are_converted_or_fail_until_an_update(cluster: SimulatedCluster) -> None:
     def build_convertible_columns(job: PatchJob) -> dict[str, object]:
@@ -83,6 +84,7 @@ async def test_isolated_site_works_on_and_redoes_blocks_of_another_schema(cluste
     assert MoveReason.SCHEMA in list_move_reasons(cluster)
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_update_replaces_schemas_on_which_no_shard_agreed(cluster: SimulatedCluster) -> None:
     cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)

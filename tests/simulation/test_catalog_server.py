@@ -3,6 +3,8 @@
 import asyncio
 import hashlib
 
+import pytest
+
 from skyledger.client.operator import OperatorClient
 from skyledger.formats.manifest import Manifest
 from skyledger.release.serve.catalog import load_catalog
@@ -24,6 +26,7 @@ async def check_leaves(cluster: SimulatedCluster, client: OperatorClient, watche
                 assert hashlib.sha256(await leaf.read_contents()).digest() == row["catalog_sha256"]
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_two_releases_are_served_without_the_own_site(cluster: SimulatedCluster) -> None:
     client = cluster.operators[LYRA]

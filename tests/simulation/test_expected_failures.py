@@ -56,6 +56,7 @@ async def test_exhausted_jobs_are_excluded_without_an_operator(cluster: Simulate
     assert "blocked" not in cluster.monitor.view.states
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=create_policy(0.5), pipeline={"job_seconds": 0.1})
 async def test_a_broken_patch_stage_excludes_nothing(cluster: SimulatedCluster) -> None:
     def fail_patch_jobs(key):
@@ -66,6 +67,7 @@ async def test_a_broken_patch_stage_excludes_nothing(cluster: SimulatedCluster) 
     await check_suspension_and_recover(cluster, "more than policy.max_excluded_fraction = 0.5")
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=create_policy(0.9), pipeline={"job_seconds": 0.1})
 async def test_a_broken_site_excludes_nothing(cluster: SimulatedCluster) -> None:
     def fail_at_lyra(key):
@@ -96,6 +98,7 @@ async def test_the_limit_counts_the_exclusions_of_the_pipeline(cluster: Simulate
     ]
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=create_policy(), pipeline={"job_seconds": 0.5})
 async def test_an_outage_and_a_failover_exclude_only_the_bad_job(cluster: SimulatedCluster) -> None:
     cluster.pipeline.failing_jobs = {(int(cluster.plan.exposures.ids[0]), 1): "no WCS"}

@@ -36,6 +36,7 @@ async def count_workers(cluster: SimulatedCluster) -> int:
     return (await cluster.operators[LYRA].get_status()).sites[LYRA].worker_count
 
 
+@pytest.mark.slow
 @simulate_cluster(**LONG_JOBS)
 async def test_a_long_job_survives_a_60_s_cut_with_a_failover_in_it(cluster: SimulatedCluster) -> None:
     worker, _ = await start_long_job(cluster)
@@ -119,6 +120,7 @@ async def test_only_the_worker_repeats_a_report_whose_result_is_unknown(cluster:
     assert count_starts_of_first_job(cluster) == 1
 
 
+@pytest.mark.slow
 @mock.patch("skyledger.frontend.workers.HEARTBEATS_PER_S", 0.05)  # As in a large fleet, `hold_s` is 20 s.
 @simulate_cluster(**LONG_JOBS)
 async def test_a_new_leader_learns_of_a_lease_that_no_poll_lists_yet(cluster: SimulatedCluster) -> None:

@@ -14,6 +14,7 @@ from tests.simulation.loop import get_current_process
 from tests.simulation.settings import LYRA, ONLY_LYRA, Settings
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("scope", ["store", "site"])
 def test_stuck_receiver_does_not_block_acceptance(scope: str, monkeypatch: pytest.MonkeyPatch) -> None:
     async def fetch_or_hang(link, file, *arguments):

@@ -181,6 +181,7 @@ async def test_a_repeated_submission_runs_no_job_twice(cluster: SimulatedCluster
     assert set(cluster.pipeline.start_counts.values()) == {1}
 
 
+@pytest.mark.slow
 def test_recovery_does_not_depend_on_the_text_of_errors(monkeypatch: pytest.MonkeyPatch) -> None:
     def erase_message(error: RpcError, code: ErrorCode, _message: str, **options: object) -> None:
         codes.add(code)

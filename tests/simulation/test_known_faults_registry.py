@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from skyledger.client import triage
 from skyledger.client.jobs import JobsClient
 from skyledger.config.campaign import Policy
@@ -13,6 +15,7 @@ from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_
 from tests.simulation.settings import LYRA, ONLY_LYRA, SITES
 
 
+@pytest.mark.slow
 @simulate_cluster(
     policy=Policy(), pipeline={"job_seconds": 0.1, "failure_rate": 0.3, "failing_jobs": {(1, 0): "no flat"}}
 )

@@ -129,6 +129,7 @@ async def test_a_long_registry_outage_is_not_a_fault_of_its_workers(cluster: Sim
     assert poll.request.problem is None and poll.request.leases
 
 
+@pytest.mark.slow
 @simulate_cluster(
     policy=Policy(max_attempts=1), worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 0.1}
 )

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from skyledger.protocol.frontend import RELAY_POLLS
 from skyledger.protocol.resources import Resources
 from skyledger.protocol.store import PUT_PIECES
@@ -11,6 +13,7 @@ from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_
 from tests.simulation.settings import LYRA, ONLY_LYRA
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 3 * MIN_WORKER_TIMEOUT_S})
 async def test_a_long_job_keeps_its_lease_across_a_failover(cluster: SimulatedCluster) -> None:
     cluster.monitor.allowed_moves = set()
@@ -23,6 +26,7 @@ async def test_a_long_job_keeps_its_lease_across_a_failover(cluster: SimulatedCl
     assert set(cluster.pipeline.start_counts.values()) == {1}
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 0.1})
 async def test_a_result_that_arrives_after_its_replacement_is_discarded(cluster: SimulatedCluster) -> None:
     late_worker = cluster.add_worker(LYRA, 2)

@@ -25,6 +25,7 @@ async def wait_for_status(cluster, predicate):
     return status
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(fence_after_s=3600))
 async def test_a_link_is_direct_relayed_or_down(cluster: SimulatedCluster) -> None:
     cluster.fabric.cut_link(LYRA, WESTHAVEN)
@@ -69,6 +70,7 @@ async def test_follower_lag_and_repairs_rise_and_return_to_zero(cluster: Simulat
     assert status.underreplicated_block_count == 0
 
 
+@pytest.mark.slow
 @mock.patch("tests.simulation.cluster.SIMULATION_TIMEOUT_S", 5000)
 @simulate_cluster(registry_count=1, store_count=2, worker_count=1, pipeline={"job_seconds": IMAGE_JOB_S})
 async def test_finish_estimate_with_slow_patch_jobs(cluster: SimulatedCluster) -> None:

@@ -61,6 +61,7 @@ CASES = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("mutation", "rule", "run_scenario"), CASES, ids=[case[0] for case in CASES])
 def test_mutation_is_detected(mutation: str, rule: str, run_scenario: Callable[[], None]) -> None:
     with apply_mutations(mutation), pytest.raises(ViolationError, match=f"^{rule}:"):

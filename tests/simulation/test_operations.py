@@ -27,6 +27,7 @@ async def drain_site(cluster: SimulatedCluster, site: str) -> None:
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=NO_AUTOMATIC_FENCE, pipeline={"job_seconds": 0.3})
 async def test_a_drain_repeats_no_job_and_frees_the_site(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -40,6 +41,7 @@ async def test_a_drain_repeats_no_job_and_frees_the_site(cluster: SimulatedClust
     assert {record.owner for record in cluster.campaign.records.values()} == {WESTHAVEN, NORTHMOOR}
 
 
+@pytest.mark.slow
 @simulate_cluster(
     policy=NO_AUTOMATIC_FENCE,
     pipeline={"job_seconds": 0.3},
@@ -68,6 +70,7 @@ async def test_an_operators_fence_lasts_until_the_site_is_resumed(cluster: Simul
     await cluster.wait_for_acceptance()
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=NO_AUTOMATIC_FENCE, pipeline={"job_seconds": 0.1})
 async def test_a_cancellation_deletes_only_that_campaigns_files(cluster: SimulatedCluster) -> None:
     operator = cluster.operators[LYRA]
@@ -92,6 +95,7 @@ async def test_a_cancellation_deletes_only_that_campaigns_files(cluster: Simulat
     check_accepted_manifests(files, cluster.monitor.ledger.facts[CAMPAIGN], cluster.plan)
 
 
+@pytest.mark.slow
 @simulate_cluster(store_count=2)
 async def test_a_cancelled_campaigns_plan_gets_its_missing_copy(cluster: SimulatedCluster) -> None:
     disk = cluster.list_hosts(NORTHMOOR, Role.STORE)[0].disk
@@ -106,6 +110,7 @@ async def test_a_cancelled_campaigns_plan_gets_its_missing_copy(cluster: Simulat
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster(site_sets=((NORTHMOOR,), SITES, SITES))
 async def test_excluded_jobs_need_no_site_that_can_read_their_images(cluster: SimulatedCluster) -> None:
     operator, graph = cluster.operators[LYRA], cluster.plan.graph

@@ -36,6 +36,7 @@ async def fence_northmoor(cluster: SimulatedCluster) -> Seal:
     return next(item.seal for item in progress.values() if item.seal and item.seal.input_bytes)
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_a_fenced_site_that_has_not_read_the_ledger_is_refused(cluster: SimulatedCluster) -> None:
     seal = await fence_northmoor(cluster)
@@ -84,6 +85,7 @@ async def test_a_fenced_site_that_has_not_read_the_ledger_is_refused(cluster: Si
     assert not cluster.monitor.files.list_intact_stores(pack)
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(fence_after_s=60), worker_count=1, pipeline={"job_seconds": 0.8})
 async def test_a_cut_off_site_keeps_working_with_a_frozen_view(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster, done_job_count=1)
@@ -121,6 +123,7 @@ async def test_a_frozen_view_survives_a_failover(cluster: SimulatedCluster) -> N
     )
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(fence_after_s=2, reassign="on_demand", keep_intermediates=False))
 async def test_two_sites_take_over_on_demand_and_restore_copies(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -132,6 +135,7 @@ async def test_two_sites_take_over_on_demand_and_restore_copies(cluster: Simulat
     assert (await cluster.operators[WESTHAVEN].get_status()).reassigned_job_count > 0
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_the_publishing_site_is_destroyed_during_publication(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -154,6 +158,7 @@ async def test_a_site_that_missed_the_publication_fetches_its_documents(cluster:
     assert await cluster.finish_campaign() == release
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_a_site_without_workers_gives_its_blocks_away(cluster: SimulatedCluster) -> None:
     for worker in cluster.list_hosts(WESTHAVEN, Role.WORKER):

@@ -60,6 +60,7 @@ async def test_published_files_gone_from_every_site_refuse_the_release(cluster: 
     assert cluster.campaign.release is None
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_published_file_corrupt_at_every_site_refuses_the_release(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -92,6 +93,7 @@ async def test_a_file_at_only_one_site_delays_the_release(cluster: SimulatedClus
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_losing_the_documents_of_an_attempt_is_not_permanent(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -131,6 +133,7 @@ async def test_another_store_builds_the_release_if_the_first_is_killed(cluster: 
     assert (await verify_stored_release(cluster.operators[LYRA]))[0].problems == []
 
 
+@pytest.mark.slow
 @simulate_cluster(
     policy=Policy(fence_after_s=2, reassign="all", keep_intermediates=False), pipeline={"job_seconds": 0.2}
 )

@@ -48,6 +48,7 @@ def test_a_reboot_with_f_nodes_down_waits_for_the_missing_node(is_replaced: bool
     run_script()
 
 
+@pytest.mark.slow
 @simulate_cluster(registry_count=5)
 async def test_a_power_loss_of_all_sites_repeats_no_done_job(cluster: SimulatedCluster) -> None:
     cluster.monitor.allowed_moves = {MoveReason.REBALANCE}
@@ -63,6 +64,7 @@ async def test_a_power_loss_of_all_sites_repeats_no_done_job(cluster: SimulatedC
     assert 0 < len(cluster.pipeline.start_counts) <= remaining_job_count
 
 
+@pytest.mark.slow
 @simulate_cluster(slot_count=1, pipeline={"job_seconds": 0.6})
 async def test_a_leader_failover_takes_2_s_and_restarts_no_job(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster, done_job_count=6)
@@ -79,6 +81,7 @@ async def test_a_leader_failover_takes_2_s_and_restarts_no_job(cluster: Simulate
     assert set(cluster.pipeline.start_counts.values()) == {1}
 
 
+@pytest.mark.slow
 @simulate_cluster(registry_count=5)
 async def test_a_minority_crash_at_every_site_revokes_nothing(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster)
@@ -93,6 +96,7 @@ async def test_a_minority_crash_at_every_site_revokes_nothing(cluster: Simulated
     assert not any(site.refused_job_count for site in status.sites.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("role", [Role.REGISTRY, Role.STORE])
 def test_full_disks_pause_a_site_and_lose_nothing(role: Role) -> None:
     @simulate_cluster(policy=NO_FENCING)
@@ -140,6 +144,7 @@ async def test_a_copy_lost_between_upload_and_report_is_restored(cluster: Simula
         assert cluster.monitor.files.count_intact_copies(piece.file)[store.site] >= 2
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=NO_FENCING)
 async def test_a_cut_off_site_that_loses_all_stores_recomputes(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster, done_job_count=20)
@@ -184,6 +189,7 @@ async def test_a_repeated_report_is_a_duplicate(cluster: SimulatedCluster) -> No
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=NO_FENCING, pipeline={"job_seconds": 0.2})
 async def test_a_block_lost_while_its_checkpoint_is_in_flight_is_fetched(cluster: SimulatedCluster) -> None:
     def find_patch_manifest(event: NetworkEvent) -> FileRef | None:

@@ -27,6 +27,7 @@ async def count_disk_problems(cluster, host):
     return sum(host.name in problem and "the disk hangs" in problem for problem in problems)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("role", SELECTORS)
 def test_campaign_is_published_while_a_registry_disk_hangs(role):
     async def run_script(cluster: SimulatedCluster) -> None:

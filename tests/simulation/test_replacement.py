@@ -25,6 +25,7 @@ async def replace_store(cluster: SimulatedCluster, host: Host) -> None:
     await asyncio.sleep(5)
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_a_replaced_store_exits(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster)

@@ -58,6 +58,7 @@ def test_store_whose_disk_hangs_during_a_call_is_bypassed_named_and_readmitted(m
     run_test()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("store_count", "campaigns"), [(3, ["dr1", "dr2"]), (2, ["dr1"])])
 def test_other_sites_restore_every_release_of_a_site_without_stores(store_count, campaigns):
     @simulate_cluster()
@@ -83,6 +84,7 @@ async def stop_stores_of_two_sites(cluster):
     return hosts
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_shortage_is_reported_across_a_failover_until_the_stores_return(cluster):
     hosts = await stop_stores_of_two_sites(cluster)
@@ -95,6 +97,7 @@ async def test_shortage_is_reported_across_a_failover_until_the_stores_return(cl
     await wait_for_problems(cluster)
 
 
+@pytest.mark.slow
 def test_invariant_detects_an_unreported_shortage():
     with (
         mock.patch("skyledger.ledger.replicas.describe_shortage", return_value=[]),

@@ -50,6 +50,7 @@ async def check_late_packs(cluster: SimulatedCluster) -> None:
     check_accepted_manifests(files, facts, cluster.plan)
 
 
+@pytest.mark.slow
 def test_superseded_campaigns_keep_no_entries_and_still_refuse_files(monkeypatch: pytest.MonkeyPatch) -> None:
     @simulate_cluster(
         store_count=2,

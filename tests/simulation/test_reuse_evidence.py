@@ -79,6 +79,7 @@ async def test_unrecorded_environment_is_reused_only_on_request(cluster):
     assert await run_campaign(cluster, "c", plan, reuse_from="b") == all_jobs
 
 
+@pytest.mark.slow
 @simulate_cluster(**SETTINGS)
 async def test_mixed_fleet_reuses_the_results_of_the_environments_that_remain(cluster):
     cluster.pipeline.describe_environment = lambda worker, _: worker
@@ -98,6 +99,7 @@ async def test_mixed_fleet_reuses_the_results_of_the_environments_that_remain(cl
     )
 
 
+@pytest.mark.slow
 @simulate_cluster(**SETTINGS)
 async def test_site_without_workers_reuses_nothing_until_one_starts(cluster):
     await run_campaign(cluster, "a", plan := build_plan(cluster))
@@ -139,6 +141,7 @@ def test_only_the_readers_of_replaced_contents_run_again(tmp_path):
     run_script()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["missing mount", "lost worker", "lost leader"])
 def test_fault_during_a_check_costs_no_result(tmp_path, fault):
     @simulate_cluster(**SETTINGS)
@@ -173,6 +176,7 @@ def test_fault_during_a_check_costs_no_result(tmp_path, fault):
     run_script()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_site_placeholder", [False, pytest.param(True, marks=pytest.mark.slow)])
 def test_outdated_copy_blocks_the_release_until_a_successor_corrects_it(tmp_path, has_site_placeholder):
     @simulate_cluster(**SETTINGS)

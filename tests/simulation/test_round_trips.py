@@ -8,6 +8,7 @@ from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.settings import Settings
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("round_trip_s", [0.9, 1.4])
 def test_no_view_is_stale_on_a_long_round_trip(monkeypatch, round_trip_s):
     async def run_script(cluster: SimulatedCluster) -> None:

@@ -56,6 +56,7 @@ def inject_fault(cluster: SimulatedCluster, fault: str):
         yield
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("fault", "expected_problem"),
     [
@@ -108,6 +109,7 @@ async def test_workers_bypass_the_stores_and_one_store_serves_a_site(cluster: Si
     )
 
 
+@pytest.mark.slow
 @simulate_cluster(**AT_LYRA)
 async def test_only_two_distant_answers_with_a_marker_prove_a_loss(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -127,6 +129,7 @@ async def test_only_two_distant_answers_with_a_marker_prove_a_loss(cluster: Simu
         await asyncio.sleep(0.6 * LOOKUP_CACHE_S)
 
 
+@pytest.mark.slow
 @simulate_cluster(shares=ONLY_LYRA, **AT_LYRA)
 async def test_corrupt_and_purged_files_of_a_release_are_restored(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -139,6 +142,7 @@ async def test_corrupt_and_purged_files_of_a_release_are_restored(cluster: Simul
         await cluster.wait_until(lambda: disk.has_intact_copy(pack), "the pack is restored")
 
 
+@pytest.mark.slow
 @simulate_cluster(**AT_LYRA)
 async def test_late_writes_and_abandoned_temporary_files_are_deleted(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -58,6 +58,7 @@ async def list_contents_tokens(network) -> list[int]:
     return [(await network.call(store, CHECK_FILES, [], timeout_s=5)).contents_token for store in STORES]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("file_count", "latency_s"), [(400, 0.0), (1, 40.0)])
 def test_slow_storage_stays_busy_with_a_short_queue_and_no_repeated_write(file_count, latency_s) -> None:
     @simulate_cluster(**IDLE_SITE)

@@ -116,6 +116,7 @@ async def test_a_stale_status_reflects_a_repeated_publication(cluster: Simulated
     assert (status.stale, status.release) == (True, release.root_digest.hex())
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(fence_after_s=60), worker_count=1, pipeline={"job_seconds": 0.8})
 async def test_a_failover_keeps_a_frozen_view_that_is_older_than_the_copy(cluster: SimulatedCluster) -> None:
     async def get_frozen_accepted_count() -> int:

@@ -80,6 +80,7 @@ def test_a_step_that_never_succeeds_is_a_problem(target, behavior, expected_part
     simulate_cluster(pipeline=SHORT_JOBS)(run_script)()
 
 
+@pytest.mark.slow
 @simulate_cluster(slot_count=32, pipeline={"job_seconds": 11.0})
 async def test_jobs_that_outlast_the_stall_timeout_are_no_problem(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -35,6 +35,7 @@ def build_versioned_plan(cluster, version, **digests):
     return dataclasses.replace(plan, pipeline=replace(plan.pipeline, version=version, code_digest_version=3))
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_new_version_needs_a_decision_for_each_reusable_stage(cluster):
     await run_campaign(cluster, "a", build_versioned_plan(cluster, "1"))
@@ -78,6 +79,7 @@ def test_rejected_result_returns_through_no_earlier_relative(ending):
     run_script()
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_exclusion_of_a_changed_exposure_needs_a_decision(cluster):
     plan = build_variant_plan(cluster)
@@ -97,6 +99,7 @@ async def test_exclusion_of_a_changed_exposure_needs_a_decision(cluster):
     assert {key for key, row in rows.items() if row["exclusion_reason"]} == {other_image}
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_supersession_saves_finished_blocks_and_counts_the_other_done_jobs(cluster):
     client, plan = cluster.operators[LYRA], build_variant_plan(cluster)

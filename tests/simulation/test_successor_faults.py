@@ -24,6 +24,7 @@ from tests.simulation.test_successors import (
 )
 
 
+@pytest.mark.slow
 def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -53,6 +54,7 @@ def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
     run_script()
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_reused_images_stay_at_their_site_above_max_unaccepted_jobs(cluster: SimulatedCluster) -> None:
     def count_input_copies() -> int:

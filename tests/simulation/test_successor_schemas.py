@@ -3,6 +3,7 @@
 import asyncio
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from skyledger.config.reuse import RerunConfig
@@ -26,6 +27,7 @@ def add_catalog_column(cluster: SimulatedCluster) -> None:
     cluster.pipeline.build_columns = lambda job: {"flux": [1.0]}
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_reverted_code_inherits_the_schema_of_its_own_leaves(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)
@@ -36,6 +38,7 @@ async def test_reverted_code_inherits_the_schema_of_its_own_leaves(cluster: Simu
     assert campaigns["c"].catalog_schema == campaigns["a"].catalog_schema != campaigns["b"].catalog_schema
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_update_that_made_no_leaf_does_not_pass_on_the_schema(cluster: SimulatedCluster) -> None:
     await start_first_campaign(cluster)
@@ -45,6 +48,7 @@ async def test_update_that_made_no_leaf_does_not_pass_on_the_schema(cluster: Sim
     assert await run_campaign(cluster, "b", plan, reuse_from="a") == list_patch_inputs(plan).keys()
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_rerun_of_every_leaf_can_change_the_schema(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)
@@ -66,6 +70,7 @@ async def test_new_environment_can_change_the_schema(cluster: SimulatedCluster) 
     assert campaigns["b"].catalog_schema not in (None, campaigns["a"].catalog_schema)
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_reused_leaf_fixes_the_schema_without_a_sealed_block(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)

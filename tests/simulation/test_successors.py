@@ -116,6 +116,7 @@ def list_stored_kinds(cluster: SimulatedCluster, campaign: str) -> set[FileKind]
     }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("storage_sites", [(), SITES])
 def test_veto_and_late_exposure_run_only_their_jobs_and_survive_pruning(
     storage_sites: tuple[str, ...],
@@ -152,6 +153,7 @@ def test_veto_and_late_exposure_run_only_their_jobs_and_survive_pruning(
     run_script()
 
 
+@pytest.mark.slow
 @mock.patch("skyledger.registry.leader.reusing.MAX_MATCH_JOBS", 3)
 @mock.patch("skyledger.reuse.packs.MAX_COMPLETION_JOBS", 2)
 @simulate_cluster(**FAST)
@@ -163,6 +165,7 @@ async def test_reuse_versions_waives_code_once(cluster: SimulatedCluster) -> Non
     assert await run_campaign(cluster, "c", plan, reuse_from="b") == list_patch_inputs(plan).keys()
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_rejected_result_does_not_return_through_an_unfinished_successor(
     cluster: SimulatedCluster,
@@ -191,6 +194,7 @@ async def test_pipeline_update_stops_the_reuse_of_the_replaced_code(cluster: Sim
     assert {key for key, row in rows.items() if not row["reused_from"]} == list_patch_inputs(plan).keys()
 
 
+@pytest.mark.slow
 def test_patch_with_equal_input_bytes_runs_if_their_keys_or_bands_differ(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -216,6 +220,7 @@ def test_patch_with_equal_input_bytes_runs_if_their_keys_or_bands_differ(
     run_script()
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_exclusions_carry_over_by_key_and_void_an_earlier_submission(cluster: SimulatedCluster) -> None:
     client, plan = cluster.operators[LYRA], await start_first_campaign(cluster)
@@ -230,6 +235,7 @@ async def test_exclusions_carry_over_by_key_and_void_an_earlier_submission(clust
     assert {key for key, row in rows.items() if row["exclusion_reason"] == "clouds"} == images
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_successor_deletes_only_its_own_packs(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)
@@ -244,6 +250,7 @@ async def test_successor_deletes_only_its_own_packs(cluster: SimulatedCluster) -
     assert await run_campaign(cluster, "b", plan, reuse_from="a") == set()
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_successor_runs_what_a_destroyed_site_held(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)

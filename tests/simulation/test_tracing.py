@@ -46,6 +46,7 @@ async def test_trace_reads_parts_of_manifests_at_any_live_site(cluster: Simulate
     assert trace.impact.uncounted_patch_count == trace.impact.patch_count
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1, "failing_jobs": {(1, 0): "no flat", (7, 1): "no flat"}})
 async def test_every_done_jobs_output_is_readable_in_a_blocked_campaign(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -94,6 +95,7 @@ async def test_commands_do_not_wait_for_the_stores_of_a_stale_site(cluster: Simu
         assert get_time() - started_at < 1
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_object_id_refers_to_the_only_release(cluster: SimulatedCluster) -> None:
     operator = cluster.operators[LYRA]

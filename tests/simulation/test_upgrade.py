@@ -100,6 +100,7 @@ async def check_hosts_refuse_to_run(cluster, builds, hosts):
         assert f"version {NEW_VERSION}, but this build supports versions up to {OLD_VERSION}" in str(error)
 
 
+@pytest.mark.slow
 def test_version_is_committed_only_once_every_registry_node_supports_it():
     @simulate_cluster(policy=Policy(), pipeline={"job_seconds": 3.0})
     async def run_upgrade(cluster):
@@ -127,6 +128,7 @@ def test_version_is_committed_only_once_every_registry_node_supports_it():
         run_upgrade()
 
 
+@pytest.mark.slow
 def test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced():
     @simulate_cluster(policy=Policy(), pipeline={"job_seconds": 0.5})
     async def run_upgrade(cluster):

@@ -18,6 +18,7 @@ from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.5})
 async def test_waiting_publication_outlasts_the_isolation_of_its_site(cluster: SimulatedCluster) -> None:
     client = cluster.operators[NORTHMOOR]
@@ -33,6 +34,7 @@ async def test_waiting_publication_outlasts_the_isolation_of_its_site(cluster: S
     assert await publication == cluster.campaign.release
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_verification_tells_failed_stores_from_damaged_files(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -62,6 +64,7 @@ async def test_verification_tells_failed_stores_from_damaged_files(cluster: Simu
     assert str(pack) in problem
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1}, plan_seed=2)
 async def test_verification_waits_for_no_store_of_a_stale_site(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -113,6 +113,7 @@ def test_handshake_and_exchange_each_take_a_round_trip(tmp_path):
     uvloop.run(run_test())
 
 
+@pytest.mark.slow
 def test_connections_share_the_cap_and_a_small_message_overtakes_them(tmp_path):
     async def measure_transfer(east: Stream, west: Stream, size: int) -> float:
         started_at = time.monotonic()

@@ -90,6 +90,7 @@ def test_leases_share_a_bounded_cache(create_site, monkeypatch, temporary_direct
     assert fetch_count == 189 if max_bytes > 100 else peak_count < 60
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "statement", ['test "$(stat -c %F%h "$path")" = "regular file1"', 'echo x > "$path"']
 )
@@ -100,6 +101,7 @@ def test_command_gets_its_own_regular_files(install_pipeline, statement):
     assert not site.cancelled_slot_seconds
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("statement", "min_cached_bytes", "keys"),
     [
@@ -130,6 +132,7 @@ def test_only_an_intact_copy_is_lent_again(tmp_path):
         assert (path.read_bytes(), path.stat().st_mtime == 0) == (b"pixels", is_lent_again)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("min_cached_bytes", [3, sys.maxsize])
 def test_function_takes_and_returns_paths(install_pipeline, monkeypatch, min_cached_bytes):
     monkeypatch.setattr(staging, "MIN_CACHED_VALUE_BYTES", min_cached_bytes)

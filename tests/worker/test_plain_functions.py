@@ -67,6 +67,7 @@ def test_each_slot_reuses_one_process_with_its_own_random_state(install_statemen
     assert capsys.readouterr().err.count("done") == 100
 
 
+@pytest.mark.slow
 def test_process_that_leaks_is_replaced(install_statement, monkeypatch):
     monkeypatch.setattr(functions, "MAX_LEAKED_BYTES", 0)
     run_jobs(

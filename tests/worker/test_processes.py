@@ -149,6 +149,7 @@ def test_unusable_value_fails_the_attempt(install_script, argument, expected):
     assert expected in list_causes(site)[0]
 
 
+@pytest.mark.slow
 def test_each_kind_of_bad_command_fails_only_its_own_job(install_script):
     script = """case $1 in
         1) echo "cannot open $PWD/flat"; exit 2;;
@@ -257,6 +258,7 @@ def test_timeout_in_uninterruptible_sleep_is_a_fault_of_the_infrastructure(insta
     assert names_infrastructure_fault(list_causes(site)[0])
 
 
+@pytest.mark.slow
 def test_function_that_crashes_exits_or_hangs_fails_only_its_own_job(install_pipeline):
     site = install_pipeline(FUNCTIONS, image={"timeout_s": 2})
     run_images(site, range(9), slot_count=1)
@@ -271,6 +273,7 @@ def test_function_that_crashes_exits_or_hangs_fails_only_its_own_job(install_pip
     assert read_log(site, "bad bias").startswith("detector 6\nTraceback")
 
 
+@pytest.mark.slow
 def test_batch_that_crashes_is_bisected(install_pipeline):
     keys = {"function": None, "batch_function": f"{PIPELINE_MODULE}:image_batch", "timeout_s": 60}
     site = install_pipeline(FUNCTIONS, image=keys)
