@@ -10,9 +10,11 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import MoveReason
+from skyledger.protocol.site_storage import CONFIRM_WRITE, LOCATE_STORAGE
 from skyledger.protocol.storage import Availability
 from skyledger.store import direct
 from skyledger.store.client import StoreClient
+from skyledger.store.site_storage import SiteStorage
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.mount import LOOKUP_CACHE_S
@@ -145,6 +147,44 @@ def test_store_confirms_no_write_after_it_lost_the_mount_that_it_shares_with_the
         assert not filesystem.disk.has_intact_copy(file)
 
     run_script()
+
+
+@pytest.mark.parametrize("store_count", [2, 3])
+def test_store_and_worker_that_switch_to_a_fresh_copy_do_not_confirm_each_other(store_count: int) -> None:
+    @simulate_cluster(**AT_LYRA, store_count=store_count, worker_count=0)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        filesystem, (file, contents) = cluster.filesystems[LYRA], make_file(100)
+        await asyncio.sleep(5)
+        network = cluster.connect_client(LYRA, Role.WORKER)
+        storage = SiteStorage(await network.call(STORE, LOCATE_STORAGE, None, timeout_s=5), 0.0)
+        filesystem.old_copies = dict.fromkeys([STORE, "client"], filesystem.disk.copy())
+        direct._write_files(storage, [(file, contents)])
+        assert storage.has_files([file]) and not filesystem.disk.has_intact_copy(file)
+        with pytest.raises(RpcError, match="one side reads an old copy"):
+            async with asyncio.timeout(12):
+                while not await network.call(STORE, CONFIRM_WRITE, [file], timeout_s=5):
+                    await asyncio.sleep(0.1)
+
+    run_script()
+
+
+@simulate_cluster(**AT_LYRA, worker_count=0)
+async def test_rejected_stores_stay_out_of_service_while_the_winner_is_down(
+    cluster: SimulatedCluster,
+) -> None:
+    filesystem, (winner, *others) = cluster.filesystems[LYRA], cluster.list_hosts(LYRA, Role.STORE)
+    await asyncio.sleep(5)
+    old_copy = filesystem.disk.copy()
+    await asyncio.sleep(6)
+    filesystem.old_copies = {host.name: old_copy for host in others}
+    await asyncio.sleep(9)
+    network = cluster.connect_client(LYRA, Role.WORKER)
+    await network.call(winner.name, LOCATE_STORAGE, None, timeout_s=5)
+    winner.kill()
+    await asyncio.sleep(9)
+    for host in others:
+        with pytest.raises(RpcError, match="one side reads an old copy"):
+            await network.call(host.name, LOCATE_STORAGE, None, timeout_s=5)
 
 
 @simulate_cluster(**AT_LYRA, pipeline=SHORT_JOBS)

@@ -1,6 +1,6 @@
 """Calls with which a site's hosts check that they use the same storage (R16.4)."""
 
-import enum
+from typing import cast
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
@@ -20,17 +20,10 @@ class Probe(Message, frozen=True):
     sequence: int
 
 
-class MountState(enum.IntEnum):
-    """The result of a store's comparisons of probes. One vote outweighs all votes of lower states."""
-
-    REJECTED = 0
-    UNVERIFIED = 1  # The store has started, or its own probe has disappeared, since the last comparison.
-    VERIFIED = 2
-
-
 class MountReport(Message, frozen=True):
     probe: Probe
-    state: MountState
+    is_verified: bool  # The store has shared its copy with another host, and has found its own probe since.
+    is_rejected: bool  # The store has lost a comparison, and has not returned to service.
 
 
 LOCATE_STORAGE = Method("store.locate_storage", type(None), StorageAddress, (Role.WORKER,))
@@ -38,10 +31,15 @@ LOCATE_STORAGE = Method("store.locate_storage", type(None), StorageAddress, (Rol
 DESCRIBE_MOUNT = Method(
     "store.describe_mount", StorageAddress, MountReport, (Role.STORE,), is_diagnostic=True
 )
+# The reply is whether the store sees the files. One that is out of service may have the right copy.
+FIND_FILES = Method("store.find_files", list[FileRef], bool, (Role.STORE,), is_diagnostic=True)
 # Grants or renews the permit to write the files. The caller writes only if it reads the reply on the storage.
-BEGIN_WRITE = Method("store.begin_write", list[FileRef], Probe, (Role.WORKER,))
-# Ends any such permit. The reply is whether the store sees all of the files that R8 does not refuse.
-CONFIRM_WRITE = Method("store.confirm_write", list[FileRef], bool, (Role.WORKER, Role.STORE))
+# The reply is None while the write is queued, and the next call keeps its position.
+BEGIN_WRITE: Method[list[FileRef], Probe | None] = Method(
+    "store.begin_write", list[FileRef], cast(type[Probe | None], Probe | None), (Role.WORKER,)
+)
+# Ends any such permit. The reply is whether two hosts see all of the files that R8 does not refuse.
+CONFIRM_WRITE = Method("store.confirm_write", list[FileRef], bool, (Role.WORKER,))
 
 PERMIT_RENEWAL_INTERVAL_S = 5.0
 MIN_WRITE_BYTES_PER_S = 2e6

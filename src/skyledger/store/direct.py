@@ -1,7 +1,6 @@
 """A worker's reads and writes of its site's storage, whose bytes bypass the stores (R16)."""
 
 import asyncio
-import errno
 import logging
 import random
 from collections.abc import Sequence
@@ -50,6 +49,10 @@ class StoreCaller(Protocol):
         """Call the first working store for `key`."""
 
 
+class StorageMismatchError(RpcError):
+    """A store in service has answered, and this machine does not see its probe. No outage explains that."""
+
+
 class _Write(NamedTuple):
     future: asyncio.Future[None]
     deadline: float
@@ -78,7 +81,7 @@ class DirectAccess:
             return self._storage
 
     async def put_files(self, files: _Files) -> None:
-        """Return once a store sees `files` (R16.4). A retry repeats no write that is running or has ended."""
+        """Return once stores see `files` (R16.4). A retry repeats no write that is running or has ended."""
         storage = await self._open_storage()
         url = storage.address.url
         try:
@@ -94,7 +97,8 @@ class DirectAccess:
         key = tuple(files)
         try:
             if (write := self._writes.get(key)) is None:
-                await self._obtain_permit(storage, files)
+                while not await self._request_permit(storage, files):
+                    pass
                 timeout_s = CALL_TIMEOUT_S + sum(file.size for file in files) / MIN_WRITE_BYTES_PER_S
                 future = storage.start_write(partial(_write_files, storage, batch))
                 write = self._writes[key] = _Write(future, get_time() + timeout_s)
@@ -102,28 +106,35 @@ class DirectAccess:
                 if get_time() > write.deadline:
                     raise TimeoutError
                 with suppress(RpcError, ThrottledError):
-                    await self._obtain_permit(storage, files)
+                    await self._request_permit(storage, files)
             if error := write.future.exception():
                 self._writes.pop(key, None)
                 raise error
-        except OSError:
+        except (OSError, StorageMismatchError):
             with suppress(RpcError):  # Workers without the storage must not hold other workers' permits.
                 await self._call_store(self.store_key, CONFIRM_WRITE, files)
             raise
         is_visible = await self._call_store(self.store_key, CONFIRM_WRITE, files)
         self._writes.pop(key, None)
         if not is_visible:
-            raise self._record_mismatch("a store does not see the files that this machine wrote")
+            message = self._record_mismatch(storage, "a store does not see the files that this machine wrote")
+            raise RpcError(ErrorCode.UNAVAILABLE, message)
 
-    async def _obtain_permit(self, storage: SiteStorage, files: list[FileRef]) -> None:
-        probe = await self._call_store(self.store_key, BEGIN_WRITE, files)
+    async def _request_permit(self, storage: SiteStorage, files: list[FileRef]) -> bool:
+        """Return False if the write is still queued after `PERMIT_RENEWAL_INTERVAL_S`."""
+        if (probe := await self._call_store(self.store_key, BEGIN_WRITE, files)) is None:
+            return False
         async with asyncio.timeout(PROBE_TIMEOUT_S):
             if not await storage.start_read(partial(storage.has_probe, probe)):
-                raise self._record_mismatch("this machine does not see what a store just wrote")
+                message = self._record_mismatch(storage, "this machine does not see what a store just wrote")
+                raise StorageMismatchError(ErrorCode.UNAVAILABLE, message)
+        return True
 
-    def _record_mismatch(self, cause: str) -> OSError:
+    def _record_mismatch(self, storage: SiteStorage, cause: str) -> str:
+        """Return the error message."""
         self.store_key = random.randbytes(8)  # The store's view may be the wrong one.
-        return OSError(errno.ESTALE, f"{cause}, so it may use an old copy; check its mount or S3 endpoint")
+        remedy = "check its mount or S3 endpoint"
+        return f"cannot write to {storage.address.url}: {cause}, so it may use an old copy; {remedy}"
 
     async def read_ranges(self, ranges: Sequence[tuple[FileRef, int, int]]) -> list[Buffer] | None:
         """Return None after a failure, about which only stores may draw conclusions."""

@@ -98,7 +98,9 @@ class SiteInventory(Inventory):
         return [FileState.REFUSED if self.retention.is_refused(file) else FileState.HELD for file in files]
 
     async def _confirm_files(self, files: list[FileRef]) -> None:
-        await self._verifier.confirm_files(files)
+        if not await self._verifier.confirm_files(files):
+            message = f"a store does not see what {self._monitor.store} wrote to {self._storage.address.url}"
+            raise RpcError(ErrorCode.UNAVAILABLE, message)
         for file in files:
             self._unconfirmed_files.pop(file, None)
 

@@ -4,7 +4,7 @@ An old copy has the marker too. So each store keeps writing new probes, and read
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from random import Random
@@ -14,16 +14,11 @@ from msgspec.structs import replace
 from skyledger.blobs.interface import ThrottledError
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.site_storage import (
-    CONFIRM_WRITE,
-    DESCRIBE_MOUNT,
-    MountReport,
-    MountState,
-    Probe,
-    StorageAddress,
-)
+from skyledger.protocol.site_storage import DESCRIBE_MOUNT, FIND_FILES, MountReport, Probe, StorageAddress
 from skyledger.store.placement import Placement
+from skyledger.store.server import validate_files
 from skyledger.store.site_monitor import StorageMonitor
+from skyledger.store.site_storage import report_throttling
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results
 
@@ -46,30 +41,35 @@ class MountVerifier:
         self._network = network
         # The probe has been written once its `sequence` is above 0.
         self._probe = Probe(monitor.store, random.getrandbits(63), 0)
-        self._state = MountState.UNVERIFIED
-        self._agreeing_stores: list[str] = []
+        self._is_verified = self._is_rejected = False  # See `MountReport`.
+        self._needs_repair = False
+        self._write_at = get_time()
+        self._confirming_stores: list[str] = []  # The witnesses that answer and are not known to disagree.
         self._has_compared = asyncio.Event()
 
+    def register_handlers(self, network: Network) -> None:
+        network.register_handler(DESCRIBE_MOUNT, self._describe_mount)
+        network.register_handler(FIND_FILES, lambda _caller, files: self._find_files(files))
+
     async def run(self, request_repair: Callable[[], None]) -> None:
-        write_at = get_time()
         while True:
             if self._monitor.has_marker:
-                was_verified = self._state == MountState.VERIFIED
-                if (is_due := get_time() >= write_at) or self.write_failure:
+                if (is_due := get_time() >= self._write_at) or self.write_failure:
                     await self._write_probe()
-                    write_at = get_time() + WRITE_INTERVAL_S
-                has_changed = self._state != MountState.VERIFIED
-                if is_due or has_changed or not self._agreeing_stores:
+                    self._write_at = get_time() + WRITE_INTERVAL_S
+                if is_due or not (self._is_verified and self._confirming_stores):
                     await self._compare_probes()
-                if was_verified and (has_changed or self._state != MountState.VERIFIED):
-                    request_repair()  # The storage was restored, or this store has used another copy.
+                if self._needs_repair:  # The storage was restored, or this store has used another copy.
+                    self._needs_repair = False
+                    request_repair()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _write_probe(self) -> None:
         probe = replace(self._probe, sequence=self._probe.sequence + 1)
         try:
             if self._probe.sequence and not await self._has_probe(self._probe):
-                self._state = min(self._state, MountState.UNVERIFIED)
+                self._needs_repair |= self._is_verified
+                self._is_verified = False
                 self._has_compared.clear()  # A worker of this host would accept the next probe.
             await asyncio.to_thread(self._monitor.run_call, "sync", self._store_probe, probe)
             self._probe, self.write_failure = probe, None
@@ -92,46 +92,55 @@ class MountVerifier:
         return await self._storage.start_read(partial(self._storage.has_probe, probe))
 
     async def _compare_probes(self) -> None:
-        witnesses, name = self._monitor.witnesses[:MAX_WITNESSES], self._monitor.store
-        address = self._storage.address
-        votes: dict[bool, dict[str, MountState]] = {True: {}, False: {}}  # By the visibility of the probe.
+        witnesses, address = self._monitor.witnesses[:MAX_WITNESSES], self._storage.address
+        reports: dict[str, MountReport] = {}
+        agreeing: dict[str, MountReport] = {}
+        disagreeing: dict[str, MountReport] = {}
 
         async def collect_vote(store: str) -> None:
             with suppress(RpcError, OSError):
                 report = await self._network.call(store, DESCRIBE_MOUNT, address, timeout_s=WITNESS_TIMEOUT_S)
-                votes[await self._has_probe(report.probe)][store] = report.state
+                reports[store] = report
+                (agreeing if await self._has_probe(report.probe) else disagreeing)[store] = report
 
         await gather_results(map(collect_vote, witnesses))
-        self._agreeing_stores = list(votes[True])
-        own_weight = self._weigh_votes(votes[True] | {name: self._state})
-        other_weight = self._weigh_votes(votes[False])
-        if own_weight > max(other_weight, [MountState.REJECTED]):
-            self._monitor.mount_failure = None
-            if self._agreeing_stores:
-                self._state = MountState.VERIFIED
-        elif other_weight:
+        self._confirming_stores = [store for store in witnesses if store in reports.keys() - disagreeing]
+        own_report = MountReport(self._probe, self._is_verified, self._is_rejected)
+        own_side = agreeing | {self._probe.store: own_report}
+        own_weight, other_weight = self._weigh_votes(own_side), self._weigh_votes(disagreeing)
+        if own_weight <= other_weight:
             self._monitor.mount_failure = (
-                f"{self._url} lacks what {', '.join(sorted(votes[False]))} just wrote, "
+                f"{self._url} lacks what {', '.join(sorted(disagreeing))} just wrote, "
                 "so one side reads an old copy or a faulty cache"
             )
-            if own_weight < other_weight:
-                self._state = MountState.REJECTED
+            if own_weight < other_weight and not self._is_rejected:
+                self._needs_repair |= self._is_verified
+                self._is_rejected = True
+        # Rejected stores must not win only because the store that outvoted them is down.
+        elif len(agreeing) == len(witnesses) or not all(report.is_rejected for report in own_side.values()):
+            self._monitor.mount_failure, self._is_rejected = None, False
+            self._is_verified |= bool(agreeing)
         self._has_compared.set()
 
-    def _weigh_votes(self, states: dict[str, MountState]) -> list[MountState]:
-        """Each host has one vote."""
-        states_by_mount = {self._placement.get_mount(store): state for store, state in states.items()}
-        return sorted(states_by_mount.values(), reverse=True)
+    def _weigh_votes(self, reports: dict[str, MountReport]) -> tuple[int, int]:
+        """Each host has one vote. A rejection leaves it unchanged, or the last store to compare would win."""
+        get_mount = self._placement.get_mount
+        verified_mounts = {get_mount(store) for store, report in reports.items() if report.is_verified}
+        return len(verified_mounts), len(set(map(get_mount, reports)))
 
-    async def describe_mount(self, _caller: Identity, address: StorageAddress) -> MountReport:
+    async def _describe_mount(self, _caller: Identity, address: StorageAddress) -> MountReport:
         if address != self._storage.address:
             raise RpcError(
                 ErrorCode.UNAVAILABLE, f"{self._probe.store} has another cluster id or storage URL"
             )
-        has_lost_probe = self.write_failure and self._state != MountState.VERIFIED
-        if has_lost_probe or not (self._monitor.has_marker and self._probe.sequence):
-            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._probe.store} has no recent probe")
-        return MountReport(self._probe, self._state)
+        # A probe that this store cannot read would be a vote against every copy, including its own.
+        if self._monitor.has_marker and (probe := self._probe).sequence:
+            has_probe = True
+            with suppress(ThrottledError):
+                has_probe = await self._has_probe(probe)
+            if has_probe:
+                return MountReport(probe, self._is_verified, self._is_rejected)
+        raise RpcError(ErrorCode.UNAVAILABLE, f"{self._probe.store} has no recent probe")
 
     async def check_mount(self) -> None:
         await self._has_compared.wait()
@@ -143,22 +152,30 @@ class MountVerifier:
             raise RpcError(ErrorCode.UNAVAILABLE, self.write_failure or f"{self._url} has no probe yet")
         return self._probe
 
-    async def has_files(self, files: Sequence[FileRef]) -> bool:
-        await self.check_mount()
-        return await self._storage.start_read(partial(self._storage.has_files, files, self._probe))
+    async def _find_files(self, files: list[FileRef]) -> bool:
+        """The probe shows that this host has not lost the mount, which the writer of `files` may share."""
+        with report_throttling(self._url):
+            if not await self.has_files(files):
+                return False
+            return not self._probe.sequence or await self._has_probe(self._probe)
 
-    async def confirm_files(self, files: Sequence[FileRef]) -> None:
-        """Raise unless another host sees the `files` that this store wrote, or no witness is in service."""
+    async def has_files(self, files: list[FileRef]) -> bool:
+        validate_files(files)
+        with report_throttling(self._url):
+            return await self._storage.start_read(partial(self._storage.has_files, files))
+
+    async def confirm_files(self, files: list[FileRef]) -> bool:
+        """Return whether another host sees `files` too. A store that reaches no witness is trusted."""
         await self.check_mount()
-        failure = None
-        for store in self._agreeing_stores:
+        failure, is_refused = None, False
+        for store in self._confirming_stores:
             try:
-                if await self._network.call(store, CONFIRM_WRITE, list(files), timeout_s=WITNESS_TIMEOUT_S):
-                    return
-                message = f"{store} does not see the files that {self._probe.store} wrote to {self._url}"
-                failure = RpcError(ErrorCode.UNAVAILABLE, message)
+                if await self._network.call(store, FIND_FILES, files, timeout_s=WITNESS_TIMEOUT_S):
+                    return True
+                is_refused, self._write_at = True, get_time()  # A comparison shows which side is wrong.
             except RpcError as error:
-                if error.is_overload:
+                if error.code != ErrorCode.UNREACHABLE:
                     failure = error
         if failure:
             raise failure
+        return not is_refused and await self._find_files([])

@@ -5,7 +5,7 @@ from random import Random
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import Network
-from skyledger.protocol.site_storage import DESCRIBE_MOUNT, StorageAddress
+from skyledger.protocol.site_storage import StorageAddress
 from skyledger.protocol.storage import StorageStatus
 from skyledger.store.client import StoreClient
 from skyledger.store.placement import Placement
@@ -37,7 +37,7 @@ class SiteStorageService:
         self._writes = WriteCoordinator(storage, self._verifier, self.inventory.retention)
 
     def start(self, tasks: asyncio.TaskGroup, network: Network, client: StoreClient) -> None:
-        network.register_handler(DESCRIBE_MOUNT, self._verifier.describe_mount)
+        self._verifier.register_handlers(network)
         self._writes.register_handlers(network)
         tasks.create_task(self.monitor.run())
         tasks.create_task(self._verifier.run(self.inventory.request_repair))

@@ -97,15 +97,14 @@ class SiteStorage(StoredFiles):
         nonce, sequence = _PROBE_VALUE.unpack(contents.ljust(_PROBE_VALUE.size))
         return bool(nonce == probe.nonce and sequence >= probe.sequence)
 
-    def has_files(self, files: Iterable[FileRef], probe: Probe) -> bool:
-        """`probe` shows that this host has not lost the mount, which the files' writer may share."""
+    def has_files(self, files: Iterable[FileRef]) -> bool:
         try:
             for file in files:
                 self._blobs.open_blob(self._format_key(file)).close()
         except FileNotFoundError:
             self.check_marker()
             return False
-        return self.has_probe(probe)
+        return True
 
     def put_container(self, file: FileRef, parts: Iterable[Buffer], size: int) -> None:
         self._blobs.put_blob(self._format_key(file), parts, size)

@@ -18,12 +18,11 @@ from skyledger.protocol.site_storage import (
 from skyledger.store.retention import RetentionTable
 from skyledger.store.server import validate_files
 from skyledger.store.site_mount import MountVerifier
-from skyledger.store.site_storage import SiteStorage, report_throttling
+from skyledger.store.site_storage import SiteStorage
 
 MIN_PERMIT_COUNT = 16
 # A refusal loses the order of arrival, and a block waits for its last write. So the queue is long.
 MAX_QUEUED_WRITES = 2048
-QUEUED_RETRY_S = 0.01
 PERMIT_TIMEOUT_S = 3 * PERMIT_RENEWAL_INTERVAL_S
 
 
@@ -56,7 +55,7 @@ class WriteCoordinator:
             raise RpcError(ErrorCode.UNAVAILABLE, "the registry has not confirmed the store's storage")
         return self._storage.address
 
-    async def _begin_write(self, _caller: Identity, files: list[FileRef]) -> Probe:
+    async def _begin_write(self, _caller: Identity, files: list[FileRef]) -> Probe | None:
         validate_files(files)
         await self._verifier.check_mount()
         self._verifier.get_probe()
@@ -68,10 +67,8 @@ class WriteCoordinator:
         timer = asyncio.get_running_loop().call_later(PERMIT_TIMEOUT_S, self._end_write, key)
         self._writes[key] = _Write(permits, timer)
         await asyncio.wait([permits.granted], timeout=PERMIT_RENEWAL_INTERVAL_S)
-        if not permits.granted.done():  # The worker's retry keeps its position in the queue.
-            message = f"writes to {self._storage.address.url} are slow"
-            raise RpcError(ErrorCode.OVERLOADED, message, retry_after_s=QUEUED_RETRY_S)
-        return self._verifier.get_probe()
+        # After an error, the worker would wait for its retry budget while its permit is unused.
+        return self._verifier.get_probe() if permits.granted.done() else None
 
     def _end_write(self, key: tuple[FileRef, ...]) -> bool:
         """Return whether the write had a permit."""
@@ -84,8 +81,9 @@ class WriteCoordinator:
         validate_files(files)
         had_permit = self._end_write(tuple(files))
         needed_files = [file for file in files if not self._retention.is_refused(file)]
-        with report_throttling(self._storage.address.url):
-            has_files = await self._verifier.has_files(needed_files)
+        verifier = self._verifier
+        await verifier.check_mount()
+        has_files = await verifier.has_files(needed_files) and await verifier.confirm_files(needed_files)
         if has_files and had_permit:
             duration_s = TARGET_DELAY_S + sum(file.size for file in files) / MIN_WRITE_BYTES_PER_S
             self._queue.add_permits(1)

@@ -23,6 +23,7 @@ from skyledger.protocol.work import (
     CompletionStatus,
     ReportRequest,
 )
+from skyledger.store.direct import StorageMismatchError
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 from skyledger.worker.completions import CompletionBuffer, FailedJobs, build_failures
@@ -69,7 +70,9 @@ class _Delivery:
         is_explained = error.is_overload or not poller.site_accepts_results
         self.failure_count, self.problem = 0 if is_explained else self.failure_count + 1, None
         is_overdue = get_time() - self.first_failure_at >= STALL_HEARTBEAT_COUNT * poller.hold_s
-        if is_overdue and self.failure_count >= STALL_FAILURE_COUNT:
+        if (
+            is_overdue or isinstance(error, StorageMismatchError)
+        ) and self.failure_count >= STALL_FAILURE_COUNT:
             self.problem = format_failure(f"{self.description} fails: {error}")
 
 
