@@ -31,6 +31,10 @@ Accepted jobs/s on three machines. Each ran `bfa7b95`, then `1ef9322`.
 
 No run had an election. With its data on a loop device, `1ef9322` did worse: 21 of 450 offered, and 74 of 600.
 
+600 jobs/s proved to be only 2.3 to 2.6 times the capacity, so two more machines ran `46b958a` at 260 jobs/s and then at 800 for 300 s.
+One accepted 264 and then 250 jobs/s, or 94%. The other accepted 234 and then 186, or **80%**, while the host's share of its CPU time rose
+from 10% to 24%. That probably explains the miss, but the run was not repeated. Both were normal within 30 s, with no election and 1.00 writes per copy.
+
 Two other workloads, once each, at 800 and 520 jobs/s offered:
 
 | Workload | Done and accepted jobs/s, late in the overload | Afterwards |
