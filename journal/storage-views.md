@@ -58,3 +58,22 @@ These held on real processes, with two stores on one host:
 | A published pack with one flipped bit at 6 MiB, also with the second store down | The same | Exported, and overwritten from another site |
 | All of `files/` deleted, with the second store down | Filesystem | The published packs were restored |
 | Eight pairs of exports to one directory, without `flock` | Filesystem | The directory always had the right bytes. In seven pairs one export failed |
+
+## Races found by shifted timing
+
+Three simulation tests failed after unrelated changes. Each had passed with its one seed.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| One of three disagreeing stores stayed in service | Losing a comparison lowered a store's vote, so the last store to compare outweighed the other two | A vote does not depend on earlier losses. The cost: a store left running on a fresh copy keeps its vote, and stops the site if it ties with the remaining stores or outweighs them |
+| A campaign with two stores and a worker on an old copy missed its deadline | The vote was right. The worker kept its finished jobs for ten heartbeats, as for an unexplained error, while the other worker was idle | Four failures suffice if the worker cannot see a store's probe |
+| 400 queued writes took up to 56 s instead of 20, and over 22 s with 6 of 16 seeds | After 5 s in the queue, the reply was `OVERLOADED`. The retry waited for the retry budget, while its permit was unused | "Still queued" is an ordinary reply |
+
+Reading found two more: a pair of outvoted stores returned to service as soon as the winner was down, and a witness that had left service in a tie counted as no witness.
+
+**A store and a worker on one host confirmed each other** on a copy under 5 s old.
+
+| Option | Result |
+| --- | --- |
+| Ask a witness only if the worker shares the store's host | Not built. Containers hide a shared host, and two hosts can share a wrong endpoint |
+| **The store and a witness both open the files, and the witness reads its own probe** | One more request for each file, and one more call for each write |
