@@ -79,7 +79,9 @@ def test_unused_credit_expires():
     run_simulation(request_credit())
 
 
-@pytest.mark.parametrize(("deadline", "max_count"), [(float("inf"), 100 + 32 + 120), (0, 100)])
+@pytest.mark.parametrize(
+    ("deadline", "max_count"), [(float("inf"), 100 + 32 + 120), (30, 100 + 32 + 60), (0, 100)]
+)
 def test_retries_share_one_budget_and_end_at_the_deadline(deadline, max_count):
     async def retry_calls():
         budget, attempts = RetryBudget(), []

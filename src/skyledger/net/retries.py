@@ -53,11 +53,12 @@ class RetryBudget:
             except RpcError as error:
                 if get_time() >= get_deadline() or (delay_s := choose_delay(error)) is None:
                     raise
-                delay_s = max(delay_s, error.retry_after_s)
+                await asyncio.sleep(max(delay_s, error.retry_after_s))
+                while (is_retry := get_time() < get_deadline()) and not self.take_token(RESERVED_TOKENS):
+                    await asyncio.sleep(random.uniform(1, 2) / TOKENS_PER_S)
+                if not is_retry:
+                    raise
             else:
                 if is_retry:
                     self.return_token()
                 return result
-            await asyncio.sleep(delay_s)
-            while not (is_retry := self.take_token(RESERVED_TOKENS)):
-                await asyncio.sleep(random.uniform(1, 2) / TOKENS_PER_S)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.caps import Direction, create_budgets
-from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.net.rpc import FIRST_DETOUR_LANE, ErrorCode, Identity, Network, RpcError
 from skyledger.net.sockets import Connector, DialError
 from skyledger.net.tls import get_certificate_path
 from skyledger.protocol.deployment import (
@@ -26,7 +26,7 @@ FREE_SPACE_TIMEOUT_S = 1.0
 DIRECT_CONNECT_TIMEOUT_S = 2.0
 ROUND_TRIP_SAMPLE_COUNT = 3
 PADDING_BYTES = 64 << 10
-MEASUREMENT_LANES = range(1000, 1008)  # Connections that no other traffic uses.
+MEASUREMENT_LANES = range(FIRST_DETOUR_LANE - 8, FIRST_DETOUR_LANE)  # Direct, and used by no other traffic.
 CALLS_PER_LANE = 64  # 32 MiB in flight at most, which is 1.8 Gbit/s at a round trip of 150 ms.
 WARM_UP_S = 1.0  # Excludes slow start.
 MEASUREMENT_S = 1.0
