@@ -4,6 +4,7 @@ from skyledger.registry.scheduling.health import (
     FAILED_PROBES_TO_BREAK,
     FAILURES_TO_SUSPECT,
     MAX_PROBE_DELAY_S,
+    MIN_PROBE_DELAY_S,
     MachineHealth,
 )
 
@@ -35,6 +36,18 @@ def test_failures_in_a_lease_with_a_success_raise_no_suspicion():
     assert not health.has_failed
     health.record_failure(FIRST, jobs, 2, 2)
     assert health.is_suspect
+
+
+def test_an_excluded_probe_restarts_the_backoff_once_per_fault():
+    health = MachineHealth()
+    for lease_id in (1, 2):
+        for is_first in (True, False):
+            for _ in range(FAILED_PROBES_TO_BREAK):
+                health.record_failed_probe(0.0)
+            health.restart_backoff()
+            health.record_failed_probe(0.0)
+            assert health.is_broken and health.can_probe(MIN_PROBE_DELAY_S) == is_first
+        health.record_success(lease_id)
 
 
 def test_probes_back_off_to_a_limit_and_break_the_machine():

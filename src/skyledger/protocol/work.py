@@ -128,6 +128,7 @@ class PollRequest(Message, frozen=True):
     backlog: Backlog | None = None
     environments: tuple[str, ...] = ()  # The environment digest of each stage of `pipeline_version`.
     file_check: FileCheckState | None = None  # The latest check that the worker has received.
+    excluded_probe_ids: tuple[int, ...] = ()  # The latest probe leases whose job raised `ExcludeJob`.
 
     @property
     def has_events(self) -> bool:

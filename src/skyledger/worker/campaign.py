@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable
 from contextlib import aclosing
 from functools import partial
@@ -65,6 +66,8 @@ class CampaignRunner:
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
         self._memory_requests: list[MemoryRequest] = []
+        # A machine runs one probe per stage at a time.
+        self._excluded_probe_ids: deque[int] = deque(maxlen=len(plan.pipeline.stages))
         self._preparer = LeasePreparer(plan, expander, context.site, partial(locate_outputs, context.stores))
         self._file_checker = FileChecker(context, self._preparer, tasks)
         self._meter = FetchMeter()
@@ -106,6 +109,7 @@ class CampaignRunner:
             samples=tuple(self._durations.take_samples()),
             unreadable_blocks=tuple(unreadable_blocks),
             memory_requests=memory_requests,
+            excluded_probe_ids=tuple(self._excluded_probe_ids),
             pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
             problem=request.problem or delivery_problem or self._versions.problem,
             backlog=self._outbox.find_backlog(),
@@ -140,6 +144,8 @@ class CampaignRunner:
             return
         if message := next(filter(is_infrastructure_error, results.failures.values()), None):
             self._context.faults.suspend_worker(message.partition("\n")[0])
+        if lease.grant.is_probe and results.exclusions:
+            self._excluded_probe_ids.append(lease.grant.lease_id)
         if message or lease.grant.is_probe:
             self._table.return_jobs(lease, results.indexes)
             self._outbox.add_cancelled_seconds(job_seconds * len(results.indexes))

@@ -99,6 +99,11 @@ class FailureAttributor:
             if history := self._histories.get(key):
                 history.attribute_to_jobs(worker.machine, jobs)
 
+    def record_excluded_probes(self, worker: WorkerState, lease_ids: tuple[int, ...]) -> None:
+        for lease_id in lease_ids:
+            if lease := worker.leases.get(lease_id):
+                self.get_health(worker, lease.block).restart_backoff()
+
     def record_confirmation(self, lease: ActiveLease) -> None:
         lease.confirmation_jobs = lease.jobs
         self._histories[lease.block, lease.epoch].active |= lease.jobs

@@ -184,6 +184,7 @@ class DispatchMachine:
             ]
             scheduler.record_samples(worker, request.samples)
             scheduler.record_memory_requests(request.memory_requests)
+            scheduler.attributor.record_excluded_probes(worker, request.excluded_probe_ids)
             if is_new and is_current:
                 scheduler.update_leases(worker, request.leases, now - poll.age_s)
         if is_silent:

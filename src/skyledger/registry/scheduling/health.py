@@ -29,6 +29,7 @@ class MachineHealth:
     _failure_count: int = 0  # The failed jobs since the latest success.
     _failed_probe_count: int = 0  # The failed probes since the latest success.
     _has_tried_new_job: bool = False  # The latest probe was a job that had never run.
+    _has_restarted_backoff: bool = False  # Since the latest success.
     _probe_delay_s: float = 0.0
     _next_probe_at: float = 0.0
     _unattributed: dict[BlockEpoch, _Failures] = field(default_factory=dict)  # By rising `last_lease_id`.
@@ -81,6 +82,7 @@ class MachineHealth:
             self.probe_lease_id = None
         self._failure_count = self._failed_probe_count = 0
         self._probe_delay_s = self._next_probe_at = 0.0
+        self._has_restarted_backoff = False
         attributed = {}
         for key, failures in self._unattributed.items():
             if failures.last_lease_id >= lease_id:
@@ -99,6 +101,14 @@ class MachineHealth:
             return {}
         self._failed_probe_count += 1
         return self.record_fault()
+
+    def restart_backoff(self) -> None:
+        """A probe raised `ExcludeJob`, so a fault may have ended.
+
+        That is not a success, because a job may exclude itself without reading its inputs.
+        """
+        if not self._has_restarted_backoff:
+            self._has_restarted_backoff, self._probe_delay_s = True, 0.0
 
     def record_fault(self) -> dict[BlockEpoch, BitMap]:
         """Record a fault of the machine itself. Return the jobs whose failures it may have caused."""
