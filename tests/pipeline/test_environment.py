@@ -405,3 +405,21 @@ def test_digest_covers_what_the_script_of_a_library_runs(installation, edited_na
 def test_program_from_a_row_gives_no_digest(installation):
     installation.write_files(build_stage_file("subprocess.run([job.row['program'], '-v'])"))
     assert installation.measure_stage(FUNCTION).digest == ""
+
+
+@pytest.mark.parametrize(
+    ("name", "is_library", "is_covered"),
+    [
+        ("COLOR_TERM", True, True),
+        ("MASS_PROXY", True, True),
+        ("https_proxy", False, False),
+        *((name, True, False) for name in ("LANG", "LC_ALL", "EDITOR", "COLUMNS")),
+        *((name, False, True) for name in ("LANG", "ENVIRONMENT", "COLUMNS")),
+    ],
+)
+def test_login_variable_counts_only_in_the_stage(installation, monkeypatch, name, is_library, is_covered):
+    code = f"os.environ['{name}']"
+    installation.write_files(build_stage_file("import gains" if is_library else code) | {LIBRARY: code})
+    digest = installation.measure_stage(FUNCTION).digest
+    monkeypatch.setenv(name, "17")
+    assert (installation.measure_stage(FUNCTION).digest != digest) == is_covered

@@ -24,7 +24,7 @@ from skyledger.pipeline.environment.libraries import (
 )
 from skyledger.pipeline.environment.programs import ProgramIndex
 from skyledger.pipeline.environment.references import References
-from skyledger.pipeline.environment.variables import find_variable_names
+from skyledger.pipeline.environment.variables import find_variable_names, omit_login_names
 from skyledger.pipeline.imports import find_module_file
 from skyledger.pipeline.versions import find_code_files, find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
@@ -220,7 +220,7 @@ class SoftwareFinder:
             offset = python_line.end() if (python_line := _PYTHON_LINE.match(start)) else 0
             self.groups[str(path)] = [SoftwareFile(path.name, str(path), offset=offset)]
         if not str(path).startswith(_SYSTEM_DIRECTORIES):
-            self.variable_names |= find_variable_names(start.decode("ascii", "replace"))
+            self.variable_names |= omit_login_names(find_variable_names(start.decode("ascii", "replace")))
         if start.startswith(b"\x7fELF"):
             self._binary_paths.add(str(path))
         return start
@@ -302,7 +302,7 @@ class SoftwareFinder:
         self._add_plugins(found.words)
         if not packages & _SELF_CONTAINED_LIBRARIES:
             self._library_words |= found.words
-            self.variable_names |= found.variable_names
+            self.variable_names |= omit_login_names(found.variable_names)
 
     def _add_optional_modules(self, names: Iterable[str]) -> None:
         self._optional_modules |= {name for name in names if name.split(".")[0] not in self._ignored_names}

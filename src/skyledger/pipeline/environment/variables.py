@@ -11,16 +11,25 @@ _EXPANDED_NAME = re.compile(r"""(?:\$\{?|(?:environ|environ\.get|getenv)[\[(]\s*
 # These differ between pilots or logins. For a search path, the digest has the files that it selects.
 _IGNORED_NAME = re.compile(
     r"_.*|(?:SLURM\w*|SBATCH|SRUN|PBS|LSB|SGE|PMIX?|OMPI|SKYLEDGER|AWS|SSH|XDG|DBUS|SUDO|CONDA|X509|PYTEST)_.*"
-    r"|(?:.*_)?(?:TMP|TMPDIR|P?SCRATCH|CACHE|PROXY|THREADS|VISIBLE_DEVICES|TERM)(?:_.*)?"
+    r"|(?:.*_)?(?:TMP|TMPDIR|P?SCRATCH|CACHE|THREADS|VISIBLE_DEVICES)(?:_.*)?|(?:HTTPS?|FTP|ALL|NO)_PROXY"
     r"|(?:PYTHON|LD_LIBRARY_|MAN)?PATH|VIRTUAL_ENV|HOME|USER|LOGNAME|HOST(?:NAME)?|(?:OLD)?PWD|TEMP|KRB5CCNAME"
-    r"|SHELL|SHLVL|DISPLAY|COLUMNS|LINES|COLORTERM|TMUX|STY|ENVIRONMENT|INVOCATION_ID|JOURNAL_STREAM",
+    r"|SHELL|SHLVL|DISPLAY|TERM|TMUX|STY|INVOCATION_ID|JOURNAL_STREAM",
     re.IGNORECASE,
+)
+# Libraries such as click and numba read these from a login, but a stage may use the name for a setting.
+_LOGIN_NAME = re.compile(
+    r"LANG|LANGUAGE|(?:LC|TERM|TMUX|JPY)_.*|EDITOR|VISUAL|PAGER|LESS|BROWSER|WAYLAND_DISPLAY|USERNAME"
+    r"|(?:NO_|FORCE_|CLI)COLOR|LS_COLORS|COLORTERM|COLUMNS|LINES|ENVIRONMENT"
 )
 
 
 def find_variable_names(text: str) -> set[str]:
     """Return the words of `text` that may name an environment variable."""
     return {*_UPPERCASE_NAME.findall(text), *_EXPANDED_NAME.findall(text)}
+
+
+def omit_login_names(names: Collection[str]) -> set[str]:
+    return {name for name in names if not _LOGIN_NAME.fullmatch(name)}
 
 
 def select_variables(names: Collection[str]) -> dict[str, str]:
