@@ -99,3 +99,12 @@ the job also read, 6 of 6 jobs were reused. Covering all variables would deny re
 by pilot costs reuse; the `environments` warning shows that. An audit hook was rejected again, since it sees no command, wrapper script or compiled library.
 
 The comparisons of external inputs in `status`, publication and `verify` share one index and one reader. R18.3 needs the first two, and `verify` must not trust the cluster.
+
+## Third review
+
+Both faults were forced on a cluster of real processes.
+
+- The ignored pattern `*_TERM` matched `COLOR_TERM`, so a successor reused all 4,278 leaves after that variable had changed. The pattern is now `TERM`. Conversely, click, numba
+  and rich name `LANG` or other settings of a login. Those now count only in a stage's own code or a script.
+- A new environment added a column, and an added exposure failed. Its shards could not be matched, so the schema's wait held 4,040 of 4,132 done jobs unaccepted, and the state stayed
+  `running` instead of `blocked`. Shards that read a failed block no longer count, and a supersession ends the wait.

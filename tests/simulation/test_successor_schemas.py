@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.config.reuse import RerunConfig
-from skyledger.protocol.control import UpdatePipeline
+from skyledger.protocol.control import PrepareSupersession, UpdatePipeline
 from skyledger.protocol.records import MoveReason
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.reusing import Reuser
@@ -17,6 +17,7 @@ from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 from tests.simulation.successors import build_variant_plan, submit_plan
 from tests.simulation.test_successors import (
     FAST,
+    list_exposure_images,
     list_patch_inputs,
     run_campaign,
     start_first_campaign,
@@ -99,3 +100,31 @@ async def test_shard_of_new_leaves_does_not_displace_the_inherited_schema(cluste
         campaigns = cluster.find_leader(LYRA).node.registry.ledger.campaigns
         await cluster.wait_until(lambda: campaigns["b"].catalog_schema, "the schema is fixed")
     assert campaigns["b"].catalog_schema == campaigns["a"].catalog_schema
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST)
+async def test_failed_image_does_not_delay_a_new_schema(cluster: SimulatedCluster) -> None:
+    plan = await start_first_campaign(cluster)
+    add_catalog_column(cluster)
+    cluster.pipeline.describe_environment = lambda *_: "new"
+    cluster.pipeline.failing_jobs = dict.fromkeys(list_exposure_images(plan), "no flat")
+    await submit_plan(cluster, "b", plan, reuse_from="a")
+    async with asyncio.timeout(30):
+        while (await cluster.operators[LYRA].get_status()).state != "blocked":
+            await asyncio.sleep(1)
+    assert cluster.campaign.catalog_schema
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST)
+async def test_supersession_ends_the_wait_for_an_inherited_schema(cluster: SimulatedCluster) -> None:
+    plan = await start_first_campaign(cluster)
+    add_catalog_column(cluster)
+    with mock.patch.object(Reuser, "may_inherit_schema", return_value=True):
+        await submit_plan(cluster, "b", plan, reuse_from="a", rerun=RerunConfig(stage="patch"))
+        await asyncio.sleep(10)
+        assert cluster.campaign.catalog_schema is None
+        await cluster.operators[LYRA].commit_action("b", PrepareSupersession())
+        await asyncio.sleep(10)
+    assert cluster.campaign.is_complete

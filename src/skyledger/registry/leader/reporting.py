@@ -107,6 +107,10 @@ class Reporter:
             for block, item in campaign.progress.items()
             if item.exhausted and (jobs := campaign.remove_excluded_jobs(block, item.exhausted))
         )
+        failed_blocks = {block for block, _, _ in exhausted_blocks}
+        for aged in self._peers.get_reports().values():
+            if aged.report.campaign == campaign.name:
+                failed_blocks.update(block for block, _, _ in aged.report.exhausted_blocks)
         return replace(
             report,
             campaign=campaign.name,
@@ -122,7 +126,7 @@ class Reporter:
                 state.needs_operator for state in exhausted if state is not ExhaustedState.PROVEN
             )
             and self._is_quiescent(campaign),
-            may_inherit_schema=self._reuser.may_inherit_schema(campaign),
+            may_inherit_schema=self._reuser.may_inherit_schema(campaign, failed_blocks),
             activity=Activity(
                 has_plan=campaign.state.has_plan,
                 lease=self._describe_oldest_lease(),

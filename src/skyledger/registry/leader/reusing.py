@@ -78,10 +78,15 @@ class Reuser:
             if record and record.seal
         }
 
-    def may_inherit_schema(self, campaign: SiteCampaign) -> bool:
-        shards = filter(campaign.graph.is_patch_block, campaign.ledger.unaccepted_blocks[campaign.site])
-        return bool(campaign.ledger.spec.reuse and campaign.ledger.catalog_schema is None) and (
-            campaign.name in self.reused_schemas or any(map(campaign.awaits_reuse, shards))
+    def may_inherit_schema(self, campaign: SiteCampaign, failed_blocks: set[int]) -> bool:
+        """A shard that reads one of `failed_blocks` may not be matched until an operator acts."""
+        if campaign.ledger.spec.reuse is None or campaign.ledger.catalog_schema:
+            return False
+        return campaign.name in self.reused_schemas or any(
+            campaign.awaits_reuse(shard) and failed_blocks.isdisjoint(campaign.graph.inputs[shard])
+            for shard in filter(
+                campaign.graph.is_patch_block, campaign.ledger.unaccepted_blocks[campaign.site]
+            )
         )
 
     def _observe_entry(self, entry: Entry) -> None:

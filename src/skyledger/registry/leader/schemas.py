@@ -52,6 +52,8 @@ class SchemaProposer:
         ledger, reuse = campaign.ledger, campaign.ledger.spec.reuse
         if reuse is None or not reuse.list_reusable_versions(ledger.pipeline, "patch"):
             return False
+        if ledger.awaits_supersession:  # No further shard will be matched.
+            return False
         sources = map(self._context.machine.ledger.campaigns.__getitem__, ledger.spec.list_sources())
         digests = {source.catalog_schema.digest for source in sources if source.catalog_schema}
         deadline = self._deadlines.setdefault(campaign.name, get_time() + INHERITANCE_TIMEOUT_S)
