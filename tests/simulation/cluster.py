@@ -289,6 +289,7 @@ def run_cluster(
         "skyledger.registry.scheduling.dispatch.DispatchMachine._answer_poll": answer_poll,
         # Child processes cannot run in virtual time.
         "skyledger.worker.processes.runner.ChildCall": create_inline_call,
+        "skyledger.worker.processes.runner.InWorkerCall": create_inline_call,
         "skyledger.worker.loading.measure_environment": lambda _spec, stage_name, _directory: Environment(
             [cluster.pipeline.describe_environment(get_current_process().name, stage_name)]
         ),

@@ -124,7 +124,12 @@ class FakeSite:
 
     @asynccontextmanager
     async def start_worker(
-        self, slot_count: int, drain: asyncio.Event | None = None, **options: object
+        self,
+        slot_count: int,
+        drain: asyncio.Event | None = None,
+        *,
+        is_inline: bool = False,
+        **options: object,
     ) -> AsyncIterator[asyncio.Task[None]]:
         allowed = self.plan.pipeline.list_permissions()
         cluster = ClusterConfig(
@@ -137,7 +142,9 @@ class FakeSite:
                 run_worker("lyra-worker-0", cluster, self, Random(0), slot_count, **options)
             )
             with mock.patch.object(
-                runner, "ChildCall", runner.ChildCall if self._pipeline_path else create_inline_call
+                runner,
+                "ChildCall",
+                runner.ChildCall if self._pipeline_path and not is_inline else create_inline_call,
             ):
                 yield worker
             worker.cancel()

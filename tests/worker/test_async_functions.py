@@ -1,14 +1,16 @@
 """Async functions run in child processes, which they share on a worker with many slots."""
 
+import asyncio
 import os
 from pathlib import Path
 
 import pytest
 import uvloop
 
+from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.processes import channel, child, functions, runner
 from skyledger.worker.processes.channel import encode_message
-from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
 from tests.worker.test_inputs import compute_expected_inputs, join_images
 
 FUNCTIONS = """
@@ -97,6 +99,40 @@ def test_slots_share_one_process_that_streams_results_and_exits_when_idle(record
     uvloop.run(run_lease())
     _, pids, running_counts = zip(*read_calls(), strict=True)
     assert (len(recording_site.list_done_jobs()), len(set(pids)), max(running_counts)) == (99, 1, 40)
+
+
+def test_workers_of_one_process_share_a_child(recording_site):
+    async def run_lease(site, shared_runner):
+        async with site.start_worker(1, loader=loader, shared_runner=shared_runner):
+            grant_detectors(site, range(3))
+            await site.wait_until_idle()
+
+    async def run_leases():
+        async with runner.open_shared_runner(2, 0) as shared_runner, asyncio.TaskGroup() as tasks:
+            for site in sites:
+                tasks.create_task(run_lease(site, shared_runner))
+
+    loader = CampaignLoader()
+    sites = [recording_site, FakeSite(recording_site.plan, Path.cwd())]
+    uvloop.run(run_leases())
+    assert [len(site.list_done_jobs()) for site in sites] == [3, 3]
+    (pid,) = {pid for _, pid, _ in read_calls()}
+    assert not Path(f"/proc/{pid}").exists()
+
+
+def test_shared_child_returns_outputs_larger_than_its_socket_buffer(install_pipeline):
+    async def run_block():
+        async with site.start_worker(100):
+            await site.run_block(IMAGE_BLOCK)
+
+    source = """
+async def image(job):
+    await asyncio.sleep(0.1)
+    return {"image": b"x" * 100_000, "mask": b""}
+"""
+    site = install_pipeline(FUNCTIONS + source)
+    uvloop.run(run_block())
+    assert not site.failures and site.read_outputs(IMAGE_BLOCK, "image") == [b"x" * 100_000] * 189
 
 
 def test_inputs_are_not_copied_into_calls(install_pipeline, monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import sys
 import tempfile
 import textwrap
 from pathlib import Path
@@ -20,6 +21,7 @@ SOURCE = """
 import asyncio, errno, mmap, multiprocessing, os, pathlib, subprocess, tempfile, time
 import skyledger
 import pyarrow as pa
+{imports}
 
 def image(job): return {{"image": b"pixels", "mask": b""}}
 def patch(job): return {{"coadd": b"", "catalog": pa.table({{"ra": [job.ra], "dec": [job.dec]}})}}
@@ -36,9 +38,9 @@ parametrize_definitions = pytest.mark.parametrize("definition", ["def", "async d
 
 @pytest.fixture
 def install_function(install_pipeline, monkeypatch):
-    def install(body, definition="def", header="", stage="image", **keys):
+    def install(body, definition="def", header="", stage="image", imports="", **keys):
         body = textwrap.indent(textwrap.dedent(body), "    ")
-        source = SOURCE.format(body=body, definition=definition, header=header, stage=stage)
+        source = SOURCE.format(body=body, definition=definition, header=header, stage=stage, imports=imports)
         return install_pipeline(source, **{stage: keys})
 
     monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)
@@ -64,6 +66,12 @@ def assert_jobs_succeed(site, job_count):
     run_jobs(site, job_count)
     assert not site.failures, site.failures[0].message
     assert site.list_done_jobs() == list(range(job_count))
+
+
+def test_job_has_its_own_process_group_in_the_session_of_its_worker(install_function):
+    assert_jobs_succeed(
+        install_function(f"assert (os.getsid(0), os.getpgrp()) == ({os.getsid(0)}, os.getpid())"), 1
+    )
 
 
 @parametrize_definitions
@@ -267,6 +275,7 @@ def test_wrapped_kill_and_shared_pages_get_more_memory(install_function, body, k
         ("numpy.random.default_rng()", False),
         ("open(__file__)", False),
         ("os.environ.get('TMPDIR')", False),
+        ("numpy.random.seed(1)", False),
     ],
 )
 def test_children_share_a_library_unless_it_has_state(
@@ -277,7 +286,7 @@ def test_children_share_a_library_unless_it_has_state(
     (library_directory / "optics.py").write_text(source)
     monkeypatch.syspath_prepend(library_directory)
     body = f"assert (optics.IMPORTER_PID != os.getpid()) == {is_shared}"
-    assert_jobs_succeed(install_function(body, header="import optics"), 2)
+    assert_jobs_succeed(install_function(body, imports="import optics"), 2)
 
 
 @pytest.mark.parametrize(
@@ -287,14 +296,34 @@ def test_children_share_a_library_unless_it_has_state(
         "GAIN = os.environ.setdefault('GAIN', '2')",
         "sensor.GAIN = '2'",
         "if True: setattr(sensor, 'GAIN', '2')",
+        "result = sensor.configure()",
+        "from sensor import configure\n@configure\ndef hook(): pass",
+        "import sensor_settings",
+        "import sensor.wrapper",
     ],
 )
 def test_library_is_imported_after_the_statement_that_configures_it(
     install_function, tmp_path, monkeypatch, statement
 ):
     (package := tmp_path / "site-packages/sensor").mkdir(parents=True)
-    (package / "__init__.py").write_text("import os\nGAIN, IMPORTER_PID = '1', os.getpid()")
+    (package / "__init__.py").write_text(
+        "import os\nGAIN, IMPORTER_PID = '1', os.getpid()\ndef configure(*_): os.environ['GAIN'] = '2'"
+    )
+    (package / "wrapper.py").write_text("import sensor\nsensor.configure()\nimport sensor.model")
+    (tmp_path / "sensor_settings.py").write_text("import os\nresult = os.environ.update(GAIN='2')")
+    # The worker's own import must consume GAIN, which children would otherwise inherit.
+    for name in ("sensor", "sensor.model"):
+        monkeypatch.delitem(sys.modules, name, raising=False)
     (package / "model.py").write_text("import os, sensor\nGAIN = os.environ.pop('GAIN', sensor.GAIN)")
     monkeypatch.syspath_prepend(package.parent)
     body = "assert sensor.model.GAIN == '2' and sensor.IMPORTER_PID != os.getpid()"
-    assert_jobs_succeed(install_function(body, header=f"import sensor\n{statement}\nimport sensor.model"), 1)
+    assert_jobs_succeed(install_function(body, imports=f"import sensor\n{statement}\nimport sensor.model"), 1)
+
+
+@pytest.mark.parametrize("statement", ["from lens import GAIN", "import lens\nGAIN = lens.GAIN"])
+def test_value_is_read_before_a_later_library_replaces_it(install_function, tmp_path, monkeypatch, statement):
+    (library_directory := tmp_path / "site-packages").mkdir()
+    (library_directory / "lens.py").write_text("GAIN = 1")
+    (library_directory / "lens_plugin.py").write_text("import lens\nlens.GAIN = 2")
+    monkeypatch.syspath_prepend(library_directory)
+    assert_jobs_succeed(install_function("assert GAIN == 1", imports=f"{statement}\nimport lens_plugin"), 1)

@@ -33,7 +33,7 @@ def list_outputs_by_version(site):
 
 def test_running_jobs_keep_their_version_and_queued_jobs_wait_for_the_new_code(install_pipeline, tmp_path):
     async def update_pipeline():
-        async with site.start_worker(2, is_load_test=True):
+        async with site.start_worker(2, is_inline=True):
             site.grant_lease(IMAGE_BLOCK)
             await asyncio.sleep(3)
             site.pipeline = new_version
@@ -87,7 +87,7 @@ def test_excluded_lease_is_recorded_without_reading_inputs(create_site, block):
 def test_drain_reports_running_jobs_and_gives_back_the_others(install_pipeline):
     async def drain_worker():
         drain = asyncio.Event()
-        async with site.start_worker(2, drain, is_load_test=True) as worker:
+        async with site.start_worker(2, drain, is_inline=True) as worker:
             site.grant_lease(IMAGE_BLOCK, range(100))
             await asyncio.sleep(3)
             drain.set()

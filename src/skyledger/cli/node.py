@@ -197,8 +197,10 @@ def serve_worker(
     faulthandler.enable()  # The log then shows where a pipeline function crashed.
     from skyledger.worker.loading import CampaignLoader
     from skyledger.worker.packing import WorkerPack
+    from skyledger.worker.processes.runner import AttemptRunner, open_shared_runner
     from skyledger.worker.service import run_worker
 
+    cluster_path = cluster_path.absolute()  # A stage with `in_worker` changes the working directory.
     cluster = load_cluster(cluster_path)
     cluster.check_site(site)
     if len(cluster.list_hosts()) > 1:
@@ -220,16 +222,19 @@ def serve_worker(
         memory_mib - min(convert_to_mib(reserved_memory_gb), memory_mib // 4),
         detect_time_limit(os.environ, time_limit_s),
     )
+    slot_count = slot_count or (1 if worker_count else resources.cores)
     identity, drain, loader = Identity(site, Role.WORKER), asyncio.Event(), CampaignLoader()
 
-    async def run_named_worker(worker_name: str, network: Network) -> None:
+    async def run_named_worker(
+        worker_name: str, network: Network, runner: AttemptRunner | None = None
+    ) -> None:
         work = partial(
             run_worker,
             worker_name,
             cluster,
             network,
             Random(),
-            slot_count or (1 if worker_count else resources.cores),
+            slot_count,
             resources=resources,
             machine=machine,
             started_at=get_time(),
@@ -237,14 +242,14 @@ def serve_worker(
             loader=loader,
             pipeline_path=pipeline_path,
             home_store=home_store,
-            is_load_test=worker_count is not None,
+            shared_runner=runner,
         )
         await follow_running_cluster(cluster, network, work)
 
-    async def run_packed_worker(credentials: Credentials, index: int) -> None:
+    async def run_packed_worker(credentials: Credentials, runner: AttemptRunner, index: int) -> None:
         name = f"{worker_name}-{index}"
         async with open_network(cluster, cluster_path.parent, identity, name, credentials) as network:
-            await run_named_worker(name, network)
+            await run_named_worker(name, network, runner)
 
     async def run_node(network: Network) -> None:
         loop = asyncio.get_running_loop()
@@ -252,9 +257,15 @@ def serve_worker(
         if worker_count is None:
             await run_named_worker(worker_name, network)
         else:
-            pack = WorkerPack(partial(run_packed_worker, Credentials(cluster, cluster_path.parent, identity)))
-            loop.add_signal_handler(signal.SIGRTMIN, pack.replace_oldest_worker)
-            await pack.run(worker_count)
+            credentials = Credentials(cluster, cluster_path.parent, identity)
+            async with open_shared_runner(
+                worker_count * slot_count,
+                resources.memory_mib,
+                allows_in_worker=not cluster.sites[site].uses_s3,
+            ) as runner:
+                pack = WorkerPack(partial(run_packed_worker, credentials, runner))
+                loop.add_signal_handler(signal.SIGRTMIN, pack.replace_oldest_worker)
+                await pack.run(worker_count)
 
     _serve_node(cluster, cluster_path, identity, worker_name, as_json, run_node)
 

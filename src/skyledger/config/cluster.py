@@ -71,6 +71,10 @@ class SiteConfig(Section, frozen=True, omit_defaults=True):
     dashboard: DashboardConfig | None = None
     storage: str | None = None  # A file:// or s3:// URL. Default: the stores' own disks.
 
+    @property
+    def uses_s3(self) -> bool:
+        return bool(self.storage and parse_storage_url(self.storage).bucket)
+
 
 class ProxyConfig(Section, frozen=True):
     """An HTTP CONNECT proxy for connections between two sites, or inside one site if it is named twice."""

@@ -81,6 +81,7 @@ class StageConfig(Section, frozen=True):
     # `environment` and `reuse_environments` replace the values in `[pipeline]`.
     environment: Environment | None = None
     reuse_environments: tuple[EnvironmentDigest, ...] = ()
+    in_worker: bool = False
 
     def __post_init__(self) -> None:
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
@@ -194,10 +195,12 @@ def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:
     image = StageSpec(
         outputs=("image", "variance", "mask", "psf", "sources"),
         batch_function=_format_synthetic_reference("calibrate_images", synthetic.image_seconds),
+        in_worker=synthetic.image_seconds > 0,
     )
     patch = StageSpec(
         outputs=("coadd", "catalog"),
         batch_function=_format_synthetic_reference("stack_patches", synthetic.patch_seconds),
+        in_worker=synthetic.patch_seconds > 0,
         inputs=("image",),
         publish=("catalog",),
     )

@@ -61,6 +61,12 @@ class Pipeline:
     file_versions: dict[Path, FileVersion | None] = field(default_factory=dict)  # From before the import.
     uses_debugger: bool = False
 
+    def is_unchanged(self, max_path_count: int) -> bool:
+        """Return False if only `verify_files` can tell, as for more than `max_path_count` paths."""
+        return self.code.has_verified_stats(max_path_count) and all(
+            read_file_version(path) == version for path, version in self.file_versions.items()
+        )
+
     def verify_files(self) -> None:
         """Blocks. Raise `CodeMismatchError` if a file has changed, even if it has since been restored."""
         self.code.verify_digest()

@@ -2,6 +2,7 @@
 
 import hashlib
 import importlib.util
+import math
 from collections.abc import Iterable, Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
 from itertools import chain
@@ -61,6 +62,11 @@ def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
 def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
     """Whether `stored` is the unpinned `spec` with its code, under the digest rules that `stored` has."""
     pinned = pin_pipeline(spec, directory, stored.code_digest_version)
+    # `in_worker` changes no result, and earlier releases stored the synthetic pipeline without it.
+    stages = {
+        name: replace(stage, in_worker=stored.stages[name].in_worker) for name, stage in pinned.stages.items()
+    }
+    pinned = replace(pinned, **stages)
     # Equality would ignore the order of a table, and take 1.0 for 1.
     return msgspec.msgpack.encode(pinned) == msgspec.msgpack.encode(stored)
 
@@ -74,11 +80,18 @@ class InstalledCode:
         self.files: dict[str, Path] = {}  # As of the last successful `verify_digest`.
         self._verified_stats: dict[Path, tuple[int, int, int] | None] = {}
 
+    def has_verified_stats(self, max_path_count: float = math.inf) -> bool:
+        """Return whether at most `max_path_count` calls of `stat` show that nothing has changed."""
+        stats = self._verified_stats
+        return not self._spec.code_digest or (
+            0 < len(stats) <= max_path_count and all(_stat_file(path) == stats[path] for path in stats)
+        )
+
     def verify_digest(self) -> None:
         """Raise `CodeMismatchError` unless the files match. Only a change makes it list and hash them."""
-        stats = self._verified_stats
-        if not self._spec.code_digest or (stats and all(_stat_file(path) == stats[path] for path in stats)):
+        if self.has_verified_stats():
             return
+        stats = self._verified_stats
         try:
             files = find_code_files(self._spec, self._directory)
         except InputError as error:

@@ -14,6 +14,7 @@ from skyledger.store.client import StoreClient
 from skyledger.worker.faults import LocalFaults
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.polling import Poller
+from skyledger.worker.processes.runner import AttemptRunner
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,7 +34,8 @@ class WorkerContext:
     retry_budget: RetryBudget
     faults: LocalFaults
     loader: CampaignLoader
-    is_load_test: bool  # Async functions then run in the worker's process, without isolation.
+    allows_in_worker: bool  # False if this process may have credentials for the site's storage.
+    shared_runner: AttemptRunner | None  # Runs the jobs of all workers, if the process has several.
 
     def count_concurrent_jobs(self, job: Resources) -> int:
         return count_concurrent_jobs(self.slot_count, self.resources, job)

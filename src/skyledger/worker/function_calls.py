@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
 from skyledger.pipeline.loader import FunctionStage
+from skyledger.pipeline.versions import CodeMismatchError
 from skyledger.plan.arrays import IntArray
 from skyledger.worker.calls import Call, ResultsCallback, SlotCall, StageJobs
 from skyledger.worker.failures import InfrastructureError, OutputError
@@ -24,6 +25,11 @@ from skyledger.worker.results import Results, parse_batch_result
 TIME_SLICE_S = 0.05
 
 _MUTABLE_BUFFERS = (bytearray, memoryview, pa.Buffer)
+_INTERRUPTIONS = (KeyboardInterrupt, GeneratorExit, InfrastructureError, CodeMismatchError)
+
+
+class DiscardedCallError(Exception):
+    """The call's pending jobs run again without using an attempt."""
 
 
 class JobHooks:
@@ -51,7 +57,9 @@ class _FunctionCall(Call):
         return self._stage.function(job)
 
     def _call_batch(self) -> Any:
-        return self._stage.function(self.group.batch.select_jobs(self.group.indexes))
+        batch = self.group.batch.select_jobs(self.group.indexes)
+        batch.parameters = pickle.loads(self._parameters)
+        return self._stage.function(batch)
 
     def _remove_copies(self, indexes: Iterable[int]) -> None:
         if isinstance(batch := self.group.batch, PatchBatch):
@@ -155,11 +163,14 @@ class AsyncCall(_FunctionCall, SlotCall):
                 self._emit_prefix(await self._await_jobs())
         except BaseException as error:
             _reraise_interruption(error)
-            self._hooks.report_error(error)
+            self._report_error(error)
             return self._isolate_error(error)
         finally:
             self._remove_copies(self.group.indexes)
         return self.list_pending_jobs()
+
+    def _report_error(self, error: BaseException) -> None:
+        self._hooks.report_error(error)
 
     async def _await_jobs(self) -> Results:
         loop = asyncio.get_running_loop()
@@ -174,7 +185,7 @@ class AsyncCall(_FunctionCall, SlotCall):
                     returned.append(self._copy_outputs(outputs))
             except BaseException as error:
                 _reraise_interruption(error)
-                self._hooks.report_error(error)
+                self._report_error(error)
                 returned.append(error)
             self._remove_copies([index])
             if not self._hooks.end_job() or loop.time() >= deadline:
@@ -211,7 +222,7 @@ def _copy_table(table: pa.Table) -> pa.Table:
 
 def _reraise_interruption(error: BaseException) -> None:
     """Let the worker's own cancellation through. Anything else, even `SystemExit`, only fails the job."""
-    if isinstance(error, KeyboardInterrupt | GeneratorExit | InfrastructureError):
+    if isinstance(error, (*_INTERRUPTIONS, DiscardedCallError)):
         raise error
     task = asyncio.current_task()
     if isinstance(error, asyncio.CancelledError) and task is not None and task.cancelling():

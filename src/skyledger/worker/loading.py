@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from skyledger.pipeline.environment.digests import Environment, measure_environment
-from skyledger.pipeline.loader import Pipeline, load_pipeline
+from skyledger.pipeline.loader import Pipeline, load_pipeline, load_stage
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec
@@ -22,6 +22,7 @@ class CampaignLoader:
         async with self._lock:
             if digest not in self._plans:
                 self._plans.clear()
+                self._pipeline = None  # Its children may have imported libraries that have since changed.
                 plan = await asyncio.to_thread(decode_plan, contents)
                 self._plans[digest] = plan, PlanExpander(plan)
             return self._plans[digest]
@@ -30,12 +31,10 @@ class CampaignLoader:
         self, spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None
     ) -> Pipeline:
         async with self._lock:
-            # PATH may now resolve a command to another program.
             if (
                 self._pipeline is None
                 or self._pipeline.spec != spec
-                or spec.image.command
-                or spec.patch.command
+                or await asyncio.to_thread(_has_other_program, self._pipeline, directory)
             ):
                 self._pipeline = await asyncio.to_thread(load_pipeline, spec, allowed, directory)
             return self._pipeline
@@ -54,3 +53,11 @@ class CampaignLoader:
     def discard_pipeline(self, pipeline: Pipeline | None) -> None:
         if pipeline is self._pipeline:
             self._pipeline = None
+
+
+def _has_other_program(pipeline: Pipeline, directory: Path | None) -> bool:
+    """PATH may now resolve a command to another program."""
+    stages = pipeline.stages.items()
+    return any(
+        stage.config.command and load_stage(name, stage.config, directory) != stage for name, stage in stages
+    )

@@ -2,7 +2,8 @@
 
 from array import array
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
+from operator import attrgetter
 from pickle import PickleBuffer
 from typing import Any, NamedTuple
 
@@ -57,6 +58,10 @@ class Results:
     duration_s: float = 0.0
     peak_memory_mib: int = 0
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The default also pickles each field's name."""
+        return Results, _get_result_fields(self)
+
     def add_error(self, row: int, error: object) -> None:
         if isinstance(error, ExcludeJob):
             self.exclusions[row] = redact_job_text(str(error)) or "excluded by the pipeline"
@@ -64,6 +69,9 @@ class Results:
             self.failures[row], self.log = format_failure(str(error)), error.log
         else:
             self.failures[row] = format_failure(error)
+
+
+_get_result_fields = attrgetter(*(item.name for item in fields(Results)))
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,6 +29,7 @@ from skyledger.worker.context import WorkerContext
 from skyledger.worker.faults import LocalFaults
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.polling import Poller
+from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
@@ -54,7 +55,7 @@ async def run_worker(
     resources: Resources = NO_RESOURCES,
     machine: str | None = None,
     started_at: float | None = None,
-    is_load_test: bool = False,
+    shared_runner: AttemptRunner | None = None,
 ) -> None:
     """Run jobs until cancelled. Once `drain` is set, give back queued jobs, report running ones, and return.
 
@@ -85,7 +86,8 @@ async def run_worker(
         retry_budget=network.retry_budget,
         faults=faults,
         loader=loader or CampaignLoader(),
-        is_load_test=is_load_test,
+        allows_in_worker=not cluster.sites[site].uses_s3,
+        shared_runner=shared_runner,
     )
     with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:

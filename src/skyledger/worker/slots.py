@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from contextlib import closing
+from contextlib import closing, nullcontext
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
@@ -28,10 +28,6 @@ logger = logging.getLogger(__name__)
 
 MIN_CALL_S = 0.001  # The resolution of the event loop's clock.
 MAX_CALL_JOBS = 4096
-# An async generator frees slots one by one, and each call has a fixed cost. Slots are therefore refilled
-# together, at intervals of this share of a job's duration.
-REFILL_INTERVAL_SHARE = 0.02
-MAX_REFILL_INTERVAL_S = 0.008
 
 
 class SlotListener(Protocol):
@@ -71,12 +67,12 @@ class SlotPool:
         self._outbox = outbox
         self._listener = listener
         self._tasks = asyncio.TaskGroup()
-        self.runner = AttemptRunner(
+        self.runner = context.shared_runner or AttemptRunner(
             self._tasks,
             outbox.reserve_capacity,
             context.slot_count,
             memory_mib=context.resources.memory_mib,
-            is_load_test=context.is_load_test,
+            allows_in_worker=context.allows_in_worker,
         )
         self._urgent_queue: deque[JobGroup] = deque()
         self._normal_queue: deque[JobGroup] = deque()
@@ -115,20 +111,16 @@ class SlotPool:
                 task.cancel()
 
     async def run(self) -> None:
-        with closing(self.runner):
+        with nullcontext() if self._context.shared_runner else closing(self.runner):
             async with self._tasks:
                 while True:
                     await self._has_changed.wait()
                     await self._outbox.has_capacity.wait()
                     self._has_changed.clear()
-                    job_seconds = self._start_calls()
+                    self._start_calls()
                     self._listener.record_free_slots(self._capacity)
-                    if job_seconds is not None:
-                        await asyncio.sleep(min(REFILL_INTERVAL_SHARE * job_seconds, MAX_REFILL_INTERVAL_S))
 
-    def _start_calls(self) -> float | None:
-        """Fill the free slots. If that starts an async generator, return the duration of its jobs."""
-        job_seconds = None
+    def _start_calls(self) -> None:
         while found := self._find_startable_group():
             queue, index, free_count = found
             is_generator = queue[index].is_generator
@@ -137,9 +129,6 @@ class SlotPool:
             self._start_call(
                 _Allocation(group, is_generator, len(group.indexes) if is_generator else 1, get_time())
             )
-            if is_generator:
-                job_seconds = self._last_job_seconds[group.batch.stage_name]
-        return job_seconds
 
     def _find_startable_group(self) -> tuple[deque[JobGroup], int, int] | None:
         """Return its queue, its index there, and the number of its jobs that fit.

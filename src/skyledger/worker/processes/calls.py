@@ -9,9 +9,9 @@ from skyledger.system.concurrency import gather_results
 from skyledger.worker.calls import JobGroup, ResultsCallback
 from skyledger.worker.failures import ProcessError
 from skyledger.worker.processes.checks import IsolatedCall, WorkerMonitor
-from skyledger.worker.processes.function_server import Reply
 from skyledger.worker.processes.functions import FunctionProcess
 from skyledger.worker.processes.pool import FunctionPool
+from skyledger.worker.processes.replies import Reply
 from skyledger.worker.processes.workspace import SharedWorkspaceError
 from skyledger.worker.results import Results
 
@@ -30,11 +30,11 @@ class ChildCall(IsolatedCall):
                 np.arange(len(self.group.indexes)), self._pool.get_process(self.group)
             )
 
-    async def _check_reply(self, reply: Reply) -> None:
+    async def _check_reply(self, reply: Reply, finished_at: float) -> None:
         if reply.error:
             raise reply.error
         errors = reply.results.failures | reply.results.exclusions if reply.results else {}
-        await self._check_end(reply.finished_at, "\n".join(dict.fromkeys(errors.values())))
+        await self._check_end(finished_at, "\n".join(dict.fromkeys(errors.values())))
 
     async def _run_rows(self, rows: IntArray, process: FunctionProcess) -> list[IntArray]:
         def emit_results(results: Results) -> None:

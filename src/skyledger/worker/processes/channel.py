@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from skyledger.system.disk import Buffer
 
 MIN_BUFFER_BYTES = 64 << 10
+SOCKET_BUFFER_BYTES = 2 << 20  # The sender of a message that fits does not wait for the receiver.
 _HEADER = struct.Struct("QQ")  # The bytes that follow, and the number of parts. Each part's size comes first.
 
 
@@ -65,6 +66,7 @@ class BlockingChannel:
     def __init__(self, descriptor: int) -> None:
         self._socket = socket.socket(fileno=descriptor)
         self._socket.set_inheritable(False)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
 
     def send_message(self, value: object) -> None:
         for part in encode_message(value):
@@ -82,6 +84,7 @@ class BlockingChannel:
         except BlockingIOError:
             loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
             loop.add_reader(self._socket, is_readable.set)
+            self._socket.setblocking(True)  # uvloop's `add_reader` makes it non-blocking.
             try:
                 await is_readable.wait()
             finally:
@@ -101,15 +104,15 @@ class AsyncChannel:
     def __init__(self, connection: socket.socket) -> None:
         self._socket = connection
         self._socket.setblocking(False)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
         self._loop = asyncio.get_running_loop()
         self._header = (0, 0)
         self._received = memoryview(b"")
 
-    async def send_messages(self, *values: object) -> None:
+    async def send_message(self, value: object) -> None:
         """A closed connection is reported by reads."""
-        parts = itertools.chain.from_iterable(map(encode_message, values))
         with contextlib.suppress(ConnectionError):
-            await self._loop.sock_sendall(self._socket, b"".join(parts))
+            await self._loop.sock_sendall(self._socket, b"".join(encode_message(value)))
 
     async def wait_for_message(self) -> int:
         """Return the size of the message that `read_message` returns next. Both raise `EOFError`."""
@@ -128,7 +131,11 @@ class AsyncChannel:
         contents[: len(prefix)] = prefix
         remaining = contents[len(prefix) :]
         while remaining:
-            remaining = _skip_received(remaining, await self._loop.sock_recv_into(self._socket, remaining))
+            try:
+                received_bytes = self._socket.recv_into(remaining)
+            except BlockingIOError:  # uvloop's method waits for an iteration even if data has arrived.
+                received_bytes = await self._loop.sock_recv_into(self._socket, remaining)
+            remaining = _skip_received(remaining, received_bytes)
         return contents
 
 

@@ -13,6 +13,7 @@ from skyledger.worker.failures import InfrastructureError, OutOfMemoryError
 from skyledger.worker.processes.memory import count_oom_kills
 
 MAX_CODE_CHECK_AGE_S = 1.0  # The check before a call only saves work, since the one after it decides.
+MAX_INLINE_PATHS = 16  # This many calls of `stat` cost less than a switch to a thread.
 SIGNAL_GRACE_S = 1.0  # A batch system may signal a job this long before its worker.
 MIN_FREE_BYTES = 64 << 10  # With less, TMPDIR counts as full.
 
@@ -42,7 +43,8 @@ class WorkerMonitor:
         async with self._lock:
             if self._code_check_times.get(pipeline, until) <= until:
                 started_at = time.monotonic()
-                await asyncio.to_thread(pipeline.verify_files)
+                if not pipeline.is_unchanged(MAX_INLINE_PATHS):
+                    await asyncio.to_thread(pipeline.verify_files)
                 self._code_check_times[pipeline] = started_at
 
 

@@ -41,6 +41,7 @@ class FunctionProgram(NamedTuple):
 
     pipeline: Pipeline
     stage_name: str
+    has_siblings: bool  # Whether the stage may have several children at once.
     channel: socket.socket
 
 
@@ -173,10 +174,10 @@ class _ServerProcess:
                 stdin=server_requests.fileno(),
                 cwd="/",
                 env=build_job_environment(os.environ, core_count),
-                start_new_session=True,
+                process_group=0,
             )
             self._requests = requests.dup()
-        self._stage_servers: dict[str, socket.socket] = {}
+        self._stage_servers: dict[tuple[str, bool], socket.socket] = {}
         self.pipeline: Pipeline | None = None
 
     def close(self) -> None:
@@ -191,21 +192,24 @@ class _ServerProcess:
         """Raises `ConnectionError` if a server has exited."""
         requests = self._requests
         if function:
-            requests = self._open_stage_server(function.pipeline, function.stage_name)
+            requests = self._open_stage_server(function)
             descriptors = [*descriptors, function.channel.fileno()]
         socket.send_fds(requests, [pickle.dumps(tempfile.gettempdir())], descriptors)
 
-    def _open_stage_server(self, pipeline: Pipeline, stage_name: str) -> socket.socket:
+    def _open_stage_server(self, function: FunctionProgram) -> socket.socket:
+        pipeline, stage_name, has_siblings, _ = function
         self.pipeline = pipeline
-        if stage_name not in self._stage_servers:
+        if (key := (stage_name, has_siblings)) not in self._stage_servers:
             module_name = pipeline.spec.stages[stage_name].module_name
             packages = {name.partition(".")[0] for name in (module_name, *pipeline.spec.imported_modules)}
-            preload = Preload(module_name, frozenset(packages), tempfile.gettempdir(), IMPORT_TIMEOUT_S)
+            preload = Preload(
+                module_name, frozenset(packages), tempfile.gettempdir(), IMPORT_TIMEOUT_S, has_siblings
+            )
             requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with requests, server_requests:
                 socket.send_fds(self._requests, [pickle.dumps(preload)], [server_requests.fileno()])
-                self._stage_servers[stage_name] = requests.dup()
-        return self._stage_servers[stage_name]
+                self._stage_servers[key] = requests.dup()
+        return self._stage_servers[key]
 
 
 async def _stop_supervisor(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -11,11 +11,13 @@ A server's stdin is a socket to the worker, and it exits when that closes. Each 
 """
 
 import contextlib
+import fcntl
 import os
 import pickle
 import signal
 import socket
 import sys
+import termios
 from functools import partial
 
 from skyledger.system.process import tune_process
@@ -27,6 +29,10 @@ _MAX_DESCRIPTORS = 5
 
 def main() -> None:
     tune_process()
+    # Jobs stay in the worker's session, because Linux's autogroup scheduling gives each session an equal
+    # share of the CPU, whatever its niceness. Without a controlling terminal, no prompt can stop them.
+    with contextlib.suppress(OSError), open("/dev/tty", "rb") as terminal:
+        fcntl.ioctl(terminal, termios.TIOCNOTTY)
     for signal_number in IGNORED_SIGNALS:
         signal.signal(signal_number, lambda *_: None)
     _serve_requests(_execute_command)

@@ -1,7 +1,7 @@
 """The main loop of a child process that calls one stage's function for its worker.
 
 The worker first sends a `Setup`, which the child answers with None after the import. Each later message is a
-`Request` or a `Reply`. A `SharedWorkspaceError` in place of a reply voids all running calls.
+list of `Request`s or a `ReplyBatch`. A `SharedWorkspaceError` in place of a batch voids all running calls.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 import numpy.random
+import uvloop
 
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.inputs import InputCopies
@@ -29,6 +30,7 @@ from skyledger.worker.failures import InfrastructureError
 from skyledger.worker.function_calls import AsyncCall, BlockingCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.memory import PeakMeter
+from skyledger.worker.processes.replies import Reply, ReplyBatcher
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace
 from skyledger.worker.results import Results
 
@@ -48,14 +50,11 @@ class Request(NamedTuple):
     batch: ImageBatch | PatchBatch | None  # None cancels the call of an async function.
 
 
-class Reply(NamedTuple):
-    call_id: int
-    results: Results | None
-    unfinished: list[IntArray] | None  # The return value of `SlotCall.run`. None if more replies follow.
+class ReplyBatch(NamedTuple):
+    replies: list[Reply]
     finished_at: float  # In the machine's monotonic time.
-    resident_bytes: int  # The process's memory before the call.
+    resident_bytes: int  # The process's memory before the call, if it is not shared.
     is_reusable: bool  # Whether the process may get another call.
-    error: InfrastructureError | None
 
 
 def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
@@ -96,12 +95,14 @@ class _Server(JobHooks):
         self._uses_debugger = setup.uses_debugger
         self._pid = os.getpid()
         self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._batcher = ReplyBatcher(self._send_replies)
 
     def run(self) -> None:
         if self._stage.style is not CallStyle.SYNC:
-            asyncio.run(self._serve_concurrent_calls())
+            uvloop.run(self._serve_concurrent_calls())
         while True:
-            self._run_blocking_call(*self._channel.read_message())
+            for request in self._channel.read_message():
+                self._run_blocking_call(*request)
 
     def _run_blocking_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
         jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
@@ -112,12 +113,15 @@ class _Server(JobHooks):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_workspace())
             while True:
-                call_id, batch = await self._channel.read_message_when_ready()
-                if batch is not None:
-                    self._tasks[call_id] = tasks.create_task(self._run_async_call(call_id, batch))
-                elif task := self._tasks.pop(call_id, None):
-                    task.cancel()
-                del batch  # `batch` keeps the file of its inputs open.
+                self._apply_requests(await self._channel.read_message_when_ready(), tasks)
+
+    def _apply_requests(self, requests: list[Request], tasks: asyncio.TaskGroup) -> None:
+        self._batcher.record_request()
+        for call_id, batch in requests:
+            if batch is not None:
+                self._tasks[call_id] = tasks.create_task(self._run_async_call(call_id, batch))
+            elif task := self._tasks.pop(call_id, None):
+                task.cancel()
 
     async def _run_async_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
         jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
@@ -128,16 +132,17 @@ class _Server(JobHooks):
     @contextlib.contextmanager
     def _answer_call(self, call_id: int, jobs: StageJobs) -> Iterator[tuple[ResultsCallback, list[IntArray]]]:
         """Yield the call's `on_results`, and a list for the jobs that it leaves unfinished."""
-        send_reply = partial(self._send_reply, call_id, None if self._is_shared else _CallMeter())
+        meter = None if self._is_shared else _CallMeter()
+        add_reply = partial(self._add_reply, call_id, time.monotonic(), meter)
         results: list[Results] = []
         unfinished: list[IntArray] = []
         try:
-            yield send_reply if jobs.is_generator else results.append, unfinished
+            yield add_reply if jobs.is_generator else results.append, unfinished
         except InfrastructureError as error:
-            send_reply(None, [], error)
+            add_reply(None, [], error)
         else:
             self.end_job()
-            send_reply(results[0] if results else None, unfinished)
+            add_reply(results[0] if results else None, unfinished)
 
     def report_error(self, error: BaseException) -> None:
         if not isinstance(error, ExcludeJob):
@@ -163,19 +168,26 @@ class _Server(JobHooks):
         if self._is_shared and not self._workspace.is_untouched():
             self._channel.send_message(SharedWorkspaceError())
 
-    def _send_reply(
+    def _add_reply(
         self,
         call_id: int,
+        started_at: float,
         meter: _CallMeter | None,
         results: Results | None,
         unfinished: list[IntArray] | None = None,
         error: InfrastructureError | None = None,
     ) -> None:
-        self._check_shared_workspace()
         # A generator's yields have no `unfinished`, and its concurrent jobs cannot be measured separately.
         if meter and results and unfinished is not None:
             meter.record_usage(results)
-        resident_bytes, is_reusable = meter.resident_bytes if meter else 0, self._workspace.is_reusable
+        reply = Reply(call_id, results, unfinished, error)
+        if meter:
+            self._send_replies([reply], meter.resident_bytes)
+        else:
+            self._batcher.add_reply(reply, started_at)
+
+    def _send_replies(self, replies: list[Reply], resident_bytes: int = 0) -> None:
+        self._check_shared_workspace()
         self._channel.send_message(
-            Reply(call_id, results, unfinished, time.monotonic(), resident_bytes, is_reusable, error)
+            ReplyBatch(replies, time.monotonic(), resident_bytes, self._workspace.is_reusable)
         )

@@ -19,7 +19,8 @@ from skyledger.worker.calls import ResultsCallback
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
-from skyledger.worker.processes.function_server import Reply, Request, Setup
+from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
+from skyledger.worker.processes.replies import Reply
 from skyledger.worker.processes.workspace import SharedWorkspaceError
 
 # A process is replaced once its memory between calls exceeds twice that after its first call, plus this.
@@ -29,13 +30,14 @@ MAX_REQUESTS_PER_WRITE = 32
 
 # Waits until outputs of the given size may be loaded, and counts them while they are.
 ReserveCapacity = Callable[[int], AbstractAsyncContextManager[object]]
-ReplyCheck = Callable[[Reply], Awaitable[None]]
+ReplyCheck = Callable[[Reply, float], Awaitable[None]]  # The second argument is `finished_at`.
 
 
 class ProcessContext(NamedTuple):
     fork_server: ForkServer
     reserve_capacity: ReserveCapacity
     tasks: asyncio.TaskGroup
+    slot_count: int
     keeps_logs: bool  # Whether the results of a successful command have its log.
 
 
@@ -118,7 +120,8 @@ class FunctionProcess:
     async def _run_child(self, stack: contextlib.AsyncExitStack) -> None:
         channel, child_channel = map(stack.enter_context, socket.socketpair())
         resources, name = self.key.resources, str(self._config.function or self._config.batch_function)
-        program = FunctionProgram(self.key.pipeline, self.key.stage_name, child_channel)
+        has_siblings = self._context.slot_count > 1 and not self.key.is_shared
+        program = FunctionProgram(self.key.pipeline, self.key.stage_name, has_siblings, child_channel)
         child = await stack.enter_async_context(
             self._context.fork_server.open_child(name, resources, program)
         )
@@ -134,7 +137,7 @@ class FunctionProcess:
         config, limit = self._config, f"IMPORT_TIMEOUT_S = {IMPORT_TIMEOUT_S:g}"
         try:
             async with asyncio.timeout(IMPORT_TIMEOUT_S), _block_on_disconnect():
-                await channel.send_messages(
+                await channel.send_message(
                     Setup(self.key.stage_name, config, self.key.is_shared, self.key.pipeline.uses_debugger)
                 )
                 await channel.wait_for_message()
@@ -143,7 +146,7 @@ class FunctionProcess:
             limit = f"timeout_s = {config.timeout_s or 0:g}"
             async with self._deadline, _block_on_disconnect():
                 while True:
-                    await self._receive_reply(child, channel)
+                    await self._receive_replies(child, channel)
         except TimeoutError:
             raise child.build_error(await child.describe_timeout(limit), child.log.take_text()) from None
 
@@ -154,43 +157,46 @@ class FunctionProcess:
                 requests.append(self._requests.get_nowait())
             if self._config.timeout_s:
                 self._deadline.reschedule(asyncio.get_running_loop().time() + self._config.timeout_s)
-            await channel.send_messages(*requests)
+            await channel.send_message(requests)
             del requests  # A request keeps the file of its inputs open.
 
-    async def _receive_reply(self, child: ChildProcess, channel: AsyncChannel) -> None:
+    async def _receive_replies(self, child: ChildProcess, channel: AsyncChannel) -> None:
         byte_count = await channel.wait_for_message()
         self._deadline.reschedule(None)
         async with self._context.reserve_capacity(byte_count):
-            if isinstance(reply := await channel.read_message(), SharedWorkspaceError):
-                raise reply
+            if isinstance(batch := await channel.read_message(), SharedWorkspaceError):
+                raise batch
             sys.stderr.write(log := child.log.take_text())
-            if (call := self._calls.get(reply.call_id)) is None:
-                return
-            try:
-                await call.check_reply(reply)
-            except (InfrastructureError, CodeMismatchError, OutOfMemoryError, OSError) as error:
-                if not call.unfinished.done():
-                    call.unfinished.set_exception(error)
-            if not call.unfinished.done():
-                self._accept_reply(call, reply, log)
+            for reply in batch.replies:
+                if call := self._calls.get(reply.call_id):
+                    await self._accept_reply(call, reply, batch, log)
 
-    def _accept_reply(self, call: _PendingCall, reply: Reply, log: str) -> None:
+    async def _accept_reply(self, call: _PendingCall, reply: Reply, batch: ReplyBatch, log: str) -> None:
+        try:
+            await call.check_reply(reply, batch.finished_at)
+        except (InfrastructureError, CodeMismatchError, OutOfMemoryError, OSError) as error:
+            if not call.unfinished.done():
+                call.unfinished.set_exception(error)
+        if call.unfinished.done():
+            return
         if reply.unfinished is not None:
             self._calls.pop(reply.call_id).unfinished.set_result(reply.unfinished)
-            self.is_reusable = reply.is_reusable and not self._detect_leak(reply)
+            self.is_reusable = batch.is_reusable and not self._detect_leak(
+                reply.call_id, batch.resident_bytes
+            )
             if not self._calls:
                 self._on_idle(self)
         if reply.results is not None:
             reply.results.log = log if reply.results.failures else ""
             call.on_results(reply.results)
 
-    def _detect_leak(self, reply: Reply) -> bool:
-        if reply.call_id <= 1:
-            self._baseline_bytes = reply.resident_bytes
+    def _detect_leak(self, call_id: int, resident_bytes: int) -> bool:
+        if call_id <= 1:
+            self._baseline_bytes = resident_bytes
         allowed_bytes = self._baseline_bytes + MAX_LEAKED_BYTES
         if limit_bytes := self.key.resources.memory_mib << 20:
             allowed_bytes = min(allowed_bytes, int(MAX_LEAKED_SHARE * limit_bytes))
-        return reply.resident_bytes > self._baseline_bytes + allowed_bytes
+        return resident_bytes > self._baseline_bytes + allowed_bytes
 
 
 @contextlib.asynccontextmanager

@@ -35,7 +35,9 @@ class FunctionPool:
         """Return a process for one call. It comes back to the pool when it is idle again."""
         pipeline, stage_name, resources = group.pipeline, group.batch.stage_name, group.lease.grant.resources
         can_share = group.is_cooperative and (pipeline.spec.version, stage_name) not in self._unshared_stages
-        is_shared = self._shares_processes and can_share
+        # The jobs of one generator call already share a process, so its calls do on any number of slots.
+        is_concurrent_generator = group.is_generator and self._context.slot_count > 1
+        is_shared = can_share and (self._shares_processes or is_concurrent_generator)
         # One job's memory limit does not apply to a process with concurrent jobs.
         memory_mib = 0 if is_shared or group.is_generator else resources.memory_mib
         key = ProcessKey(pipeline, stage_name, Resources(resources.cores, memory_mib), is_shared)

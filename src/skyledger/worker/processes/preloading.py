@@ -8,6 +8,7 @@ import contextlib
 import gc
 import importlib
 import os
+import pickle
 import random
 import re
 import signal
@@ -17,17 +18,18 @@ import tempfile
 from collections.abc import Callable
 from functools import cache, partial
 from pathlib import Path, PurePath
-from types import FrameType
+from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy.random
-import pyarrow as pa
 
-from skyledger.specs.pipeline import SYNTHETIC_MODULE
 from skyledger.worker.processes.function_server import serve_calls
 from skyledger.worker.processes.supervisor import Program, fork_process, has_children
 
 _LIBRARY_PATH = re.compile(f"/(site|dist)-packages/|^{re.escape(sysconfig.get_path('stdlib'))}/")
+# Executing these nodes can neither change nor read a library's state. `ImportFrom` is checked separately.
+_INERT_STATEMENTS = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | ast.Expr | ast.If | ast.Try
+_INERT_OPERANDS = ast.Constant | ast.Name | ast.Tuple | ast.List | ast.Dict | ast.alias | ast.arg
 
 
 class Preload(NamedTuple):
@@ -35,6 +37,7 @@ class Preload(NamedTuple):
     own_packages: frozenset[str]  # The top-level names of the pipeline's modules, which may be installed too.
     parent_directory: str
     timeout_s: float
+    is_enabled: bool  # A stage with one child at a time would only start later.
 
     def run_server(self, descriptor: int, serve_requests: Callable[[Program], None]) -> None:
         def serve_with_libraries() -> None:
@@ -53,8 +56,7 @@ class Preload(NamedTuple):
         os.close(descriptor)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         gc.freeze()  # A collection in a child would otherwise copy the pages of every imported object.
-        if self.module_name != SYNTHETIC_MODULE:
-            pa.array([0.0])  # The first conversion of a list imports pandas, if that is installed.
+        if self.is_enabled:
             # `multiprocessing` records the working directory on import, which is harmless.
             importlib.import_module("multiprocessing")
             gc.freeze()
@@ -62,19 +64,26 @@ class Preload(NamedTuple):
         serve_requests(serve_calls)  # The call returns at once if the socket has closed meanwhile.
 
     def _list_libraries(self) -> list[str]:
-        """Import the pipeline in a temporary process, and return the installed modules that it needed.
+        """Import the pipeline in a temporary process, and return the modules that may precede that import.
 
-        The import ends at the first side effect outside those modules, which may configure later ones.
+        The list is in the order in which the imports began, because one library may configure another.
+        It ends at the first statement outside the libraries that is not known to be inert.
         """
 
         def is_library(name: str, path: object) -> bool:
             return name.partition(".")[0] not in self.own_packages and bool(_LIBRARY_PATH.search(str(path)))
 
-        def write_names() -> None:
-            for name, module in list(sys.modules.items()):
-                if name not in known_names and is_library(name, getattr(module, "__file__", "")):
-                    print(name, file=file, flush=True)
-            os._exit(0)
+        def end_list() -> None:
+            sys.settrace(None)
+            if finder in sys.meta_path:
+                sys.meta_path.remove(finder)
+                paths = {name: getattr(sys.modules.get(name), "__file__", None) for name in started_names}
+                names = [name for name, path in paths.items() if is_library(name, path)]
+                # The side effects of the pipeline's extension modules cannot be traced.
+                other_paths = {path for name, path in paths.items() if path and not is_library(name, path)}
+                if other_paths <= namespaces.keys() and not any(map(_has_stale_import, namespaces.values())):
+                    print(*names, file=file, flush=True)
+                    settings.append(_read_import_settings())
 
         def trace_frame(frame: FrameType, event: str, _argument: object) -> Any:
             path = frame.f_code.co_filename
@@ -82,8 +91,9 @@ class Preload(NamedTuple):
                 name = frame.f_globals.get("__name__", "")
                 if path != frame.f_globals.get("__file__") or name in known_names or is_library(name, path):
                     return None
-            elif frame.f_lineno in _find_side_effects(path):
-                write_names()
+                namespaces[path] = frame.f_globals
+            elif event == "exception" or frame.f_lineno in _find_side_effects(path):
+                end_list()
             return trace_frame
 
         def import_pipeline() -> None:
@@ -91,12 +101,20 @@ class Preload(NamedTuple):
             signal.setitimer(signal.ITIMER_REAL, self.timeout_s)
             for target in (sys.stdin, sys.stdout, sys.stderr):
                 os.dup2(os.open(os.devnull, os.O_RDWR), target.fileno())
+            sys.meta_path.insert(0, finder)
             sys.settrace(trace_frame)
             with contextlib.suppress(BaseException):  # A child reports the error.
                 importlib.import_module(self.module_name)
-            write_names()
+                end_list()
+                # pyarrow imports pandas, if that is installed, when a job first converts a list.
+                if "pandas" not in sys.modules and settings == [_read_import_settings()]:
+                    print("pandas", file=file, flush=True)
+            os._exit(0)
 
-        known_names = set(sys.modules)
+        known_names, started_names = set(sys.modules), list[str]()
+        finder: Any = SimpleNamespace(find_spec=lambda name, *_: started_names.append(name))
+        namespaces: dict[str, dict[str, Any]] = {}  # The globals of each traced module, by its path.
+        settings: list[object] = []  # The value of `_read_import_settings` where the list ended.
         with open(os.memfd_create("libraries"), "r+") as file:
             os.waitpid(pid := fork_process(import_pipeline), 0)
             with contextlib.suppress(ProcessLookupError):
@@ -105,21 +123,37 @@ class Preload(NamedTuple):
             return file.read().split()
 
 
+def _read_import_settings() -> object:
+    return dict(os.environ), list(sys.path)
+
+
+@cache
+def _list_nodes(path: str) -> list[Any]:
+    return [node for node in ast.walk(ast.parse(Path(path).read_bytes())) if hasattr(node, "lineno")]
+
+
 @cache
 def _find_side_effects(path: str) -> set[int]:
-    """Return the numbers of lines such as `os.environ[...] = ...` and `sys.path.insert(...)`."""
-    line_numbers = set()
-    for node in ast.walk(ast.parse(Path(path).read_bytes())):
-        match node:
-            case (
-                ast.Expr(value=ast.Call())
-                | ast.With()
-                | ast.Subscript(ctx=ast.Store() | ast.Del())
-                | ast.Attribute(ctx=ast.Store() | ast.Del())
-                | ast.Attribute(attr="setdefault")
-            ):
-                line_numbers.add(node.lineno)
+    """Return the numbers of the lines that do more than import, name a literal or define a plain function."""
+    line_numbers: set[int] = set()
+    for node in _list_nodes(path):
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
+            line_numbers.update(decorator.lineno for decorator in node.decorator_list)
+        elif not isinstance(node, _INERT_STATEMENTS | _INERT_OPERANDS):
+            line_numbers.add(node.lineno)
     return line_numbers
+
+
+def _has_stale_import(namespace: dict[str, Any]) -> bool:
+    """Return whether a value of `from MODULE import NAME` has since been replaced in that module."""
+    for node in _list_nodes(namespace["__file__"]):
+        if isinstance(node, ast.ImportFrom) and not node.level and node.module in sys.modules:
+            exported = vars(sys.modules[node.module])
+            for alias in node.names:
+                value = namespace.get(alias.asname or alias.name)
+                if value is not None and exported.get(alias.name, value) is not value:
+                    return True
+    return False
 
 
 def _import_libraries(names: list[str], directory_name: str) -> bool:
@@ -141,4 +175,7 @@ def _import_libraries(names: list[str], directory_name: str) -> bool:
 
 
 def _list_process_resources() -> list[object]:
-    return [*map(os.listdir, ("/proc/self/fd", "/proc/self/task", ".")), has_children(), tempfile.tempdir]
+    """A child reseeds the global random generators, which would undo a library's own seed."""
+    entries = map(os.listdir, ("/proc/self/fd", "/proc/self/task", "."))
+    generator_states = random.getstate(), pickle.dumps(numpy.random.get_state())
+    return [*entries, has_children(), tempfile.tempdir, generator_states]

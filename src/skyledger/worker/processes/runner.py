@@ -1,17 +1,18 @@
 """Starts the attempts of a worker's slots and of `jobs run` (R19)."""
 
 import asyncio
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
 from functools import partial
 
-from skyledger.specs.pipeline import SYNTHETIC_MODULE
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.external_inputs import CheckedCall, FileHasher
-from skyledger.worker.function_calls import AsyncCall
 from skyledger.worker.processes.calls import ChildCall
 from skyledger.worker.processes.checks import WorkerMonitor
 from skyledger.worker.processes.child import ForkServer
 from skyledger.worker.processes.commands import CommandCall
 from skyledger.worker.processes.functions import ProcessContext, ReserveCapacity
+from skyledger.worker.processes.in_worker import InWorkerCall, LoopGuard
 from skyledger.worker.processes.pool import FunctionPool
 
 MAX_UNSHARED_SLOTS = 64  # With more slots, the calls of an async function try to share one child.
@@ -26,16 +27,16 @@ class AttemptRunner:
         slot_count: int,
         *,
         memory_mib: int = 0,
-        is_load_test: bool = False,
+        allows_in_worker: bool = False,
         is_interactive: bool = False,
         keeps_logs: bool = False,
     ) -> None:
         """If `is_interactive`, children use this process's stdin, stdout and stderr."""
-        self._is_load_test = is_load_test
         self._monitor = WorkerMonitor()
+        self._guard = LoopGuard(is_enabled=allows_in_worker)
         self._hasher = FileHasher()
         fork_server = ForkServer(is_interactive=is_interactive)
-        self._context = ProcessContext(fork_server, reserve_capacity, tasks, keeps_logs)
+        self._context = ProcessContext(fork_server, reserve_capacity, tasks, slot_count, keeps_logs)
         self._pool = FunctionPool(
             self._context,
             shares_processes=slot_count > MAX_UNSHARED_SLOTS,
@@ -45,6 +46,7 @@ class AttemptRunner:
     def close(self) -> None:
         """Call this after `tasks` has ended."""
         self._context.fork_server.close()
+        self._guard.close()
 
     def start_drain(self) -> None:
         """Count no further failures, because the worker's signal may have reached its jobs too."""
@@ -57,10 +59,25 @@ class AttemptRunner:
         return self._create_stage_call(group, on_results)
 
     def _create_stage_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
-        config = group.stage.config
-        if config.command:
+        if group.stage.config.command:
             return CommandCall(group, self._monitor, self._context, on_results)
-        # The synthetic pipeline uses no file, and a load test has thousands of workers in one process.
-        if group.is_cooperative and (config.module_name == SYNTHETIC_MODULE or self._is_load_test):
-            return AsyncCall(group, on_results)
+        if self._guard.allows_stage(group):
+            return InWorkerCall(group, self._monitor, self._guard, on_results)
         return ChildCall(group, self._monitor, self._pool, on_results)
+
+
+@asynccontextmanager
+async def open_shared_runner(
+    slot_count: int, memory_mib: int, *, allows_in_worker: bool = False
+) -> AsyncIterator[AttemptRunner]:
+    """Run the jobs of all workers of this process, which have `slot_count` slots in total.
+
+    A reply reserves no outbox capacity, because one full outbox would then block every worker's replies.
+    """
+    async with AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+        runner = AttemptRunner(
+            tasks, nullcontext, slot_count, memory_mib=memory_mib, allows_in_worker=allows_in_worker
+        )
+        stack.callback(runner.close)
+        yield runner
+        runner.start_drain()  # Idle children would keep `tasks` open.

@@ -90,7 +90,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
         os.dup2(source, target)
         os.close(source)
     connection = socket.socket(fileno=descriptors[3])
-    os.setsid()
+    os.setpgrp()
     adopt_orphans()
     signal.signal(signal.SIGCHLD, lambda *_: None)
     with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
@@ -111,7 +111,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
 
 
 def _prepare_process(launch: Launch) -> None:
-    os.setsid()  # The program's signals to its own process group must not reach the supervisor.
+    os.setpgrp()  # The program's signals to its own process group must not reach the supervisor.
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
         signal.signal(signal_number, signal.SIG_DFL)
@@ -165,4 +165,4 @@ def _list_child_groups() -> set[int]:
             parent, group = map(int, file.read().rpartition(b")")[2].split()[1:3])
             if parent == os.getpid():
                 groups.add(group)
-    return groups - {os.getpgrp()}  # A new child is in this group until its `setsid`.
+    return groups - {os.getpgrp()}  # A new child is in this group until its `setpgrp`.

@@ -1,0 +1,151 @@
+"""Calls the async function of a stage with `in_worker` on the worker's event loop.
+
+An operation that would need a child's isolation (R19) is refused, and the stage then runs in children.
+"""
+
+import asyncio
+import contextlib
+import errno
+import logging
+import os
+import sys
+import time
+from collections.abc import Callable
+from contextvars import ContextVar
+from functools import cache, partial
+from typing import Any
+
+from skyledger.plan.arrays import IntArray
+from skyledger.system.process import JOB_VARIABLE_PREFIX
+from skyledger.worker.calls import JobGroup, ResultsCallback
+from skyledger.worker.function_calls import AsyncCall, DiscardedCallError
+from skyledger.worker.processes.checks import WorkerMonitor
+from skyledger.worker.results import Results
+
+logger = logging.getLogger(__name__)
+
+# Jobs that end within this share of their duration share one check of the code, and a generator's next call.
+CHECK_INTERVAL_SHARE = 0.02
+MAX_CHECK_INTERVAL_S = 0.008
+
+_READ_ONLY_DIRECTORY = "/proc"  # Not even root, or compiled code, can create a file there.
+_CHILD_VARIABLE_PREFIXES = ("AWS_ACCESS_KEY", "AWS_SECRET", "AWS_SESSION_TOKEN", JOB_VARIABLE_PREFIX)
+_PROCESS_EVENTS = {"subprocess.Popen", "os.exec", "os.fork", "os.forkpty", "os.posix_spawn", "os.system"}
+_FILE_EVENTS = {"open", "os.chmod", "os.link", "os.mkdir", "os.rename", "os.symlink"}
+_REFUSED_EVENTS = {*_PROCESS_EVENTS, *_FILE_EVENTS, "os.chdir", "os.putenv", "os.unsetenv"}
+_running_call: ContextVar["InWorkerCall | None"] = ContextVar("running_call", default=None)
+
+
+class LoopGuard:
+    """Holds the state that a worker's `InWorkerCall`s share."""
+
+    def __init__(self, *, is_enabled: bool) -> None:
+        self._is_enabled = is_enabled and not any(
+            name.startswith(_CHILD_VARIABLE_PREFIXES) for name in os.environ
+        )
+        self._refused_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
+        self._previous_directory: str | None = None
+        self._checked_at = 0.0
+        self._next_check: asyncio.Event | None = None
+
+    def close(self) -> None:
+        if self._previous_directory:
+            with contextlib.suppress(OSError):
+                os.chdir(self._previous_directory)
+
+    def allows_stage(self, group: JobGroup) -> bool:
+        is_refused = (group.pipeline.spec.version, group.batch.stage_name) in self._refused_stages
+        return self._is_enabled and group.stage.config.in_worker and group.is_cooperative and not is_refused
+
+    def refuse_stage(self, group: JobGroup, reason: str) -> None:
+        if self.allows_stage(group):
+            self._refused_stages.add((group.pipeline.spec.version, name := group.batch.stage_name))
+            logger.warning("ignoring pipeline.%s.in_worker, because a job %s", name, reason)
+
+    def restrict_process(self) -> None:
+        _install_hooks(asyncio.get_running_loop())
+        if (directory := os.getcwd()) != _READ_ONLY_DIRECTORY:
+            self._previous_directory = directory
+            os.chdir(_READ_ONLY_DIRECTORY)
+
+    async def wait_for_check(self, duration_s: float) -> None:
+        if self._next_check is None:
+            interval_s = min(CHECK_INTERVAL_SHARE * duration_s, MAX_CHECK_INTERVAL_S)
+            delay_s = self._checked_at + interval_s - time.monotonic()
+            self._next_check = asyncio.Event()
+            asyncio.get_running_loop().call_later(delay_s, self._start_check, self._next_check)
+        await self._next_check.wait()
+
+    def _start_check(self, event: asyncio.Event) -> None:
+        self._checked_at, self._next_check = time.monotonic(), None
+        event.set()
+
+
+class InWorkerCall(AsyncCall):
+    group: JobGroup
+
+    def __init__(
+        self, group: JobGroup, monitor: WorkerMonitor, guard: LoopGuard, on_results: ResultsCallback
+    ) -> None:
+        super().__init__(group, on_results)
+        self._monitor = monitor
+        self._guard = guard
+        self._started_at = time.monotonic()
+        self._is_refused = False
+
+    async def run(self) -> list[IntArray]:
+        self._guard.restrict_process()
+        token = _running_call.set(self)
+        try:
+            return await super().run()
+        except DiscardedCallError:
+            return self.list_pending_jobs()
+        finally:
+            _running_call.reset(token)
+
+    def refuse_call(self, reason: str) -> None:
+        self._is_refused = True
+        self._guard.refuse_stage(self.group, reason)
+
+    def _report_error(self, error: BaseException) -> None:
+        """The read-only directory may have caused `error`, so only its repetition in a child counts."""
+        self.refuse_call(f"raised {type(error).__name__}")
+        raise DiscardedCallError from error
+
+    async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
+        results = await super()._run_conversion(convert, *arguments)
+        finished_at = time.monotonic()
+        await self._guard.wait_for_check(finished_at - self._started_at)
+        await self._monitor.verify_code(self.group.pipeline, finished_at)
+        if results.exclusions:  # The read-only directory may have caused these too.
+            self.refuse_call("excluded itself")
+        if self._is_refused:  # A job may have caught the `PermissionError`.
+            raise DiscardedCallError
+        return results
+
+    def _emit_results(self, rows: IntArray | slice, results: Results) -> None:
+        token = _running_call.set(None)  # Tasks that the worker starts here would inherit the restrictions.
+        try:
+            super()._emit_results(rows, results)
+        finally:
+            _running_call.reset(token)
+
+
+@cache
+def _install_hooks(loop: asyncio.AbstractEventLoop) -> None:
+    def start_process(method: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+        _check_event("subprocess.Popen", ())
+        return method(*arguments, **options)
+
+    sys.addaudithook(_check_event)
+    for name in ("subprocess_exec", "subprocess_shell"):  # uvloop raises no audit event for these.
+        setattr(loop, name, partial(start_process, getattr(loop, name)))
+
+
+def _check_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if event in _REFUSED_EVENTS and (call := _running_call.get()):
+        is_read = event == "open" and not arguments[2] & (os.O_WRONLY | os.O_RDWR | os.O_CREAT)
+        is_descriptor = event == "open" and isinstance(arguments[0], int)
+        if not (is_read or is_descriptor or "__pycache__" in str(arguments[:1])):
+            call.refuse_call(f"called {event}")
+            raise PermissionError(errno.EPERM, f"{event} is not allowed with in_worker = true")
