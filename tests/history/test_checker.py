@@ -93,10 +93,20 @@ def edit_request(name: str, **fields: object) -> Callable[[Example], object]:
     return lambda example: example.requests[name].update(fields)
 
 
-def grant_job_after_successful_probe(example: Example) -> None:
-    example.replies["second attempt"]["leases"].append(build_lease(0, 1) | {"is_probe": True, "lease_id": 7})
-    example.requests["exhausted poll"]["succeeded_lease_ids"] = [7]
-    example.replies["exhausted poll"]["leases"] = [build_lease(1, 2, attempt=3)]
+def grant_job_after_probe(
+    probe_poll: str, probe_block: int, successes: dict[str, int]
+) -> Callable[[Example], None]:
+    """The probe is lease 7, and the job's first attempt is lease 8. `successes` has a lease id by poll."""
+
+    def edit_example(example: Example) -> None:
+        example.replies["updated poll"]["leases"][0]["lease_id"] = 8
+        probe = build_lease(probe_block, 1) | {"is_probe": True, "lease_id": 7}
+        example.replies[probe_poll]["leases"].append(probe)
+        for poll, lease_id in successes.items():
+            example.requests[poll]["succeeded_lease_ids"] = [lease_id]
+        example.replies["exhausted poll"]["leases"] = [build_lease(1, 2, attempt=3)]
+
+    return edit_example
 
 
 def edit_fault(**fields: object) -> Callable[[Example], object]:
@@ -246,7 +256,13 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
     "check_exhausted_leases": {
         "lease without retry": edit_reply("exhausted poll", leases=[build_lease(1, 2, attempt=3)]),
         "retry of another job": edit_request("retry", jobs=[[1, [1]]]),
-        "lease after a successful probe": grant_job_after_successful_probe,
+        "lease after a successful probe": grant_job_after_probe("second attempt", 1, {"exhausted poll": 7}),
+        "lease after another stage's probe": grant_job_after_probe("second attempt", 0, {}),
+        "lease after another site's probe": grant_job_after_probe("poll", 1, {}),
+        "lease after the machine recovered": grant_job_after_probe("updated poll", 1, {"updated poll": 8}),
+        "probe of an exhausted job": edit_reply(
+            "exhausted poll", leases=[build_lease(1, 2) | {"is_probe": True, "lease_id": 7}]
+        ),
     },
     "check_exhausted_jobs": {
         "exhausted after one attempt": edit_reply("running jobs", exhausted=[[1, [0]]]),
@@ -337,6 +353,12 @@ def test_planted_violation_is_rejected(check: str, name: str) -> None:
 
 def test_every_check_has_a_planted_violation() -> None:
     assert {check.__name__ for checks in CHECKS.values() for check in checks} == VIOLATIONS.keys()
+
+
+def test_lease_after_a_failed_probe_is_accepted() -> None:
+    example = Example()
+    grant_job_after_probe("second attempt", 1, {})(example)
+    assert example.list_failed_checks() == set()
 
 
 def test_stall_with_a_problem_is_accepted() -> None:

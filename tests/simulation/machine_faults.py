@@ -11,6 +11,8 @@ from random import Random
 from skyledger.client.jobs import JobsClient, merge_job_sets
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
+from skyledger.protocol.operator import Status
+from skyledger.protocol.problems import ProblemKind
 from skyledger.registry.failures import ExhaustedState
 from skyledger.registry.scheduling.machines import ABSENCE_TIMEOUT_S
 from skyledger.system.clock import get_time
@@ -27,6 +29,7 @@ PARTIAL_FAULT_SCALE = 5  # Such a fault must outlast a job's attempts and confir
 PREEMPTION_GRACE_S = 0.2
 TRACKING_INTERVAL_S = 0.25
 MAX_REPORT_DELAY_S = 3.0
+MACHINE_PROBLEM_KINDS = (ProblemKind.FAILED_JOBS, ProblemKind.UNRUNNABLE_JOBS)
 MISSING_FILE_ERROR = OSError(errno.ENOENT, os.strerror(errno.ENOENT), "/raw/image.fits")
 
 
@@ -63,9 +66,13 @@ class MachineFaults:
             (*faults, self.preempt_workers), (3, 2, 2, 2, 1), k=self._random.randint(0, 5)
         )
 
-    def may_be_blocked(self) -> bool:
+    def may_be_blocked(self, status: Status) -> bool:
         """R20 allows that only during a fault of machines, or while a site has no success of a stage."""
-        return get_time() < self._recovery_deadline or any(map(self._lacks_success, self._no_success_times))
+        problems = [problem for problem in status.problem_details if problem.is_blocking]
+        if get_time() < self._recovery_deadline:
+            return all(problem.kind in MACHINE_PROBLEM_KINDS for problem in problems)
+        lacks_success = any(map(self._lacks_success, self._no_success_times))
+        return lacks_success and all(ExhaustedState.NO_SUCCESS in problem.cause for problem in problems)
 
     async def remove_mount(self, host: Host, duration_s: float) -> None:
         errors = MISSING_FILE_ERROR, RuntimeError("no such mount")

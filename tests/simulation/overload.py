@@ -195,7 +195,7 @@ async def run_overload(cluster: SimulatedCluster, overload: Overload) -> None:
         after = await meter.measure_period(MEASUREMENT_S)
     finally:
         logger.info("%s\n%s", overload, meter.format_samples())
-    _check_periods(overload, before, during, after, before + onset + during + recovery + after)
+    _check_periods(overload, before, onset, during, after, before + onset + during + recovery + after)
 
 
 def _check_backpressure(overload: Overload, samples: list[Counter]) -> None:
@@ -205,13 +205,14 @@ def _check_backpressure(overload: Overload, samples: list[Counter]) -> None:
 
 
 def _check_periods(
-    overload: Overload, before: Counter, during: Counter, after: Counter, total: Counter
+    overload: Overload, before: Counter, onset: Counter, during: Counter, after: Counter, total: Counter
 ) -> None:
     normal_rate = overload.worker_count / NORMAL_JOB_S
     # The busy time includes work that does not grow with the load, so the true capacity is higher.
     capacity = min(before["done"] / before["busy"], overload.load_factor * normal_rate)
     rates = {  # Each with its expected value.
         "done/s before": (before["done"] / before["time"], normal_rate),
+        "done/s at the onset": (onset["done"] / onset["time"], normal_rate),
         "done/s after": (after["done"] / after["time"], normal_rate),
         "started/s after": (after["started"] / after["time"], normal_rate),
     }
@@ -219,6 +220,8 @@ def _check_periods(
         rates["done/s during"] = during["done"] / during["time"], capacity
         expected_rate = max(normal_rate, MIN_PEAK_ACCEPTED_RATIO * during["done"] / during["time"])
         rates["accepted/s during"] = during["accepted"] / during["time"], expected_rate
+        peak = onset + during
+        rates["accepted/s from the onset"] = peak["accepted"] / peak["time"], normal_rate
     summary = [f"{name} {rate:.1f} of {expected:.1f}" for name, (rate, expected) in rates.items()]
     logger.info("%s; totals %s", "; ".join(summary), {name: round(total[name]) for name in total})
     for text, (rate, expected) in zip(summary, rates.values(), strict=True):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from tests.history.checker.actions import ActionLog
 from tests.history.checker.events import Event
 from tests.history.checker.history import Call, History
+from tests.history.checker.probes import ProbeTable
 from tests.history.checker.release import Release
 
 
@@ -49,21 +50,9 @@ class AttemptTable:
                 for attempt in self._list_attempts(call, item):
                     attempt.failures.append((call, item["pipeline_version"]))
         for call, lease in history.list_job_leases():
-            for attempt in self._list_attempts(call, lease):
+            for attempt in () if lease.get("is_probe") else self._list_attempts(call, lease):
                 attempt.polls.append(call)
-        requests = [call.request for call in history.calls["work.poll"]]
-        self._machines = {event.process: event.data.get("machine") for event in requests}
-        # Only a reply with leases certainly comes from the leader, which has then received the request.
-        succeeded_leases = {
-            (call.request.site, lease_id)
-            for call, _ in history.list_job_leases()
-            for lease_id in call.request.data.get("succeeded_lease_ids", ())
-        }
-        self._failed_probes = [
-            call.request
-            for call, lease in history.list_job_leases()
-            if lease.get("is_probe") and (call.request.site, lease["lease_id"]) not in succeeded_leases
-        ]
+        self._probes = ProbeTable(history, release)
 
     def is_exhausted(self, job: SiteJob, epoch: int, call: Call) -> bool:
         """Return whether `job` certainly had no attempt left throughout `call`."""
@@ -77,7 +66,7 @@ class AttemptTable:
             for attempt in attempts
             if any(report.reply.precedes(call.request) for report in self._list_counted_failures(attempt))
             and all(self._get_min_length(report.request) >= reset_length for report, _ in attempt.failures)
-            and not self._may_be_refunded(attempt, call)
+            and not any(self._probes.may_refund(report, job.block, call) for report, _ in attempt.failures)
         ]
         return len(counted) >= self.max_attempts
 
@@ -122,14 +111,6 @@ class AttemptTable:
             )
         ]
 
-    def _may_be_refunded(self, attempt: Attempt, call: Call) -> bool:
-        """An attempt does not count if its own machine has failed a probe (R20)."""
-        machines = {self._machines.get(report.request.process) for report, _ in attempt.failures}
-        return any(
-            self._machines[probe.process] in machines and not call.reply.precedes(probe)
-            for probe in self._failed_probes
-        )
-
     def _get_min_length(self, event: Event) -> int:
         return self._log.list_possible_lengths(event, event)[0]
 
@@ -148,10 +129,19 @@ class AttemptTable:
 def check_exhausted_leases(history: History, release: Release) -> Iterator[str]:
     table = AttemptTable(history, release)
     for call, lease in history.list_job_leases():
-        for index in () if lease.get("is_probe") else lease["jobs"]:
+        for index in lease["jobs"]:
             job, epoch = SiteJob(call.request.site, lease["block"], index), lease["epoch"]
-            if table.is_exhausted(job, epoch, call):
+            if table.is_exhausted(job, epoch, call) and not _is_probe_of_done_job(history, call, lease):
                 yield f"{call} was granted {job} after {table.max_attempts} failed attempts"
+
+
+def _is_probe_of_done_job(history: History, call: Call, lease: dict) -> bool:
+    return lease.get("is_probe", False) and any(
+        (completion.assignment.block, completion.assignment.epoch) == (lease["block"], lease["epoch"])
+        and completion.fingerprints.keys() >= set(lease["jobs"])
+        and not call.reply.precedes(completion.call.request)
+        for completion in history.completions
+    )
 
 
 def check_exhausted_jobs(history: History, release: Release) -> Iterator[str]:

@@ -15,7 +15,7 @@ class ViewChecker:
     def __init__(self, ledger: LedgerChecker, registry: RegistryChecker) -> None:
         self.silent_since: dict[str, float] = {}  # Sites that are isolated or destroyed.
         self.states: set[str] = set()
-        self.may_be_blocked: Callable[[], bool] = lambda: True
+        self.may_be_blocked: Callable[[Status], bool] = lambda _status: True
         self._ledger = ledger
         self._registry = registry
         self._accepted_counts: Counter[tuple[str, str]] = Counter()
@@ -23,7 +23,8 @@ class ViewChecker:
     def check_status(self, status: Status, sequence: int, started_at: float) -> None:
         """Check a status that was built after `started_at` from the ledger's prefix up to `sequence`."""
         self.states.add(status.state)
-        check_rule("P4", status.state != "blocked" or self.may_be_blocked(), "blocked by %s", status.problems)
+        if status.state == "blocked":
+            check_rule("P4", self.may_be_blocked(status), "blocked by %s", status.problems)
         for site, start in self.silent_since.items():
             if started_at - start > MAX_UNMARKED_SILENCE_S:
                 is_stale = status.stale if site == status.observer else status.sites[site].stale

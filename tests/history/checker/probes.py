@@ -1,0 +1,54 @@
+"""R20: a failed attempt does not count if its machine has failed a probe of the same stage."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from tests.history.checker.history import Call, History
+from tests.history.checker.release import Release
+
+
+class MachineStage(NamedTuple):
+    site: str  # All sites of a testbed may share one host name.
+    machine: str | None
+    is_image_stage: bool
+
+
+class ProbeTable:
+    def __init__(self, history: History, release: Release) -> None:
+        requests = [call.request for call in history.calls["work.poll"]]
+        self._machines = {event.process: event.data.get("machine") for event in requests}
+        self._image_blocks = {block for block, _ in release.image_keys}
+        # Each maps a lease id to the poll that received the probe, or that reported the success.
+        self._probes: defaultdict[MachineStage, dict[int, Call]] = defaultdict(dict)
+        self._successes: defaultdict[MachineStage, dict[int, Call]] = defaultdict(dict)
+        grants = history.list_job_leases()
+        blocks = {(call.request.site, lease.get("lease_id")): lease["block"] for call, lease in grants}
+        for call, lease in grants:
+            if lease.get("is_probe"):
+                self._probes[self._build_key(call, lease["block"])][lease["lease_id"]] = call
+            # Only a reply with leases certainly comes from the leader, which has then received the request.
+            for lease_id in call.request.data.get("succeeded_lease_ids", ()):
+                if (block := blocks.get((call.request.site, lease_id))) is not None:
+                    self._successes[self._build_key(call, block)].setdefault(lease_id, call)
+
+    def may_refund(self, report: Call, block: int, call: Call) -> bool:
+        """Return whether a failure in `block` that `report` sent may be refunded by the end of `call`.
+
+        The success of a later lease ends a failed probe's effect on the failures that follow.
+        """
+        key = self._build_key(report, block)
+        successes = self._successes[key]
+        earlier_ids = (
+            lease_id for lease_id, poll in successes.items() if poll.reply.precedes(report.request)
+        )
+        latest_success_id = max(earlier_ids, default=-1)
+        return any(
+            lease_id > latest_success_id
+            and lease_id not in successes
+            and not call.reply.precedes(poll.request)
+            for lease_id, poll in self._probes[key].items()
+        )
+
+    def _build_key(self, call: Call, block: int) -> MachineStage:
+        machine = self._machines.get(call.request.process)
+        return MachineStage(call.request.site, machine, block in self._image_blocks)
