@@ -25,6 +25,7 @@ TARGET_DELAY_S = 2.0  # A queue with a longer delay is overloaded.
 # A call is refused if it would wait longer. Refusals lose the order of arrival, and a block waits for its
 # last upload, so refusing at TARGET_DELAY_S delayed acceptance (journal/overload-control.md).
 MAX_DELAY_S = 20.0
+MAX_CALLER_BACKOFF_S = 5.0  # A refused caller may wait this much longer than `retry_after_s`.
 MAX_ADMITTED_BYTES = 256 << 20  # For each class.
 MIN_CALL_BYTES = 2048  # The memory of a call's task. It bounds the number of small calls.
 LARGE_BODY_BYTES = 256 << 10  # A caller obtains credit before it sends a larger request.
@@ -61,6 +62,10 @@ class AdmissionQueue:
     @property
     def is_overloaded(self) -> bool:
         return self.estimate_delay() > TARGET_DELAY_S or get_time() < self._last_retry_at
+
+    @property
+    def has_refused_callers(self) -> bool:
+        return get_time() < self._last_retry_at + MAX_CALLER_BACKOFF_S
 
     def estimate_delay(self) -> float:
         """Return the seconds for which a new call would wait."""
@@ -143,8 +148,12 @@ class Limiter:
 
     @property
     def is_overloaded(self) -> bool:
-        """Whether this site's callers are being refused. Those of other sites may only wait for a link."""
+        """Whether this site's callers wait long. Those of other sites may only wait for a link."""
         return any(queue.is_overloaded for (_, site), queue in self._queues.items() if site is None)
+
+    @property
+    def has_refused_callers(self) -> bool:
+        return any(queue.has_refused_callers for (_, site), queue in self._queues.items() if site is None)
 
     def get_queue(self, traffic_class: TrafficClass, remote_site: str | None = None) -> AdmissionQueue:
         """Each other site has its own queues: its calls hold permits while they wait for a link cap."""

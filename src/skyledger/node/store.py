@@ -127,6 +127,7 @@ async def run_store(
                 unreadable_file_count=len(inventory.unreadable_files),
                 storage=storage,
                 has_queue=network.limiter.is_overloaded or upload_queue.estimate_delay() > 0,
+                has_refused_callers=network.limiter.has_refused_callers,
             )
 
         while True:

@@ -120,6 +120,7 @@ class StoreHeartbeat(Message, frozen=True):
     # The part of `links` that came through the third site, by source site.
     relayed_bytes: dict[str, int] = msgspec.field(default_factory=dict)
     has_queue: bool = False  # Uploads wait at this store, or it refuses calls.
+    has_refused_callers: bool = False  # Callers at this site wait to repeat a call after OVERLOADED.
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.

@@ -205,6 +205,8 @@ class Dispatcher:
         share = self.leases.backlog_slot_counts[Backlog.UPLOADS] / max(1, self.leases.slot_count)
         if share > OVERLOAD_SLOT_SHARE and self._has_stores:
             yield self._stores.explain_slow_uploads(f"{share:.0%} of the slots wait for uploads")
+        else:
+            yield from self._stores.find_refusals()
         delay_s = max(
             table.max_queue_delay_s, get_time() - min(context.report_arrival_times, default=math.inf)
         )

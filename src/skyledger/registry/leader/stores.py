@@ -133,6 +133,13 @@ class StoreMonitor:
             remedy = "check the workers' cores and network, and the stores' disks"
         return Problem(ProblemKind.OVERLOAD, f"{cause}: {effect}", remedy)
 
+    def find_refusals(self) -> Iterator[Problem]:
+        """A job whose reads are refused looks like a long job, so no stall would be reported."""
+        stores = {store for store, heartbeat in self._heartbeats.items() if heartbeat.has_refused_callers}
+        if stores := stores.difference(self.list_down_stores()):
+            cause = f"the stores {format_stores(stores)} are overloaded: they refuse calls"
+            yield Problem(ProblemKind.OVERLOAD, cause, "add stores, or run fewer workers")
+
     def _find_disk_problems(self) -> Iterator[Problem]:
         stores_by_problem: defaultdict[Problem, list[str]] = defaultdict(list)
         for store, heartbeat in self._heartbeats.items():
