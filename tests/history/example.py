@@ -145,7 +145,7 @@ class Example:
         self.add_report("source report", "lyra", 1, 1, {1: "new-1"})
         self.requests["source report"].update(source)
         with self.open_command_line("submit first.toml --supersede", "lyra", campaign="first"):
-            pause = {"campaign": "source", "action": "pause", "reason": "submit --supersede"}
+            pause = {"campaign": "source", "action": "prepare_supersession", "reason": "submit --supersede"}
             self.add_call("supersession pause", "lyra", "campaign.commit_action", pause)
             self.add_call(
                 "supersession", "lyra", "campaign.submit", {"campaign": "first", "supersedes": "source"}

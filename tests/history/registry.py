@@ -5,8 +5,10 @@ Reused results come from no worker, so each is recorded here as if one had repor
 """
 
 import asyncio
+import resource
 import runpy
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -62,6 +64,8 @@ def _fingerprint_rows(reused: ReusedRows, contents: bytes) -> list[str]:
 
 
 if __name__ == "__main__":
+    while resource.getrlimit(resource.RLIMIT_FSIZE)[0] == 0:  # `fill_disk` also fails the recorder's writes.
+        time.sleep(0.05)
     install_grant_recorder(Recorder(directory := Path(sys.argv.pop(1)), "registry"))
     install_reuse_recorder(directory)
     runpy.run_module(sys.argv.pop(1), run_name="__main__")

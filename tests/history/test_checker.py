@@ -100,7 +100,8 @@ def grant_job_after_probe(
 
     def edit_example(example: Example) -> None:
         example.replies["updated poll"]["leases"][0]["lease_id"] = 8
-        probe = build_lease(probe_block, 1) | {"is_probe": True, "lease_id": 7}
+        epoch = example.replies[probe_poll]["leases"][0]["epoch"] if probe_block else 1
+        probe = build_lease(probe_block, epoch) | {"is_probe": True, "lease_id": 7}
         example.replies[probe_poll]["leases"].append(probe)
         for poll, lease_id in successes.items():
             example.requests[poll]["succeeded_lease_ids"] = [lease_id]

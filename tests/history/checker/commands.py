@@ -12,6 +12,7 @@ from tests.history.checker.release import Release
 
 WRITE_METHODS = ("campaign.commit_action", "campaign.submit", "site.pause")
 BAD_INPUT_EXIT_CODE = 2
+SUPERSESSION_ACTIONS = ["prepare_supersession", "resume"]
 
 
 def check_command_outputs(history: History, _release: Release) -> Iterator[str]:
@@ -56,7 +57,7 @@ def check_supersession_pauses(history: History, _release: Release) -> Iterator[s
         if not requests:
             continue
         actions = [action for action, _ in itertools.groupby(request["action"] for request in requests)]
-        if actions != (["pause", "resume"] if reply["exit_code"] else ["pause"]):
+        if actions != (SUPERSESSION_ACTIONS if reply["exit_code"] else SUPERSESSION_ACTIONS[:1]):
             yield f"{_describe_command(call)} sent {actions}, and exited with {reply['exit_code']}"
         campaigns = {request["campaign"] for request in requests}
         campaigns.update(write.request.data.get("supersedes") for write in _list_writes(history, call))
@@ -119,7 +120,7 @@ def _list_supersession_pauses(history: History, command: Call) -> list[Call]:
     if "--supersede" not in command.request.data["arguments"]:
         return []
     calls = history.process_calls[command.request.process]
-    return [call for call in calls if call.request.data.get("action") in ("pause", "resume")]
+    return [call for call in calls if call.request.data.get("action") in SUPERSESSION_ACTIONS]
 
 
 def _is_repeated_submission(history: History, command: Call) -> bool:

@@ -45,6 +45,7 @@ class ProbeTable:
         return any(
             lease_id > latest_success_id
             and lease_id not in successes
+            and poll is not call
             and not call.reply.precedes(poll.request)
             for lease_id, poll in self._probes[key].items()
         )
