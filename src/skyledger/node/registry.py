@@ -43,7 +43,11 @@ async def run_registry(
 ) -> None:
     while True:
         try:
-            await RegistryNode(name, cluster, network, disk, runtime_disk, random).run(report_disk_failure)
+            node = RegistryNode(name, cluster, network, disk, runtime_disk, random)
+            # A failing `TaskGroup` swallows a simultaneous cancellation, which `gather` still raises.
+            (error,) = await asyncio.gather(node.run(report_disk_failure), return_exceptions=True)
+            if error is not None:
+                raise error
         except* RestartRequiredError as errors:
             logger.error("restarting to repair the log from peers: %s", errors.exceptions[0])
 
