@@ -126,12 +126,14 @@ The last had a steady utilization of 0.992. These runs found two faults, and one
 - Most workers in a handshake queue of 2,048 were refused after waiting 10 s, and came back within 10 s. With two stores per site, 30,000 jobs were done after 240 s.
   A queue of 512, a longer backoff and a random delay before loading the plan made that 165 s, on another machine. Lyra's first 150 to 300 s are still slow.
 - A worker lists a new lease up to half a heartbeat later, so a new leader leased such jobs again. Failovers cost up to 16,000 slot-seconds. Front ends now list those
-  leases (`325f3fe`), and the next run's two failovers cost under 100. One later pause still added 3,200, probably from repeated reports, which the same counter includes.
+  leases (`325f3fe`), and the next run's two failovers cost under 100. Three later failovers still added 3,200 to 6,900, probably from repeated reports, which the same counter includes.
 - In the slowest run, 22% of the jobs were accepted when 94% were done, and Lyra had 29 sealed shards but no transfer. I guessed that slow handoffs count as a congested link,
   whose checkpoints wait for unfinished shards. "Checkpoint sealed shards while the stores are overloaded" prevented that, but with jobs a third as long it had accepted 134,000 of 256,000
   done jobs, against about 133,000, and published after 661 s. It is reverted. No machine was slow enough to repeat the first case.
 
 ## Remaining limits
 
+- By mistake, two copies of the variant with two stores shared one machine, which also ran short of memory. With a tenth of a core for each store of 4,000 workers, Lyra did
+  0 to 3 jobs/s for 14 minutes. Its stores mostly sent refusals and accepted dials, so at that ratio they still collapse.
 - A leader with a tenth of a core needs 0.5 s for one batch of polls, and is then deposed.
 - A hung front end beside a working store is left by its workers, but `status` does not name it.
