@@ -16,6 +16,7 @@ from skyledger.raft.group import RaftGroup, RestartRequiredError, Timing, initia
 from skyledger.registry.compaction import run_compaction
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.server import RegistryServer
+from skyledger.system.concurrency import preserve_cancellation
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor
 
@@ -44,10 +45,7 @@ async def run_registry(
     while True:
         try:
             node = RegistryNode(name, cluster, network, disk, runtime_disk, random)
-            # A failing `TaskGroup` swallows a simultaneous cancellation, which `gather` still raises.
-            (error,) = await asyncio.gather(node.run(report_disk_failure), return_exceptions=True)
-            if error is not None:
-                raise error
+            await preserve_cancellation(node.run(report_disk_failure))
         except* RestartRequiredError as errors:
             logger.error("restarting to repair the log from peers: %s", errors.exceptions[0])
 

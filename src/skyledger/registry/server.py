@@ -27,6 +27,7 @@ from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.services import LeaderServices
 from skyledger.registry.machine import RegistryMachine
 from skyledger.store.client import StoreClient
+from skyledger.system.concurrency import preserve_cancellation
 
 logger = logging.getLogger(__name__)
 
@@ -84,16 +85,19 @@ class RegistryServer:
     async def run(self) -> None:
         while True:
             term = await self._group.wait_for_leadership()
-            logger.info("leading site %s in term %d", self._machine.site, term, extra={"term": term})
-            try:
-                await self._lead_term(term)
-            except* _TermEndedError:
-                logger.info("term %d ended", term, extra={"term": term})
-            finally:
-                self._services = None
-                self._machine.observers.clear()
+            await preserve_cancellation(self._lead_term(term))
 
     async def _lead_term(self, term: int) -> None:
+        logger.info("leading site %s in term %d", self._machine.site, term, extra={"term": term})
+        try:
+            await self._run_services(term)
+        except* _TermEndedError:
+            logger.info("term %d ended", term, extra={"term": term})
+        finally:
+            self._services = None
+            self._machine.observers.clear()
+
+    async def _run_services(self, term: int) -> None:
         cluster, network, machine = self._cluster, self._network, self._machine
         async with asyncio.TaskGroup() as tasks:
             stores = StoreClient(network, cluster)

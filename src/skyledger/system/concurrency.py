@@ -34,6 +34,13 @@ async def open_background_tasks() -> AsyncIterator[TaskStarter]:
                 task.cancel()
 
 
+async def preserve_cancellation(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Raise the caller's cancellation even if a failing `TaskGroup` in `coroutine` discards it."""
+    (error,) = await asyncio.gather(coroutine, return_exceptions=True)
+    if error is not None:
+        raise error
+
+
 async def gather_results(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
     """Run `coroutines` concurrently. The first exception cancels the rest and is raised unwrapped."""
     pending = list(coroutines)
