@@ -102,9 +102,11 @@ The comparisons of external inputs in `status`, publication and `verify` share o
 
 ## Third review
 
-Both faults were forced on a cluster of real processes.
+These faults were forced on a cluster of real processes.
 
 - The ignored pattern `*_TERM` matched `COLOR_TERM`, so a successor reused all 4,278 leaves after that variable had changed. The pattern is now `TERM`. Conversely, click, numba
   and rich name `LANG` or other settings of a login. Those now count only in a stage's own code or a script.
 - A new environment added a column, and an added exposure failed. Its shards could not be matched, so the schema's wait held 4,040 of 4,132 done jobs unaccepted, and the state stayed
   `running` instead of `blocked`. Shards that read a failed block no longer count, and a supersession ends the wait.
+- With `in_worker`, a library was upgraded under running workers. The successor recorded the new digest, but all 334 rows had the old library's value, because the worker's
+  own process keeps its imports. `ImportTracker` now sends such a worker's jobs to children. Comparing change times with the process's start would miss a switched symbolic link.

@@ -1,9 +1,14 @@
 """A stage with `in_worker` runs on the worker's event loop until a job needs a child's isolation."""
 
+import asyncio
 import os
+from unittest import mock
 
 import pytest
 
+from skyledger.pipeline.environment.digests import ImportTracker
+from skyledger.worker.loading import CampaignLoader
+from skyledger.worker.processes.in_worker import LoopGuard
 from tests.worker.test_isolation import assert_jobs_succeed, run_jobs
 
 SOURCE = """
@@ -60,3 +65,27 @@ def test_result_is_discarded_if_the_code_changed_during_the_job(install_statemen
     site = install_statement("os.utime(__file__, (0, 0))", is_in_worker=True)
     run_jobs(site, 1)
     assert not site.list_done_jobs() and not site.failures
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_worker_with_an_outdated_library_uses_a_child(
+    install_statement, tmp_path_factory, monkeypatch, is_lazy
+):
+    library = tmp_path_factory.mktemp("libraries") / f"gains_{is_lazy:d}.py"
+    library.write_text("GAIN = 1")
+    site = install_statement(f"import {library.stem}", is_in_worker=True)
+    monkeypatch.syspath_prepend(library.parent)
+    if not is_lazy:
+        __import__(library.stem)
+    loader, spec = CampaignLoader(ImportTracker()), site.plan.pipeline
+
+    async def allows_in_worker():
+        pipeline = await loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path)
+        if is_lazy:
+            await loader.measure_environments(spec, site._pipeline_path)
+        loader.discard_pipeline(pipeline)
+        return LoopGuard(is_enabled=True).allows_stage(mock.Mock(pipeline=pipeline))
+
+    assert asyncio.run(allows_in_worker()) and asyncio.run(allows_in_worker())
+    library.write_text("GAIN = 2.5")
+    assert not asyncio.run(allows_in_worker())

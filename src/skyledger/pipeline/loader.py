@@ -60,6 +60,7 @@ class Pipeline:
     stages: dict[str, Stage]
     file_versions: dict[Path, FileVersion | None] = field(default_factory=dict)  # From before the import.
     uses_debugger: bool = False
+    has_outdated_imports: bool = False  # Only a child would import the libraries that are installed now.
 
     def is_unchanged(self, max_path_count: int) -> bool:
         """Return False if only `verify_files` can tell, as for more than `max_path_count` paths."""

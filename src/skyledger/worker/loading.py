@@ -2,9 +2,10 @@
 
 import asyncio
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
-from skyledger.pipeline.environment.digests import Environment, measure_environment
+from skyledger.pipeline.environment.digests import Environment, ImportTracker, measure_environment
 from skyledger.pipeline.loader import Pipeline, load_pipeline, load_stage
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
@@ -12,7 +13,9 @@ from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec
 
 
 class CampaignLoader:
-    def __init__(self) -> None:
+    def __init__(self, imports: ImportTracker | None = None) -> None:
+        """`imports` is None in a simulation, whose workers do not own their process."""
+        self._imports = imports
         self._lock = asyncio.Lock()  # Concurrent imports would also unload each other's modules.
         self._plans: dict[bytes, tuple[Plan, PlanExpander]] = {}  # Only the latest, by digest.
         self._pipeline: Pipeline | None = None
@@ -36,8 +39,21 @@ class CampaignLoader:
                 or self._pipeline.spec != spec
                 or await asyncio.to_thread(_has_other_program, self._pipeline, directory)
             ):
-                self._pipeline = await asyncio.to_thread(load_pipeline, spec, allowed, directory)
+                self._pipeline = await asyncio.to_thread(self._import_pipeline, spec, allowed, directory)
             return self._pipeline
+
+    def _import_pipeline(
+        self, spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None
+    ) -> Pipeline:
+        if self._imports is None:
+            return load_pipeline(spec, allowed, directory)
+        code_paths: set[str] = set()
+        try:
+            pipeline = load_pipeline(spec, allowed, directory)
+            code_paths.update(map(str, pipeline.code.files.values()))
+        finally:  # A failed import leaves its libraries loaded too.
+            self._imports.record_modules(code_paths)
+        return replace(pipeline, has_outdated_imports=self._imports.detect_change())
 
     async def measure_environments(self, spec: PipelineSpec, directory: Path | None) -> list[Environment]:
         """Return each stage's environment. Only concurrent callers share a measurement."""
@@ -48,6 +64,9 @@ class CampaignLoader:
                     lambda: [measure_environment(spec, name, directory) for name in spec.stages]
                 )
                 self._measurement = spec, environments
+                if self._imports:
+                    for environment in environments:
+                        self._imports.record_environment(environment)
             return self._measurement[1]
 
     def discard_pipeline(self, pipeline: Pipeline | None) -> None:

@@ -2,11 +2,13 @@
 
 import functools
 import hashlib
+import inspect
 import logging
 import os
 import platform
+import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from skyledger.pipeline.environment.discovery import SoftwareFinder
@@ -31,14 +33,14 @@ class Environment:
 
     def __init__(self, labels: Iterable[str] = (), groups: Iterable[list[SoftwareFile]] = ()) -> None:
         self._has_changed = False
-        self._signatures: dict[str, _Signature] = {}
+        self.signatures: dict[str, _Signature] = {}
         self._frequent_paths: list[str] = []
         self._full_check_at = time.monotonic() + FULL_CHECK_INTERVAL_S
         lines = set(labels)
         for files in groups:
             is_large = len(files) > MAX_SMALL_LIBRARY_FILES and files[0].path.endswith("/RECORD")
             for file in files:
-                self._signatures.setdefault(file.path, _read_signature(file.path))
+                self.signatures.setdefault(file.path, _read_signature(file.path))
                 if not (is_large or file.sha256) or not file.name:
                     self._frequent_paths.append(file.path)
                 if file.name:
@@ -47,18 +49,44 @@ class Environment:
 
     @property
     def has_files(self) -> bool:
-        return bool(self._signatures)
+        return bool(self.signatures)
 
     def detect_change(self) -> bool:
         """Return whether `digest` may not describe an attempt that has finished by now."""
         paths: Iterable[str] = self._frequent_paths
         if time.monotonic() >= self._full_check_at:
-            paths, self._full_check_at = self._signatures, time.monotonic() + FULL_CHECK_INTERVAL_S
+            paths, self._full_check_at = self.signatures, time.monotonic() + FULL_CHECK_INTERVAL_S
         for path in paths:
-            if not self._has_changed and _read_signature(path) != self._signatures[path]:
+            if not self._has_changed and _read_signature(path) != self.signatures[path]:
                 logger.warning("%s has changed, so the pipeline will be loaded again", path)
                 self._has_changed = True
         return self._has_changed
+
+
+class ImportTracker:
+    """Detects that this process, which never imports a library again, has an outdated one. Methods block."""
+
+    def __init__(self) -> None:
+        self._signatures: dict[str, _Signature] = {}
+        self._is_outdated = False
+        self.record_modules()
+
+    def record_modules(self, reloaded_paths: Collection[str] = ()) -> None:
+        for module in list(sys.modules.values()):
+            path = inspect.getattr_static(module, "__file__", None)
+            if isinstance(path, str) and path not in self._signatures and path not in reloaded_paths:
+                self._signatures[path] = _read_signature(path)
+
+    def record_environment(self, environment: Environment) -> None:
+        """`environment` also has data files, and the modules that a job may import later."""
+        self._signatures = environment.signatures | self._signatures
+
+    def detect_change(self) -> bool:
+        for path, signature in self._signatures.items():
+            if not self._is_outdated and _read_signature(path) != signature:
+                logger.info("%s has changed, so in_worker is ignored until the worker restarts", path)
+                self._is_outdated = True
+        return self._is_outdated
 
 
 def measure_environment(spec: PipelineSpec, stage_name: str, directory: Path | None) -> Environment:

@@ -54,6 +54,8 @@ class LoopGuard:
                 os.chdir(self._previous_directory)
 
     def allows_stage(self, group: JobGroup) -> bool:
+        if group.pipeline.has_outdated_imports:
+            return False
         is_refused = (group.pipeline.spec.version, group.batch.stage_name) in self._refused_stages
         return self._is_enabled and group.stage.config.in_worker and group.is_cooperative and not is_refused
 
