@@ -75,9 +75,6 @@ gives the same guarantee, and the site now does 48 jobs/s at once. It also waits
 With 100 workers, where a log entry takes 50 ms on every replica, the leader is only 87% busy and does 15.8 jobs/s of an estimated 18.0, which fails
 the invariant. Probably its backlog limit of 0.25 s, five such entries, does not cover the followers' delay. With 150 workers it does 93%.
 
-Seed 42094 at 6e48f3c shows `blocked` for 43 s after a site's mount has returned, which is longer than the checker allows. Two probes of the site's only
-machine did not clear it, probably because of the pipeline's random outcomes, so their interval kept doubling. The campaign then published by itself.
-
 ## Real processes
 
 A history may delay each request of a site's stores by 50 to 200 ms, each of its registry's by 20 to 50 ms, or serialize its shared

@@ -258,6 +258,34 @@ At `1e1b646`, simulation seeds 0 to 2,999 and history seeds 44 to 76 passed. His
 fixes of the previous section. Their 329 faults included hung disks, foreign directories, replaced machines and destroyed sites, beside schema conflicts and
 crashing functions. Four of the 3,000 seeds had failed at `378f08f`.
 
+## Check of R18 to R20 and overload control
+
+A model that wrote none of these features read every check that had changed since `1ef9322`.
+
+| Changed check | Finding |
+| --- | --- |
+| Histories: a failed probe excuses extra attempts | Too weak. A testbed's sites share one host name, so one failed or cancelled probe disabled the limit everywhere until the end. It now excuses only its site and stage, and no failure after a later success. A probe of an exhausted job must follow its completion |
+| Excluding seeds may be `blocked` | Too weak, because any cause was accepted. Now only failed or returned jobs are accepted after a machine's fault, and otherwise only `NO_SUCCESS` |
+| The overload's later window | No rate was checked in its first 25 s. The done rate in that time, and the accepted rate of the whole overload, now have limits too |
+| R9 counts silence until the handler starts | Kept: a later reply is indistinguishable from a slow network |
+| 0.1 s at shutdown | Kept: an exception that nobody retrieves still fails the run |
+| The stall checker observes starts | Kept: the timer restarts only if the cause has ended |
+| The liveness timeout after a site's missing mount | Kept: retry delays double by design, and `may_be_blocked` bounds the recovery separately |
+| `submit --supersede` pauses | Kept: a new check requires a resume exactly after a failure |
+
+Simulation seeds 100,000 to 102,999 and histories 1000 to 1031 ran at `544ea97`. Four seeds and seven histories failed, as seed 42094 had earlier.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| Seeds 42094 and 101959: `blocked` long after a mount returned | A probe that raised `ExcludeJob` doubled the backoff | The first such probe restarts it. It is no success, since a job may exclude itself without reading the mount |
+| Seed 102355: a stall without a problem | Stores refused a job's reads, so it looked like a long job. Only waiting uploads were reported | `status` names stores that refuse calls. A first version failed, because it remembered a refusal only for `retry_after_s`, here 0.1 ms |
+| Seeds 100882 and 102490: a killed registry node restarted for ever | `asyncio.TaskGroup` discards an outer cancellation if a task has failed, here on a corrupt log | `preserve_cancellation`. Reading found the same defect at the end of a leader's term |
+| Histories 1006, 1008, 1009, 1012, 1013 and 1028 | The checker expected `pause`, but `submit` now sends `prepare_supersession` | It expects that action. The six records then passed |
+| History 1026 | A registry started during `fill_disk`. Its recorder could not write, and exited just after the fault | The recorder waits until it can write |
+
+Overload seed 2744 had failed once on an earlier source with `acceptance lags`, for an unknown reason. At `7142a79` it passed with 96% accepted.
+Two further histories were invalid, because their pipeline's code was edited while they ran.
+
 ## Not covered
 
 The simulation disables child processes, so the registry's loss counts and the worker's isolation are tested separately.
