@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from skyledger.pipeline.environment.digests import ImportTracker
+from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.processes.in_worker import LoopGuard
 from tests.worker.test_isolation import assert_jobs_succeed, run_jobs
@@ -89,3 +90,16 @@ def test_worker_with_an_outdated_library_uses_a_child(
     assert asyncio.run(allows_in_worker()) and asyncio.run(allows_in_worker())
     library.write_text("GAIN = 2.5")
     assert not asyncio.run(allows_in_worker())
+
+
+def test_campaign_with_an_equal_plan_loads_the_pipeline_again(install_statement):
+    site = install_statement("pass", is_in_worker=True)
+    loader, spec = CampaignLoader(), site.plan.pipeline
+
+    async def load_campaign(name):
+        await loader.decode_plan(FileRef(name, NO_BLOCK, 0, FileKind.DOCUMENT, bytes(32), 0), b"")
+        return await loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path)
+
+    with mock.patch("skyledger.worker.loading.decode_plan", return_value=site.plan):
+        first, repeated, successor = (asyncio.run(load_campaign(name)) for name in "aab")
+    assert first is repeated and first is not successor

@@ -9,6 +9,7 @@ from skyledger.pipeline.environment.digests import Environment, ImportTracker, m
 from skyledger.pipeline.loader import Pipeline, load_pipeline, load_stage
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
+from skyledger.protocol.files import FileRef
 from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec
 
 
@@ -17,18 +18,18 @@ class CampaignLoader:
         """`imports` is None in a simulation, whose workers do not own their process."""
         self._imports = imports
         self._lock = asyncio.Lock()  # Concurrent imports would also unload each other's modules.
-        self._plans: dict[bytes, tuple[Plan, PlanExpander]] = {}  # Only the latest, by digest.
+        self._plans: dict[FileRef, tuple[Plan, PlanExpander]] = {}  # Only the latest campaign's.
         self._pipeline: Pipeline | None = None
         self._measurement: tuple[PipelineSpec | None, list[Environment]] = (None, [])
 
-    async def decode_plan(self, digest: bytes, contents: bytes) -> tuple[Plan, PlanExpander]:
+    async def decode_plan(self, file: FileRef, contents: bytes) -> tuple[Plan, PlanExpander]:
         async with self._lock:
-            if digest not in self._plans:
+            if file not in self._plans:
                 self._plans.clear()
                 self._pipeline = None  # Its children may have imported libraries that have since changed.
                 plan = await asyncio.to_thread(decode_plan, contents)
-                self._plans[digest] = plan, PlanExpander(plan)
-            return self._plans[digest]
+                self._plans[file] = plan, PlanExpander(plan)
+            return self._plans[file]
 
     async def load_pipeline(
         self, spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None

@@ -185,7 +185,7 @@ class _Worker:
             try:
                 contents = await self._context.stores.read_document(plan_file, next(stores))
                 self._context.faults.end_suspension()
-                return await self._context.loader.decode_plan(plan_file.digest, contents)
+                return await self._context.loader.decode_plan(plan_file, contents)
             except RpcError as error:
                 self._context.faults.suspend_worker(f"cannot read the plan of {plan_file.campaign}: {error}")
             except ValueError as error:
