@@ -65,10 +65,12 @@ class S3BlobStore:
 
     def _send_request(self, operation: str, **parameters: object) -> Any:
         """Repeat only a throttled request, which did not run. Callers would repeat a whole transfer."""
-        max_delay_s = self._max_retry_delay_s
+        # Early retries of writes would only raise the share of all requests that the server refuses.
+        initial_delay_s = max_delay_s = self._max_retry_delay_s
         if operation == "get_object":
             max_delay_s = min(max_delay_s, MAX_READ_RETRY_DELAY_S)
-        backoff = Backoff(max_delay_s / MAX_TO_INITIAL_DELAY_RATIO, max_delay_s)
+            initial_delay_s = max_delay_s / MAX_TO_INITIAL_DELAY_RATIO
+        backoff = Backoff(initial_delay_s, max_delay_s)
         for _ in range(MAX_THROTTLED_ATTEMPTS - 1):
             with suppress(ThrottledError):
                 return self._attempt_request(operation, parameters)
