@@ -33,7 +33,11 @@ No run had an election. With its data on a loop device, `1ef9322` did worse: 21 
 
 600 jobs/s proved to be only 2.3 to 2.6 times the capacity, so two more machines ran `46b958a` at 260 jobs/s and then at 800 for 300 s.
 One accepted 264 and then 250 jobs/s, or 94%. The other accepted 234 and then 186, or **80%**, while the host's share of its CPU time rose
-from 10% to 24%. That probably explains the miss, but the run was not repeated. Both were normal within 30 s, with no election and 1.00 writes per copy.
+from 10% to 24%. That probably explains the miss. Both were normal within 30 s, with no election and 1.00 writes per copy.
+
+After [the review](overload-review.md), three new machines ran the same at `1603df3`. They accepted 258, 250 and 263 jobs/s, and then
+260, 220 and 235: **101%, 88% and 89%**. The host's share rose by 1, 5 and 3 points, which does not explain all of the loss.
+So two of five runs at three times the capacity met T17's 90%. Its other conditions held in all.
 
 Two other workloads, once each, at 800 and 520 jobs/s offered:
 
@@ -101,6 +105,8 @@ These runs were made while the detour was deleted.
 | --- | --- | --- |
 | No faults | 96.3, 96.3, 96.6 | 96.3, 96.3, 96.3 |
 | A reset every 10 s | 91.9, 92.1, 91.8 | 91.6, 91.4, 92.0 |
+
+At `1603df3`, with the detour, the shares were 96.4, 95.9 and 96.7% against 96.6, 95.9 and 96.7%, and with resets 92.2% twice against 91.8, 91.9 and 92.2%.
 
 ## Size
 
