@@ -110,3 +110,6 @@ These faults were forced on a cluster of real processes.
   `running` instead of `blocked`. Shards that read a failed block no longer count, and a supersession ends the wait.
 - With `in_worker`, a library was upgraded under running workers. The successor recorded the new digest, but all 334 rows had the old library's value, because the worker's
   own process keeps its imports. `ImportTracker` now sends such a worker's jobs to children. Comparing change times with the process's start would miss a switched symbolic link.
+  The first fix passed its unit test but not the cluster: a successor with an equal plan did not load the pipeline again. The loader now keys its cache by campaign.
+
+Not fixed: a job without a match is compared with every source, and beyond `MAX_CACHED_SOURCES` each block decodes every source's plan again.
