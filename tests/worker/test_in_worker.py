@@ -28,9 +28,9 @@ def patch(job): ...
 
 @pytest.fixture
 def install_statement(install_pipeline, monkeypatch):
-    def install(statement, *, is_in_worker):
+    def install(statement, *, is_in_worker, **keys):
         source = SOURCE.format(statement=statement, pid=os.getpid(), is_in_worker=is_in_worker)
-        return install_pipeline(source, image={"in_worker": True})
+        return install_pipeline(source, image={"in_worker": True, **keys})
 
     for name in [name for name in os.environ if name.startswith("AWS_")]:
         monkeypatch.delenv(name)
@@ -55,6 +55,10 @@ def test_job_that_only_reads_files_runs_in_the_worker(install_statement):
 )
 def test_job_that_writes_a_file_or_starts_a_process_moves_to_a_child(install_statement, statement):
     assert_jobs_succeed(install_statement(statement, is_in_worker=False), 2)
+
+
+def test_stage_with_a_memory_limit_uses_a_child(install_statement):
+    assert_jobs_succeed(install_statement("pass", is_in_worker=False, memory_gb=0.5), 1)
 
 
 def test_worker_with_credentials_uses_a_child(install_statement, monkeypatch):

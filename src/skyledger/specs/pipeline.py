@@ -67,7 +67,7 @@ class StageSpec(StoredMap, frozen=True):
     environment: Annotated[str | None, AddedIn(3)] = None
     # Environment digests, or `UNRECORDED_ENVIRONMENT`, whose results are reusable without such a worker.
     reuse_environments: Annotated[tuple[str, ...], AddedIn(3)] = ()
-    # True saves an async function about 0.3 ms of CPU time per job, but its crash then ends the worker.
+    # True saves an async function up to 0.5 ms of CPU time per job, but its crash then ends the worker.
     # Set it for thousands of jobs per second that write no file. See journal/attempt-isolation.md.
     in_worker: Annotated[bool, AddedIn(3)] = False
 

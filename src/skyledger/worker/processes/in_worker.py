@@ -57,7 +57,9 @@ class LoopGuard:
         if group.pipeline.has_outdated_imports:
             return False
         is_refused = (group.pipeline.spec.version, group.batch.stage_name) in self._refused_stages
-        return self._is_enabled and group.stage.config.in_worker and group.is_cooperative and not is_refused
+        config = group.stage.config
+        needs_child = is_refused or not group.is_cooperative or config.memory_gb or config.cores
+        return self._is_enabled and config.in_worker and not needs_child
 
     def refuse_stage(self, group: JobGroup, reason: str) -> None:
         if self.allows_stage(group):
