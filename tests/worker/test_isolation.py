@@ -68,9 +68,12 @@ def assert_jobs_succeed(site, job_count):
     assert site.list_done_jobs() == list(range(job_count))
 
 
-def test_job_has_its_own_process_group_in_the_session_of_its_worker(install_function):
+def test_shared_child_has_its_own_process_group_in_the_session_of_its_worker(install_function):
     assert_jobs_succeed(
-        install_function(f"assert (os.getsid(0), os.getpgrp()) == ({os.getsid(0)}, os.getpid())"), 1
+        install_function(
+            f"assert (os.getsid(0), os.getpgrp()) == ({os.getsid(0)}, os.getpid())", "async def"
+        ),
+        1,
     )
 
 

@@ -59,10 +59,10 @@ class ChildProcess:
     def scratch_directory(self) -> Path:
         return self.directory / supervisor.SCRATCH_NAME
 
-    def start_program(self, arguments: list[str], max_file_bytes: int) -> None:
+    def start_program(self, arguments: list[str], max_file_bytes: int, *, is_shared: bool = False) -> None:
         memory_mib = self.resources.memory_mib
         environment = {"SKYLEDGER_MEMORY_MIB": str(memory_mib)} if memory_mib else {}
-        launch = Launch(arguments, environment, max_file_bytes, memory_mib << 20)
+        launch = Launch(arguments, environment, max_file_bytes, memory_mib << 20, not is_shared)
         self._writer.write(json.dumps(launch).encode() + b"\n")
 
     async def wait_for_exit(self) -> Exit:

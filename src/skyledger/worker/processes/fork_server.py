@@ -29,8 +29,7 @@ _MAX_DESCRIPTORS = 5
 
 def main() -> None:
     tune_process()
-    # Jobs stay in the worker's session, because Linux's autogroup scheduling gives each session an equal
-    # share of the CPU, whatever its niceness. Without a controlling terminal, no prompt can stop them.
+    # Shared children stay in the worker's session, where a prompt on its terminal would stop them.
     with contextlib.suppress(OSError), open("/dev/tty", "rb") as terminal:
         fcntl.ioctl(terminal, termios.TIOCNOTTY)
     for signal_number in IGNORED_SIGNALS:

@@ -126,7 +126,7 @@ class FunctionProcess:
             self._context.fork_server.open_child(name, resources, program)
         )
         child_channel.close()
-        child.start_program([], self._config.max_file_bytes)
+        child.start_program([], self._config.max_file_bytes, is_shared=self.key.is_shared)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange_messages(child, AsyncChannel(channel), tasks))
             raise child.build_exit_error(await child.wait_for_exit(), child.log.take_text())

@@ -42,6 +42,9 @@ class Launch(NamedTuple):
     environment: dict[str, str]  # Added to the worker's.
     max_file_bytes: int
     max_memory_bytes: int  # The limit for all launched processes together. 0 means unlimited.
+    # Linux's autogroup scheduling gives each session an equal share of the CPU. A shared child must not
+    # get one, because its many calls would then starve its worker and the machine's other nodes.
+    starts_session: bool = True
 
 
 class Exit(NamedTuple):
@@ -111,7 +114,8 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
 
 
 def _prepare_process(launch: Launch) -> None:
-    os.setpgrp()  # The program's signals to its own process group must not reach the supervisor.
+    # The program's signals to its own process group must not reach the supervisor.
+    (os.setsid if launch.starts_session else os.setpgrp)()
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
         signal.signal(signal_number, signal.SIG_DFL)
@@ -165,4 +169,4 @@ def _list_child_groups() -> set[int]:
             parent, group = map(int, file.read().rpartition(b")")[2].split()[1:3])
             if parent == os.getpid():
                 groups.add(group)
-    return groups - {os.getpgrp()}  # A new child is in this group until its `setpgrp`.
+    return groups - {os.getpgrp()}  # A new child is in this group until `_prepare_process`.
