@@ -107,9 +107,46 @@ Concurrent neighbouring patches each need their own copy, so the large images di
 compute a checksum, which is the worst case. T12's ratio of rates ranged from 0.82 to 1.12 with the host's speed, so the benchmark now
 reports the share of core time. The testbed's other nodes used the same eight cores.
 
-The synthetic pipeline's async functions still run in the worker. In a shared child, they cost this:
+The synthetic pipeline's async functions still ran in the worker after this review. In a shared child, they cost this:
 
 | Scenario | Makespan in the worker, s | In a child | All CPU in the worker, s | In a child |
 | --- | --- | --- | --- | --- |
 | `outage-small.toml` | 194.8 | 196.1 | 786 | 1,148 |
 | `edge.toml`, before messages were batched | 86.7 | 127.0 | 674 | 1,018 |
+
+## One rule for async functions
+
+The module's name and `--count` decided where an async function ran, so the benchmarks did not measure what a user got.
+Each time is one run on one of four eight-core machines.
+
+| Design | `edge.toml`, s | `outage.toml`, s | 10,000 slots of 3 s, s |
+| --- | --- | --- | --- |
+| 1ef9322 | 84.2, 89.6, 88.3, 81.7 | 657.4 | 21.3, 21.3 |
+| The exception by module name | 83.8 | | |
+| Generators always share a child, which batches replies for 4% of a job's duration | 133.6 | | 22.7 |
+| The same with 8% | 126.6 | | |
+| 4%, and the code is checked without a thread | 132.8 | | |
+| Batches for 6, 12 and 24 round trips to the worker | 111.3, 103.2, 126.9 | | |
+| 12 round trips, and socket buffers of 2 MiB | 114.4 | 24% done at 228 s, against 33% | |
+| The same, with the child in the worker's session. This is the default | 103.6 | 668.9 | 23.7 |
+| `in_worker = true`, which `[pipeline.synthetic]` sets | 86.3, 87.0 | 670.5 | 23.7 |
+| A user's copy of the synthetic pipeline with that key | 92.6 | | |
+| The same with a declared `environment` | 87.9 | | |
+
+- The wrong guesses were the thread switch, a quarter of the worker's profile, and the socket buffers. Neither showed a gain by itself.
+- Under Linux's autogroup scheduling, `setsid` gave each child as much CPU time as all the testbed's nodes together. Leaders were deposed,
+  and patch jobs waited three times as long for inputs. Unshared children keep their sessions: a `flood.toml` of 25,000 exposures took
+  49.0 to 66.5 s without them, 47.4 to 52.7 s with them, 44.1 to 53.7 s before this change, and 47.8 to 59.0 s at 1ef9322.
+- A child still costs `edge.toml` 0.5 ms of CPU time per job, and a round trip per slot. A queue of jobs in the child would hide the
+  latter, but not the former, and was not built.
+- Starting every async function in the worker was rejected. A crash would end the worker, and no audit hook sees compiled code that writes
+  a fixed name under `TMPDIR`. These two remain the conditions of `in_worker` that nothing enforces.
+- The synthetic pipeline still skips the inspection of its environment (R18.1), as a stage with a declared `environment` does.
+- The workers of `--count` share one pool of children, so that 1,000 workers need no 1,000 fork servers.
+
+### Preloading, again
+
+The list of side effects missed `x = library.configure()`, decorators, and reads such as `GAIN = library.GAIN`. It is now a list of inert
+syntax. `sys.modules` is in the order in which imports *end*, so a library was preloaded before the library that configured and imported it.
+A library's `numpy.random.seed` was undone by the child's own. pandas is now preloaded only if the rest of the import changes neither the
+environment nor `sys.path`. The example and the benchmark pipeline still share astropy and pandas.

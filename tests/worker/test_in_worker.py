@@ -89,7 +89,9 @@ def test_worker_with_an_outdated_library_uses_a_child(
         if is_lazy:
             await loader.measure_environments(spec, site._pipeline_path)
         loader.discard_pipeline(pipeline)
-        return LoopGuard(is_enabled=True).allows_stage(mock.Mock(pipeline=pipeline))
+        return LoopGuard(is_enabled=True).allows_stage(
+            mock.Mock(pipeline=pipeline, stage=pipeline.stages["image"])
+        )
 
     assert asyncio.run(allows_in_worker()) and asyncio.run(allows_in_worker())
     library.write_text("GAIN = 2.5")
