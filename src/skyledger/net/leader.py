@@ -29,6 +29,7 @@ class LeaderClient:
         self._fallback = fallback
         self.target = fallback or self._nodes[0]
         self._is_searching = True  # No node has answered as leader since the start or the last failure.
+        self._is_probing = False
 
     async def call_once(
         self,
@@ -78,7 +79,7 @@ class LeaderClient:
         while True:
             try:
                 if probe and self._is_searching:
-                    await self.call_once(probe, None, timeout_s=deadline - get_time(), lane=lane)
+                    await self._find_leader(probe, deadline - get_time(), lane)
                 return await self.call_once(
                     method, request, timeout_s=call_timeout_s or deadline - get_time(), lane=lane
                 )
@@ -89,3 +90,13 @@ class LeaderClient:
                     raise
             await asyncio.sleep(delay_s)
             delay_s = backoff.record_failure()
+
+    async def _find_leader(self, probe: Method[None, None], timeout_s: float, lane: int) -> None:
+        """Only one call probes at a time, so the load on the candidates does not grow with the backlog."""
+        if self._is_probing:
+            raise RpcError(ErrorCode.NOT_LEADER, f"none of {', '.join(self._nodes)} has answered as leader")
+        self._is_probing = True
+        try:
+            await self.call(probe, None, timeout_s=timeout_s, lane=lane)
+        finally:
+            self._is_probing = False
