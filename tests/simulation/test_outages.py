@@ -15,6 +15,7 @@ from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import CONFIRM_FILES, OFFER_BLOCK, Offer
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.store import PUT_PIECES, Piece
+from skyledger.registry.leader.peers import MAX_ELECTION_S
 from skyledger.store.client import StoreClient
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
 from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign
@@ -206,3 +207,16 @@ def test_silence_adds_up_across_faults_of_the_other_sites(has_failovers: bool) -
         pytest.fail("northmoor was not fenced")
 
     simulate_cluster(policy=Policy(fence_after_s=9), worker_count=0)(run_script)()
+
+
+@pytest.mark.slow
+@simulate_cluster(policy=Policy(fence_after_s=5.0, reassign="all"), pipeline={"job_seconds": 5.0})
+async def test_a_slow_election_delays_the_fence_up_to_a_limit(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster, done_job_count=1)
+    for host in cluster.list_hosts(NORTHMOOR, Role.REGISTRY):
+        host.node.registry_group._driver.core.handle_tick = lambda: None
+    cluster.find_leader(NORTHMOOR).kill()
+    await asyncio.sleep(MAX_ELECTION_S - 3)
+    assert MoveReason.FENCE not in list_move_reasons(cluster)
+    await asyncio.sleep(6)
+    assert MoveReason.FENCE in list_move_reasons(cluster)

@@ -17,6 +17,7 @@ POLL_INTERVAL_S = 0.4
 RETRY_DELAY_S = 0.25
 POLL_TIMEOUT_S = 4.0
 PEER_TIMEOUT_S = 2.0  # A site whose latest report is older gets no offers, blocks or calls.
+MAX_ELECTION_S = 30.0  # Overloaded nodes have needed 11 s to elect a leader (journal/promises.md).
 
 
 class Peers:
@@ -30,6 +31,7 @@ class Peers:
         }
         self._leaders = {site: context.cluster.list_nodes(site, Role.REGISTRY)[0] for site in self._reports}
         self._answered_at = dict.fromkeys(self._reports, float("-inf"))
+        self._not_leader_times: dict[str, float] = {}  # By node: when it last answered NOT_LEADER.
         self.reports_received: EventSource[()] = EventSource()
 
     def start(self) -> None:
@@ -62,6 +64,14 @@ class Peers:
         """Return, by site that is not live, for how long the other two have heard only each other."""
         return {site: timer.silent_s for site, timer in self._fence_timers.items() if not self.is_live(site)}
 
+    def is_electing(self, site: str) -> bool:
+        """Return whether a majority of the nodes still answer at a site that has recently lost its leader."""
+        now, reported_at = get_time(), self._last_report_times[site]
+        oldest = max(reported_at + PEER_TIMEOUT_S, now - POLL_TIMEOUT_S)
+        nodes = self._context.cluster.list_nodes(site, Role.REGISTRY)
+        answer_count = sum(self._not_leader_times.get(node, oldest) > oldest for node in nodes)
+        return now - reported_at < MAX_ELECTION_S and answer_count > len(nodes) // 2
+
     async def call_leader(
         self, site: str, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float
     ) -> ReplyT:
@@ -88,7 +98,12 @@ class Peers:
 
     async def _poll_node(self, site: str, node: str) -> None:
         sent_at = get_time()
-        aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
+        try:
+            aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
+        except RpcError as error:
+            if error.code == ErrorCode.NOT_LEADER:
+                self._not_leader_times[node] = get_time()
+            raise
         self._leaders[site], self._answered_at[site] = node, get_time()
         for aged in aged_reports:
             subject, reported_at = aged.report.site, sent_at - aged.age_s

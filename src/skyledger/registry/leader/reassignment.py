@@ -47,7 +47,11 @@ class Reassigner:
         aged_reports, live_sites = self._reporter.collect_reports(), self._peers.list_live_sites()
         event = SitesObserved(
             reports={site: aged_reports[site].report for site in (self._context.site, *live_sites)},
-            silent_seconds=self._peers.measure_silence(),
+            silent_seconds={
+                site: seconds
+                for site, seconds in self._peers.measure_silence().items()
+                if not self._peers.is_electing(site)
+            },
             is_ledger_fresh=self._link.is_fresh,
             scheduler=self._dispatcher.scheduler,
         )
