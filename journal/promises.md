@@ -286,6 +286,23 @@ Simulation seeds 100,000 to 102,999 and histories 1000 to 1031 ran at `544ea97`.
 Overload seed 2744 had failed once on an earlier source with `acceptance lags`, for an unknown reason. At `7142a79` it passed with 96% accepted.
 Two further histories were invalid, because their pipeline's code was edited while they ran.
 
+At `7142a79`, seeds 110,000 to 112,999 and histories 1100 to 1131 passed. Two of six later histories with `--mixed-storage` failed.
+
+History 1203 was a defect of the recorder. It listed the blocks that differed from the previous reply, even one about another campaign, and so omitted
+two revoked blocks. Their 675 jobs were exactly those reported as lost.
+
+History 1201 wiped a leader while each call cost its site's registry nodes 44 ms. The election outlasted `fence_after_s`, there 7 s, so a minority crash revoked done jobs.
+Callers that search for the leader saturate one follower, whose ticks then come every 0.6 s instead of 0.1 s. The same faults were forced, two runs at a time on eight cores:
+
+| Source | Time to a new leader | Runs that revoked jobs |
+| --- | --- | --- |
+| `7142a79` | 3.9 to 11.2 s | 3 of 4 |
+| One search per worker, instead of one per pending report (`87f2d65`) | 5.8 to 11.1 s | 3 of 4 |
+| Also no fence for up to 30 s while a majority answers `NOT_LEADER` (`7245de5`) | 4.1 to 8.0 s | 0 of 8 |
+
+The first guess gained nothing, because operators, stores and other sites alone saturate the follower. It is kept as a bound on the load.
+Such an election is still slow. An election timer that counts elapsed time, and followers that hold calls until a leader exists, were not tried.
+
 ## Not covered
 
 The simulation disables child processes, so the registry's loss counts and the worker's isolation are tested separately.

@@ -74,7 +74,7 @@ class RecordingNetwork:
     def __init__(self, network: Network, recorder: Recorder) -> None:
         self._network = network
         self._recorder = recorder
-        self._block_records: list[BlockRecord] = []
+        self._block_records: dict[str, list[BlockRecord]] = {}  # By campaign.
         self._worker = None
         self._poll_ticks: dict[int, int] = {}  # By revision of the open poll.
 
@@ -136,8 +136,9 @@ class RecordingNetwork:
         return {}
 
     def _describe_records(self, records: operator.CampaignRecords) -> dict[str, Any]:
-        """List only the blocks that differ from the previous reply."""
-        previous, self._block_records = set(self._block_records), records.blocks
+        """List only the blocks that differ from the previous reply about the same campaign."""
+        previous = set(self._block_records.get(records.spec.name, ()))
+        self._block_records[records.spec.name] = records.blocks
         return {
             "campaign": records.spec.name,
             "max_attempts": records.spec.policy.max_attempts,
