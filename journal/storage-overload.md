@@ -44,14 +44,27 @@ With `--bottleneck s3 --capacity 40 --workers 150`. A job needs about 11 request
 | Workers' retries at most 3 s apart, at load 0.9 instead of 3 | 34.1 | 34.2 | |
 | Workers' retries at most 3 s apart | 32.8, 32.9 | 29.8, 28.6 | 20.4, 19.4 |
 | The same, without permits | 31.1 | 26.7 | |
-| **Final: reads at most 0.75 s apart** | 35.5, 34.1 | 32.5, 30.1 | 19.4 |
+| Reads at most 0.75 s apart | 35.5, 34.1 | 32.5, 30.1 | 19.4 |
 | 1ef9322, which wrote each file 4.0 times | 2.0 | 0.2 | |
 
-The final runs reached 95% and 88% of 34.2, against a target of 90%. The second ran on the other machine. Jobs are done at the peak rate, so
+The runs with 0.75 s reached 95% and 88% of 34.2, against a target of 90%. The second ran on the other machine. Jobs are done at the peak rate, so
 the shortfall is the growth of the unaccepted ones, by 900 to 1,200.
 
 The one layer of retries is the request, and boto3's own are off. Retrying only at the outermost caller was not built: with 60% of requests
 refused, a seal or a multipart upload would almost never finish. The delay sets the priority: stores first, then reads, which finish shards, then workers' writes.
+
+### With the confirmation on two hosts
+
+Each of three machines ran all four cases, with up to 18% of its CPU time stolen. The peak runs used `--phases 0.5x30 1x60 0.9x300`.
+
+| Variant | Accepted at load 0.9 | Accepted at load 3 | Ratio | Growth of unaccepted jobs |
+| --- | --- | --- | --- | --- |
+| ac97979, with the retries above | 32.5, 32.3, 32.4 | 28.4, 26.6, 25.7 | 87%, 82%, 79% | 937, 1,480, 1,379 |
+| **Final:** [two hosts confirm](storage-views.md#races-found-by-shifted-timing), a queued write is no error, and a throttled write always waits 1.5 to 3 s | 28.8, 28.1, 28.2 | 27.4, 25.3, 27.5 | 95%, 90%, 98% | 170, 395, 392 |
+
+The ratio rose because the peak fell by 12%; the rate under overload is unchanged. The second confirmation adds one request to a job's 11, which would explain 8%.
+The longer delay should lower the share of refused requests, which was not measured. Nor were the three changes measured separately.
+Load 0.9 now exceeds the capacity, so a lower load may give a higher peak.
 
 ## Left
 

@@ -77,3 +77,5 @@ Reading found two more: a pair of outvoted stores returned to service as soon as
 | --- | --- |
 | Ask a witness only if the worker shares the store's host | Not built. Containers hide a shared host, and two hosts can share a wrong endpoint |
 | **The store and a witness both open the files, and the witness reads its own probe** | One more request for each file, and one more call for each write |
+
+Afterwards, the 22 tests of `test_site_storage_views.py` and `test_site_storage_overload.py` passed with each of the seeds 0 to 31.
