@@ -120,8 +120,12 @@ All 20,000 workers, nine stores and nine registry nodes on one such machine are 
 | Jobs a third as long | `8037f43` | 637 | At most 1 |
 | Unchanged, on a slower machine | `8037f43` | 1,399 | About 10 |
 | Unchanged | `325f3fe` | 1,050 | 0 |
+| Unchanged, on three machines | `544ea97` | 984, 1,076, 1,149 | 0, 0, 4 |
+| Two stores per site | `544ea97` | 999 | 0 |
+| Jobs a third as long | `544ea97` | 769 | 4 |
 
-The last had a steady utilization of 0.992. These runs found two faults, and one limit.
+Steady utilization was 0.992 at `325f3fe`, and 1.007, 0.964, 0.871, 0.998 and 0.371 in the five runs of `544ea97`. The value above 1 is unexplained.
+The earlier runs found two faults, and one limit.
 
 - Most workers in a handshake queue of 2,048 were refused after waiting 10 s, and came back within 10 s. With two stores per site, 30,000 jobs were done after 240 s.
   A queue of 512, a longer backoff and a random delay before loading the plan made that 165 s, on another machine. Lyra's first 150 to 300 s are still slow.
