@@ -101,6 +101,8 @@ class SocketFabric(SimulatedFabric):
         process.state_listeners.append(self.update_connections)
         network = process.context.run(ObservedNetwork, self, name, identity)
         if node := self.cluster.nodes.get(name):
+            # As `FrontEndProcess` does, close polling connections until the node has joined its cluster.
+            network.listener.submit_call(Listener.set_front_end, Socket.close)
             process.create_task(bind_listener(network.listener, node))
         return network
 
