@@ -33,7 +33,10 @@ class SimulatedSession:
 
     def do_handshake(self) -> None:
         if self.peer is None:
-            site, role, name, *_ = self.read(FLIGHT_BYTES).decode().split()
+            # A relay forwards the CANCEL frame of a tunnel request that it has just answered.
+            if b"\0" in (flight := self.read(FLIGHT_BYTES)):
+                raise ssl.SSLError("received a frame instead of a handshake")
+            site, role, name, *_ = flight.decode().split()
             self.peer = NamedIdentity(site, Role(role), name)
             consume_cpu_time(HANDSHAKE_S)
             self.write(self._flight)
