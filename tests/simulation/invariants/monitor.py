@@ -104,7 +104,7 @@ class Monitor:
                 self.registry.check_acknowledgement(completion, verdict)
         elif event.method is GET_STATUS:
             sequence = self.machines[event.target].ledger.sequence
-            self.view.check_status(event.reply, sequence, event.started_at)
+            self.view.check_status(event.reply, event.target, sequence, event.started_at)
             self.control.check_status(event.reply, sequence)
 
     def _check_move(self, command: Reassign, previous: LedgerFacts) -> None:

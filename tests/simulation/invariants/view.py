@@ -1,9 +1,10 @@
 """R9 and P3, checked on every status that a registry serves."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 
 from skyledger.protocol.operator import Status
+from skyledger.system.clock import get_time
 from tests.simulation.invariants.ledger import LedgerChecker
 from tests.simulation.invariants.registry import RegistryChecker
 from tests.simulation.invariants.violations import check_rule
@@ -18,10 +19,11 @@ class ViewChecker:
         self.may_be_blocked: Callable[[Status], bool] = lambda _status: True
         self._ledger = ledger
         self._registry = registry
-        self._accepted_counts: Counter[tuple[str, str]] = Counter()
+        # By observer and campaign, then by node and accepted count: the time of the first such reply.
+        self._reply_times: defaultdict[tuple[str, str], dict[tuple[str, int], float]] = defaultdict(dict)
 
-    def check_status(self, status: Status, sequence: int, started_at: float) -> None:
-        """Check a status that was built after `started_at` from the ledger's prefix up to `sequence`."""
+    def check_status(self, status: Status, node: str, sequence: int, started_at: float) -> None:
+        """Check a status that `node` built after `started_at` from the ledger's prefix up to `sequence`."""
         self.states.add(status.state)
         if status.state == "blocked":
             check_rule("P4", self.may_be_blocked(status), "blocked by %s", status.problems)
@@ -31,9 +33,14 @@ class ViewChecker:
                 check_rule("R9", is_stale, "%s does not show silent %s as stale", status.observer, site)
         if (name := status.campaign) is None:
             return
-        accepted, previous = status.accepted_job_count, self._accepted_counts[status.observer, name]
+        accepted, reply_times = status.accepted_job_count, self._reply_times[status.observer, name]
+        # Only overlapping calls to different nodes are unordered.
+        counts = (
+            count for (other, count), time in reply_times.items() if other == node or time <= started_at
+        )
+        previous = max(counts, default=0)
         check_rule("R9", accepted >= previous, "accepted_job_count fell from %d to %d", previous, accepted)
-        self._accepted_counts[status.observer, name] = accepted
+        reply_times.setdefault((node, accepted), get_time())
         # A cancelled or pruned campaign shows the counts from just before that.
         is_frozen = (
             status.stale or status.state == "cancelled" or self._ledger.history[sequence][name].is_discarded
