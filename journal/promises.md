@@ -303,6 +303,25 @@ Callers that search for the leader saturate one follower, whose ticks then come 
 The first guess gained nothing, because operators, stores and other sites alone saturate the follower. It is kept as a bound on the load.
 Such an election is still slow. An election timer that counts elapsed time, and followers that hold calls until a leader exists, were not tried.
 
+## Runs on the source of `7245de5`
+
+These commits have the same `src/`.
+
+| Commit | Seeds 0 to 2,999 | Histories passed | With `--mixed-storage` | Successor chains passed |
+| --- | --- | --- | --- | --- |
+| `7245de5` | 1822 failed | 0 to 31 | 1201 to 1203 | 600 to 619 |
+| `5233d26` | Not run | | 1204 to 1206 | |
+| `d21516c` | 613 and 1195 failed | 32 to 63 | 1207 to 1209 | 620 to 639 |
+| `f957693` | All passed | | | |
+
+No history or chain failed. The three seeds were defects of the simulation, whose corrections a second model read.
+
+| Seed | Cause |
+| --- | --- |
+| 1822 | A simulated store routed polls to its front end only after joining the cluster, so an earlier connection never reached it. A real store sets the route before it listens |
+| 1195 | A relay forwarded the `CANCEL` frame of a tunnel request. Simulated TLS raised `ValueError` instead of `SSLError` |
+| 613 | One node answered a status call after 6.7 s, with a lower accepted count than another node's reply to a later call. Overlapping calls to different nodes are now unordered, as in the histories |
+
 ## Not covered
 
 The simulation disables child processes, so the registry's loss counts and the worker's isolation are tested separately.
