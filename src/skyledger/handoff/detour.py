@@ -20,7 +20,7 @@ class DetourPolicy:
         self._detour_bytes = 0
         self._compared_at = 0.0
         self._retry_at = 0.0
-        self._backoff = Backoff(MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S)
+        self._backoff = Backoff(2 * MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S)  # Jitter can halve a delay.
         self._rejected_rate = 0.0  # The detour's rate in bytes per second when it was last disabled.
 
     def record_reply(self, reply_bytes: int, *, is_detour: bool) -> None:
