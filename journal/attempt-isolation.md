@@ -150,3 +150,9 @@ The list of side effects missed `x = library.configure()`, decorators, and reads
 syntax. `sys.modules` is in the order in which imports *end*, so a library was preloaded before the library that configured and imported it.
 A library's `numpy.random.seed` was undone by the child's own. pandas is now preloaded only if the rest of the import changes neither the
 environment nor `sys.path`. The example and the benchmark pipeline still share astropy and pandas.
+
+## The cost on `outage.toml`
+
+Three eight-core machines each ran `7245de5` and then `1ef9322`: 664.8 against 654.9 s, 674.1 against 663.2 s, and 675.5 against 662.6 s.
+At `b26872b`, whose synthetic pipeline still skipped the checks of `in_worker`, one pair took 660.4 and 659.9 s. Those checks are therefore
+the likely cause of the 1.7%, but no profile or ablation confirms it.
