@@ -54,6 +54,9 @@ class SiteCampaign:
         self.graph = ledger.graph
         self.policy = ledger.spec.policy
         self.progress = state.progress
+        # The seals in `progress`. New ones are appended.
+        self.seals = {block: item.seal for block, item in self.progress.items() if item.seal}
+        self._sealed_job_count = sum(map(self.count_sealed_jobs, self.seals))
         self._undeclared_blocks = BitMap(state.receipts)  # A superset, which each listing prunes.
         reuse, pipeline = ledger.spec.reuse, ledger.spec.pipeline
         # By stage: whether an ancestor ran it with the submitted fingerprint.
@@ -122,8 +125,7 @@ class SiteCampaign:
 
     def get_local_seal(self, block: int) -> Seal | None:
         """Return the seal of a block that is sealed here and not yet accepted."""
-        progress = self.progress.get(block)
-        return progress.seal if progress else None
+        return self.seals.get(block)
 
     def get_receipt(self, manifest: FileRef, *, with_inputs: bool) -> Receipt | None:
         receipt = self.state.receipts.get(manifest.block)
@@ -194,7 +196,7 @@ class SiteCampaign:
 
     def exceeds_unaccepted_limit(self) -> bool:
         """Count only sealed blocks, because a checkpoint can always bring their number down."""
-        return sum(map(self.count_sealed_jobs, self.progress)) > self.policy.max_unaccepted_jobs
+        return self._sealed_job_count > self.policy.max_unaccepted_jobs
 
     def count_sealed_jobs(self, block: int) -> int:
         """Omit reused jobs: a successor seals them all at once, and they add no rows to the log."""
@@ -259,9 +261,11 @@ class SiteCampaign:
             self.state.matched_blocks.add(block)
 
     def record_seal(self, seal: Seal) -> None:
+        """The first digest wins, because a second site may already hold a receipt for it."""
         block = seal.manifest.block
-        if self.is_assigned(block, seal.manifest.epoch):
-            self.progress[block].record_seal(seal)
+        if self.is_assigned(block, seal.manifest.epoch) and block not in self.seals:
+            self.seals[block] = self.progress[block].seal = seal
+            self._sealed_job_count += self.count_sealed_jobs(block)
 
     def record_receipt(self, receipt: Receipt) -> None:
         manifest = receipt.seal.manifest
@@ -298,6 +302,8 @@ class SiteCampaign:
         elif record.seal is not None:
             self.progress.pop(record.block, None)
         if record.block not in self.progress:
+            self._sealed_job_count -= self.count_sealed_jobs(record.block)
+            self.seals.pop(record.block, None)
             self.state.schemas.remove_block(record.block)
             self.state.failures.remove_block(record.block)
 
