@@ -86,7 +86,8 @@ def test_recent_deliveries_widen_the_frontier_window(now, expected_count):
     site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
     for block in (*graph.inputs[1], 1):
         site.seal_block(block, input_bytes=10 << 20)
-    site.campaign.seals[1] = replace(site.campaign.seals[1], published_bytes=40 << 20)
+    progress = site.campaign.progress[1]
+    site.campaign.seals[1] = progress.seal = replace(progress.seal, published_bytes=40 << 20)
     planner = CheckpointPlanner(site.campaign, {LYRA: 3})
     handoffs = planner.start_handoffs([LYRA], 0.0)
     assert sum(handoff.is_windowed for handoff in handoffs) == 1

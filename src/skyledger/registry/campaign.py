@@ -261,10 +261,11 @@ class SiteCampaign:
             self.state.matched_blocks.add(block)
 
     def record_seal(self, seal: Seal) -> None:
-        """The first digest wins, because a second site may already hold a receipt for it."""
         block = seal.manifest.block
-        if self.is_assigned(block, seal.manifest.epoch) and block not in self.seals:
-            self.seals[block] = self.progress[block].seal = seal
+        if self.is_assigned(block, seal.manifest.epoch):
+            self._sealed_job_count -= self.count_sealed_jobs(block)
+            self.progress[block].record_seal(seal)
+            self.seals[block] = self.progress[block].seal or seal
             self._sealed_job_count += self.count_sealed_jobs(block)
 
     def record_receipt(self, receipt: Receipt) -> None:

@@ -52,6 +52,10 @@ class BlockProgress(StoredArray):
             self.slot_seconds += completion.slot_seconds * (1 - len(duplicates) / len(jobs))
         return duplicates
 
+    def record_seal(self, seal: Seal) -> None:
+        """The first digest wins, because a second site may already hold a receipt for it."""
+        self.seal = self.seal or seal
+
     def record_failure(self, jobs: BitMap, attempt: int, max_attempts: int) -> BitMap:
         """Return the jobs for which the failure counts: neither done, nor already reported for `attempt`."""
         reported = self.failed_by_attempt.setdefault(attempt, BitMap())
