@@ -1,12 +1,12 @@
 """CPU-bound jobs on one worker of a running cluster, against the same jobs in a bare process pool.
 
-Each job runs a fixed Python loop, or a fixed `awk` loop as a command, and logs when it started and ended.
-A rate is the jobs over the time from the first start to the last end, so it omits submission and start-up.
+Each job spins for a fixed CPU time, so a shared host's varying speed does not change the rates. It logs when
+it started and ended. A rate is the jobs over the time from the first start to the last end.
 """
 
 import multiprocessing
-import os
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -30,18 +30,15 @@ from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.config.scenario import Scenario
 from skyledger.plan.builder import build_plan
 
-CALIBRATION_ITERATIONS = 10_000_000
-SCRIPT = (  # Field 16 is the CPU time of the shell's children, in hundredths of a second.
-    'start=$(date +%s.%N); awk "BEGIN { while (i++ < $0); }" > image; '
-    'echo $start $(date +%s.%N) $(cut -d " " -f 16 /proc/$$/stat)e-2 >> "$1"'
-)
-COMMAND = (
-    "sh",
-    "-c",
-    SCRIPT.replace("{", "{{").replace("}", "}}"),
-    "{parameters.iterations}",
-    "{parameters.log}",
-)
+SCRIPT = """
+import sys, time
+started_at = time.time()
+while time.process_time() < float(sys.argv[1]):
+    sum(range(10_000))
+with open(sys.argv[2], "a") as log:
+    print(started_at, time.time(), file=log)
+"""
+COMMAND = ("{python}", "-S", "-c", SCRIPT, "{parameters.cpu_s}", "{parameters.log}")
 STAGES = {
     "function": StageConfig(("image",), function="benchmarks.pipelines:run_loop"),
     "command": StageConfig(("image",), command=COMMAND),
@@ -52,7 +49,8 @@ def run_bare_job(kind: str, parameters: dict) -> None:
     if kind == "function":
         run_loop(SimpleNamespace(parameters=parameters))
     else:
-        subprocess.run(["sh", "-c", SCRIPT, str(parameters["iterations"]), parameters["log"]], check=True)
+        arguments = str(parameters["cpu_s"]), parameters["log"]
+        subprocess.run([sys.executable, "-S", "-c", SCRIPT, *arguments], check=True)
 
 
 def run_pool(kind: str, parameters: dict, job_count: int, slot_count: int, _directory: Path) -> float:
@@ -78,19 +76,15 @@ def run_cluster(kind: str, parameters: dict, job_count: int, slot_count: int, di
 
 
 def measure_rate(
-    run: Callable[..., float], iterations: int, job_count: int, slot_count: int, directory: Path
+    run: Callable[..., float], cpu_s: float, job_count: int, slot_count: int, directory: Path
 ) -> Metrics:
     log_path = directory / "times"
-    total_s = run({"iterations": iterations, "log": str(log_path)}, job_count, slot_count, directory)
-    starts, ends, cpu_s = np.loadtxt(log_path, unpack=True)
+    total_s = run({"cpu_s": cpu_s, "log": str(log_path)}, job_count, slot_count, directory)
+    starts, ends = np.loadtxt(log_path, unpack=True)
     span_s = ends.max() - starts.min()
     return {
         "jobs/min": 60 * job_count / span_s,
         "% of slot time in jobs": 100 * (ends - starts).mean() * job_count / (span_s * slot_count),
-        # Unlike the rate, this share does not vary with the speed of a shared host's processors.
-        "% of core time in jobs": 100
-        * cpu_s.sum()
-        / (span_s * min(slot_count, len(os.sched_getaffinity(0)))),
         "seconds with start-up": total_s,
     }
 
@@ -100,17 +94,14 @@ def main() -> None:
     parser.add_argument(
         "--slots", type=int, default=24, help="slots of the worker, and processes of the pool"
     )
-    parser.add_argument("--jobs-per-slot", type=int, default=30, help="sets the length of a run")
+    parser.add_argument("--jobs-per-slot", type=int, default=20, help="sets the length of a run")
     parser.add_argument("--job-seconds", type=float, default=1.0, help="CPU time of one job")
     parser.add_argument(
         "--kinds", nargs="+", choices=STAGES, default=list(STAGES), help="kinds of job to time"
     )
     options = parser.parse_args()
     for kind in options.kinds:
-        started_at = time.monotonic()
-        run_bare_job(kind, {"iterations": CALIBRATION_ITERATIONS, "log": "/dev/null"})
-        iterations = int(CALIBRATION_ITERATIONS * options.job_seconds / (time.monotonic() - started_at))
-        sizes = iterations, options.slots * options.jobs_per_slot, options.slots
+        sizes = options.job_seconds, options.slots * options.jobs_per_slot, options.slots
         contenders = {f"skyledger {kind}": run_cluster, f"pool {kind}": run_pool}
         compare_contenders(
             {name: partial(measure_rate, partial(run, kind), *sizes) for name, run in contenders.items()},

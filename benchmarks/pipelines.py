@@ -35,11 +35,11 @@ def echo_batch(batch: ImageBatch) -> BatchResult:
 
 
 def run_loop(job: ImageJob) -> dict[str, bytes]:
-    started_at, initial_cpu_s = time.time(), time.process_time()
-    for _ in range(job.parameters["iterations"]):
-        pass
+    started_at, final_cpu_s = time.time(), time.process_time() + job.parameters["cpu_s"]
+    while time.process_time() < final_cpu_s:
+        sum(range(10_000))
     with open(job.parameters["log"], "a") as log:
-        print(started_at, time.time(), time.process_time() - initial_cpu_s, file=log)
+        print(started_at, time.time(), file=log)
     return {"image": b""}
 
 

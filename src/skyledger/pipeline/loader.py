@@ -9,19 +9,14 @@ import json
 import shutil
 import sys
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
-from skyledger.pipeline.versions import CodeMismatchError, InstalledCode
+from skyledger.pipeline.versions import InstalledCode
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, AllowedPipeline, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
-from skyledger.system.file_versions import FileVersion, read_file_version
-
-
-class FileVersionError(CodeMismatchError):
-    """A file has the expected contents again. A job that causes this would cause it in every attempt."""
 
 
 class CallStyle(enum.Enum):
@@ -58,24 +53,8 @@ class Pipeline:
     spec: PipelineSpec
     code: InstalledCode
     stages: dict[str, Stage]
-    file_versions: dict[Path, FileVersion | None] = field(default_factory=dict)  # From before the import.
     uses_debugger: bool = False
     has_outdated_imports: bool = False  # Only a child would import the libraries that are installed now.
-
-    def is_unchanged(self, max_path_count: int) -> bool:
-        """Return False if only `verify_files` can tell, as for more than `max_path_count` paths."""
-        return self.code.has_verified_stats(max_path_count) and all(
-            read_file_version(path) == version for path, version in self.file_versions.items()
-        )
-
-    def verify_files(self) -> None:
-        """Blocks. Raise `CodeMismatchError` if a file has changed, even if it has since been restored."""
-        self.code.verify_digest()
-        for path, version in self.file_versions.items():
-            if read_file_version(path) != version:
-                raise FileVersionError(
-                    f"the pipeline's file {path} was rewritten, hard-linked or given another mode"
-                )
 
 
 def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None) -> Pipeline:
@@ -84,12 +63,11 @@ def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], direct
         check_permission(name, config, allowed)
     code = InstalledCode(spec, directory)
     code.verify_digest()
-    file_versions = {path: read_file_version(path) for path in code.files.values()}
     if sources := {str(path) for path in code.files.values() if path.suffix == ".py"}:
         _unload_modules(sources)
     stages = {name: load_stage(name, config, directory) for name, config in spec.stages.items()}
     code.verify_digest()  # An installation may have been in progress.
-    return Pipeline(spec, code, stages, file_versions)
+    return Pipeline(spec, code, stages)
 
 
 def load_stage(name: str, config: StageSpec, directory: Path | None) -> Stage:

@@ -15,12 +15,17 @@ from skyledger.pipeline import imports
 from skyledger.pipeline.command_files import find_command_paths, list_files, list_literal_paths
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
+from skyledger.system.file_versions import FileSnapshot
 
 CODE_DIGEST_VERSION = 3
 
 
 class CodeMismatchError(InputError):
     """The installed code is not that of the pipeline version."""
+
+
+class FileVersionError(CodeMismatchError):
+    """A file has the expected contents again. A job that causes this would cause it in every attempt."""
 
 
 def pin_pipeline(
@@ -77,37 +82,37 @@ class InstalledCode:
     def __init__(self, spec: PipelineSpec, directory: Path | None) -> None:
         self._spec = spec
         self._directory = directory
-        self.files: dict[str, Path] = {}  # As of the last successful `verify_digest`.
-        self._verified_stats: dict[Path, tuple[int, int, int] | None] = {}
+        self.files: dict[str, Path] = {}  # Set by the first successful `verify_digest`.
+        self._snapshot = FileSnapshot()
 
-    def has_verified_stats(self, max_path_count: float = math.inf) -> bool:
+    def is_unchanged(self, max_path_count: float = math.inf) -> bool:
         """Return whether at most `max_path_count` calls of `stat` show that nothing has changed."""
-        stats = self._verified_stats
+        snapshot = self._snapshot
         return not self._spec.code_digest or (
-            0 < len(stats) <= max_path_count and all(_stat_file(path) == stats[path] for path in stats)
+            0 < len(snapshot.versions) <= max_path_count and not snapshot.find_changed_path()
         )
 
     def verify_digest(self) -> None:
-        """Raise `CodeMismatchError` unless the files match. Only a change makes it list and hash them."""
-        if self.has_verified_stats():
+        """Blocks. Raise `CodeMismatchError` unless the files match, and have since the first call."""
+        if self.is_unchanged():
             return
-        stats = self._verified_stats
         try:
             files = find_code_files(self._spec, self._directory)
         except InputError as error:
             raise CodeMismatchError(str(error)) from error
-        new_stats = {
-            path: _stat_file(path) for path in _list_covered_paths(self._spec, files, self._directory)
-        }
-        is_verified = (
-            stats and files == self.files and all(new_stats[path] == stats[path] for path in files.values())
-        )
+        snapshot = FileSnapshot(map(str, _list_covered_paths(self._spec, files, self._directory)))
+        changed_path = self._snapshot.find_changed_path(map(str, self.files.values()))
+        is_verified = self._snapshot.versions and files == self.files and not changed_path
         if not is_verified and (digest := _hash_files(files)) != self._spec.code_digest:
             raise CodeMismatchError(
                 f"the installed code has digest {digest[:12]}, but pipeline version "
                 f"{self._spec.version!r} has code_digest {self._spec.code_digest[:12]}"
             )
-        self.files, self._verified_stats = files, new_stats
+        if changed_path:
+            raise FileVersionError(
+                f"the pipeline's file {changed_path} was rewritten, hard-linked or given another mode"
+            )
+        self.files, self._snapshot = files, snapshot
 
 
 def _list_covered_paths(spec: PipelineSpec, files: Mapping[str, Path], directory: Path | None) -> set[Path]:
@@ -237,14 +242,6 @@ def _list_sources(top_module: ModuleSpec | None, module_name: str, follow_links:
             files = list_files(path if path.is_dir() else path.parent, follow_links)
             return {f"{top_name}/{file.relative_to(root)}": file for file in files if file.suffix == ".py"}
     return {}
-
-
-def _stat_file(path: Path) -> tuple[int, int, int] | None:
-    try:
-        stat = path.stat()
-    except OSError:
-        return None
-    return stat.st_ino, stat.st_size, stat.st_ctime_ns
 
 
 def _hash_files(files: Mapping[str, Path]) -> str:

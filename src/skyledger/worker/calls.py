@@ -52,14 +52,25 @@ class JobGroup(StageJobs):
         return JobGroup(self.stage, self.batch, indexes, self.lease, self.pipeline, self.initial_job_count)
 
 
-class Call:
-    """Tracks which jobs of `group` have results. A job's *row* is its index in `group.indexes`."""
+class SlotCall(ABC):
+    """Runs in one slot and emits results once. An async generator has a slot per job and emits each yield.
+
+    A job's *row* is its index in `group.indexes`.
+    """
 
     def __init__(self, group: StageJobs, on_results: ResultsCallback) -> None:
         self.group = group
         self._on_results = on_results
         self._converter = ResultConverter(group.batch, group.stage.config)
         self._is_pending = np.ones(len(group.indexes), np.bool_)
+
+    @abstractmethod
+    async def run(self) -> list[IntArray]:
+        """Pass results to `on_results`, and return the indexes of the jobs to run again, in groups.
+
+        Raises `InfrastructureError` or `OSError` for a fault of this worker, and
+        `OutOfMemoryError` if its pending jobs should get more memory. None of these uses an attempt.
+        """
 
     def list_pending_jobs(self) -> list[IntArray]:
         pending = self.group.indexes[self._is_pending]
@@ -85,15 +96,3 @@ class Call:
     def _emit_results(self, rows: IntArray | slice, results: Results) -> None:
         self._is_pending[rows] = False
         self._on_results(results)
-
-
-class SlotCall(Call, ABC):
-    """Runs in one slot and emits results once. An async generator has a slot per job and emits each yield."""
-
-    @abstractmethod
-    async def run(self) -> list[IntArray]:
-        """Pass results to `on_results`, and return the indexes of the jobs to run again, in groups.
-
-        Raises `CodeMismatchError`, `InfrastructureError` or `OSError` for a fault of this worker, and
-        `OutOfMemoryError` if its pending jobs should get more memory. None of these uses an attempt.
-        """

@@ -18,6 +18,7 @@ from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.external import MissingValueError, get_job_value, list_copy_paths
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import ExternalFile
+from skyledger.system.file_versions import FileVersion, get_file_version
 from skyledger.system.process import count_cores
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import ProcessError
@@ -25,12 +26,10 @@ from skyledger.worker.results import Results
 
 MAX_CACHED_DIGESTS = 65_536
 
-_Signature = tuple[int, ...]  # A signature changes whenever the file's contents may have changed.
-
 
 class HashedFile(NamedTuple):
     record: ExternalFile
-    signature: _Signature
+    signature: FileVersion
 
 
 @dataclass(slots=True)
@@ -45,7 +44,7 @@ class FileHasher:
     def __init__(self) -> None:
         # With a separate executor, a slow filesystem cannot delay the worker's reports.
         self.executor = ThreadPoolExecutor(count_cores(), "external-inputs")
-        self._entries: LRUCache[tuple[str, _Signature], _CacheEntry] = LRUCache(MAX_CACHED_DIGESTS)
+        self._entries: LRUCache[tuple[str, FileVersion], _CacheEntry] = LRUCache(MAX_CACHED_DIGESTS)
         self._lock = threading.Lock()
 
     def hash_job_files(
@@ -142,17 +141,16 @@ class CheckedCall(SlotCall):
                 results.add_error(row, error)
 
 
-def _read_signature(path: str) -> _Signature:
-    """The size is its first item."""
+def _read_signature(path: str) -> FileVersion:
     if not os.path.isabs(path):
         raise ValueError(f"{path!r} is not an absolute path")
     status = os.stat(path)
     if not stat.S_ISREG(status.st_mode):
         raise ValueError(f"{path} is not a regular file")
-    return status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns
+    return get_file_version(status)
 
 
-def _hash_signature(signature: _Signature) -> int:
+def _hash_signature(signature: FileVersion) -> int:
     return int.from_bytes(hashlib.sha256(repr(signature).encode()).digest()[:7])
 
 

@@ -13,10 +13,9 @@ from typing import Any
 import pyarrow as pa
 
 from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
-from skyledger.pipeline.loader import FunctionStage
-from skyledger.pipeline.versions import CodeMismatchError
+from skyledger.pipeline.loader import CallStyle, FunctionStage
 from skyledger.plan.arrays import IntArray
-from skyledger.worker.calls import Call, ResultsCallback, SlotCall, StageJobs
+from skyledger.worker.calls import ResultsCallback, SlotCall, StageJobs
 from skyledger.worker.failures import InfrastructureError, OutputError
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.results import Results, parse_batch_result
@@ -25,7 +24,6 @@ from skyledger.worker.results import Results, parse_batch_result
 TIME_SLICE_S = 0.05
 
 _MUTABLE_BUFFERS = (bytearray, memoryview, pa.Buffer)
-_INTERRUPTIONS = (KeyboardInterrupt, GeneratorExit, InfrastructureError, CodeMismatchError)
 
 
 class DiscardedCallError(Exception):
@@ -43,18 +41,80 @@ class JobHooks:
         return True
 
 
-class _FunctionCall(Call):
+class FunctionCall(SlotCall):
+    """For a `def` function, `run` never suspends, so it needs no event loop."""
+
     def __init__(self, group: StageJobs, on_results: ResultsCallback, hooks: JobHooks | None = None) -> None:
         super().__init__(group, on_results)
         assert isinstance(group.stage, FunctionStage)
         self._stage = group.stage
+        self._is_async = group.stage.style is not CallStyle.SYNC
         self._hooks = hooks or JobHooks()
         self._parameters = pickle.dumps(group.batch.parameters)
 
-    def _call_job(self, index: int) -> Any:
-        job = self.group.batch[index]
-        job.parameters = pickle.loads(self._parameters)  # An earlier job may have changed its copy.
-        return self._stage.function(job)
+    async def run(self) -> list[IntArray]:
+        try:
+            if self.group.is_generator:
+                await self._run_generator()
+            elif self._stage.config.is_batch:
+                returned = await self._call_batch() if self._is_async else self._call_batch()
+                self._emit_prefix(await self._run_conversion(self._convert_batch, returned))
+            else:
+                self._emit_prefix(await self._run_conversion(self._convert_jobs, await self._call_jobs()))
+        except InfrastructureError:
+            raise
+        except BaseException as error:
+            self._report_error(error)
+            return self._isolate_error(error)
+        finally:
+            self._remove_copies(self.group.indexes)
+        return self.list_pending_jobs()
+
+    async def _call_jobs(self) -> list[object]:
+        """Return what each job of one time slice returned or raised."""
+        get_time = asyncio.get_running_loop().time if self._is_async else time.monotonic
+        deadline = get_time() + TIME_SLICE_S
+        returned = []
+        for index in self.group.indexes.tolist():
+            try:
+                job = self.group.batch[index]
+                job.parameters = pickle.loads(self._parameters)  # An earlier job may have changed its copy.
+                if not self._is_async:
+                    returned.append(self._copy_outputs(self._stage.function(job)))
+                elif _has_path(outputs := await self._stage.function(job)):
+                    returned.append(await asyncio.to_thread(self._copy_outputs, outputs))
+                else:
+                    returned.append(self._copy_outputs(outputs))
+            except BaseException as error:
+                self._report_error(error)
+                returned.append(error)
+                if not isinstance(error, ExcludeJob):
+                    break  # The call's log then ends with this job's.
+            self._remove_copies([index])
+            if not self._hooks.end_job() or get_time() >= deadline:
+                break
+        return returned
+
+    async def _run_generator(self) -> None:
+        async with aclosing(self._call_batch()) as generator:
+            async for returned in generator:
+                result, rows = parse_batch_result(returned, self._is_pending)
+                if len(rows):
+                    self._emit_results(rows, await self._run_conversion(self._convert_yield, rows, result))
+        if self._is_pending.any():
+            raise OutputError("the batch function ended without yielding a result for this job")
+
+    async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
+        # Encoding catalogs as Parquet takes too long for the event loop.
+        if self._is_async and isinstance(self.group.batch, PatchBatch):
+            return await asyncio.to_thread(convert, *arguments)
+        return convert(*arguments)
+
+    def _report_error(self, error: BaseException) -> None:
+        """Raise `error` if it interrupts the call. Anything else, even `SystemExit`, only fails the job."""
+        if self._is_async and _is_interruption(error):
+            raise error
+        self._hooks.report_error(error)
 
     def _call_batch(self) -> Any:
         batch = self.group.batch.select_jobs(self.group.indexes)
@@ -80,12 +140,12 @@ class _FunctionCall(Call):
     def _convert_batch(self, returned: object) -> Results:
         return self._converter.convert_whole_batch(self.group.indexes, self._read_batch_files(returned))
 
-    def _convert_yield(self, indexes: IntArray, result: BatchResult) -> Results:
-        return self._converter.convert_batch_result(indexes, self._read_batch_files(result))
+    def _convert_yield(self, rows: IntArray, result: BatchResult) -> Results:
+        return self._converter.convert_batch_result(self.group.indexes[rows], self._read_batch_files(result))
 
     def _copy_outputs(self, outputs: object) -> object:
         """Conversion follows the time slice, in which a later job could reuse a dict, buffer or file."""
-        if not isinstance(outputs, Mapping):
+        if not isinstance(outputs, (dict, Mapping)):  # The test for `dict` is much faster.
             return outputs
         return {
             name: value if type(value) is bytes else self._copy_value(name, value)
@@ -115,102 +175,6 @@ class _FunctionCall(Call):
         return replace(result, outputs={**result.outputs, **columns}) if columns else result
 
 
-class BlockingCall(_FunctionCall):
-    """Calls a `def` function. Only a child process does."""
-
-    def run(self) -> list[IntArray]:
-        """Return as `SlotCall.run`."""
-        try:
-            is_batch = self._stage.config.is_batch
-            self._emit_prefix(self._convert_batch(self._call_batch()) if is_batch else self._call_jobs())
-        except InfrastructureError:
-            raise
-        except BaseException as error:
-            self._hooks.report_error(error)
-            return self._isolate_error(error)
-        finally:
-            self._remove_copies(self.group.indexes)
-        return self.list_pending_jobs()
-
-    def _call_jobs(self) -> Results:
-        deadline = time.monotonic() + TIME_SLICE_S
-        returned = []
-        for index in self.group.indexes.tolist():
-            try:
-                returned.append(self._copy_outputs(self._call_job(index)))
-            except ExcludeJob as exclusion:
-                returned.append(exclusion)
-            except BaseException as error:
-                self._hooks.report_error(error)
-                returned.append(error)
-                break  # The call's log then ends with this job's.
-            self._remove_copies([index])
-            if not self._hooks.end_job() or time.monotonic() >= deadline:
-                break
-        return self._convert_jobs(returned)
-
-
-class AsyncCall(_FunctionCall, SlotCall):
-    """Calls an `async def` function on the running event loop."""
-
-    async def run(self) -> list[IntArray]:
-        try:
-            if self.group.is_generator:
-                await self._run_generator()
-            elif self._stage.config.is_batch:
-                self._emit_prefix(await self._run_conversion(self._convert_batch, await self._call_batch()))
-            else:
-                self._emit_prefix(await self._await_jobs())
-        except BaseException as error:
-            _reraise_interruption(error)
-            self._report_error(error)
-            return self._isolate_error(error)
-        finally:
-            self._remove_copies(self.group.indexes)
-        return self.list_pending_jobs()
-
-    def _report_error(self, error: BaseException) -> None:
-        self._hooks.report_error(error)
-
-    async def _await_jobs(self) -> Results:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + TIME_SLICE_S
-        returned = []
-        for index in self.group.indexes.tolist():
-            try:
-                outputs = await self._call_job(index)
-                if isinstance(outputs, Mapping) and any(isinstance(item, Path) for item in outputs.values()):
-                    returned.append(await asyncio.to_thread(self._copy_outputs, outputs))
-                else:
-                    returned.append(self._copy_outputs(outputs))
-            except BaseException as error:
-                _reraise_interruption(error)
-                self._report_error(error)
-                returned.append(error)
-            self._remove_copies([index])
-            if not self._hooks.end_job() or loop.time() >= deadline:
-                break
-        return await self._run_conversion(self._convert_jobs, returned)
-
-    async def _run_generator(self) -> None:
-        async with aclosing(self._call_batch()) as generator:
-            async for returned in generator:
-                result, rows = parse_batch_result(returned, self._is_pending)
-                if len(rows):
-                    results = await self._run_conversion(
-                        self._convert_yield, self.group.indexes[rows], result
-                    )
-                    self._emit_results(rows, results)
-        if self._is_pending.any():
-            raise OutputError("the batch function ended without yielding a result for this job")
-
-    async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
-        # Encoding catalogs as Parquet takes too long for the event loop.
-        if isinstance(self.group.batch, PatchBatch):
-            return await asyncio.to_thread(convert, *arguments)
-        return convert(*arguments)
-
-
 def _copy_table(table: pa.Table) -> pa.Table:
     """Keep the chunks, because the bytes of a Parquet file depend on them."""
     columns = [
@@ -220,10 +184,11 @@ def _copy_table(table: pa.Table) -> pa.Table:
     return pa.table(columns, schema=table.schema)
 
 
-def _reraise_interruption(error: BaseException) -> None:
-    """Let the worker's own cancellation through. Anything else, even `SystemExit`, only fails the job."""
-    if isinstance(error, (*_INTERRUPTIONS, DiscardedCallError)):
-        raise error
-    task = asyncio.current_task()
-    if isinstance(error, asyncio.CancelledError) and task is not None and task.cancelling():
-        raise error
+def _has_path(outputs: object) -> bool:
+    return isinstance(outputs, Mapping) and any(isinstance(value, Path) for value in outputs.values())
+
+
+def _is_interruption(error: BaseException) -> bool:
+    if isinstance(error, asyncio.CancelledError):
+        return (task := asyncio.current_task()) is not None and task.cancelling() > 0
+    return isinstance(error, KeyboardInterrupt | GeneratorExit | InfrastructureError | DiscardedCallError)

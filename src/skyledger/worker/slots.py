@@ -1,17 +1,18 @@
-"""Starts queued jobs as slots become free."""
+"""Starts queued jobs as slots become free, and accepts their results if their code is unchanged (R19)."""
 
 import asyncio
 import logging
 import math
 from collections import deque
-from contextlib import closing, nullcontext
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, nullcontext
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
-from skyledger.pipeline.loader import FileVersionError, Pipeline
-from skyledger.pipeline.versions import CodeMismatchError
+from skyledger.pipeline.loader import Pipeline
+from skyledger.pipeline.versions import CodeMismatchError, FileVersionError
 from skyledger.protocol.resources import NO_RESOURCES, WorkerCapacity
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
@@ -28,6 +29,11 @@ logger = logging.getLogger(__name__)
 
 MIN_CALL_S = 0.001  # The resolution of the event loop's clock.
 MAX_CALL_JOBS = 4096
+MAX_CHECK_AGE_S = 1.0  # The check of the code before a call only saves work, since the one after it decides.
+MAX_INLINE_PATHS = 32  # This many calls of `stat` cost less than a switch to a thread.
+# With `in_worker`, jobs that end within this share of their duration share one check, and the next call.
+CHECK_INTERVAL_SHARE = 0.02
+MAX_CHECK_INTERVAL_S = 0.008
 
 
 class SlotListener(Protocol):
@@ -59,6 +65,18 @@ class _Allocation:
     slot_count: int
     started_at: float
 
+    def release_slots(self, slot_count: int) -> float:
+        """Return the slot-seconds for which the call held them."""
+        self.slot_count -= slot_count
+        return slot_count * max(get_time() - self.started_at, MIN_CALL_S)
+
+
+class _UncheckedResults(NamedTuple):
+    group: JobGroup
+    results: Results
+    slot_count: int  # The slots stay occupied until the check, which bounds the unchecked results.
+    job_seconds: float
+
 
 class SlotPool:
     def __init__(self, context: WorkerContext, outbox: Outbox, listener: SlotListener) -> None:
@@ -69,7 +87,7 @@ class SlotPool:
         self._tasks = asyncio.TaskGroup()
         self.runner = context.shared_runner or AttemptRunner(
             self._tasks,
-            outbox.reserve_capacity,
+            self._reserve_capacity,
             context.slot_count,
             memory_mib=context.resources.memory_mib,
             allows_in_worker=context.allows_in_worker,
@@ -78,6 +96,10 @@ class SlotPool:
         self._normal_queue: deque[JobGroup] = deque()
         self._calls: dict[_Allocation, asyncio.Task[None]] = {}
         self._has_changed = asyncio.Event()
+        self._unchecked: list[_UncheckedResults] = []
+        self._has_results = asyncio.Event()
+        self._checked_at = -math.inf
+        self._next_check = asyncio.Event()  # Set once the items that are now in `_unchecked` are handled.
         self._last_job_seconds = {"image": 0.0, "patch": 0.0}
 
     @property
@@ -113,12 +135,62 @@ class SlotPool:
     async def run(self) -> None:
         with nullcontext() if self._context.shared_runner else closing(self.runner):
             async with self._tasks:
+                self._tasks.create_task(self._check_results())
                 while True:
                     await self._has_changed.wait()
                     await self._outbox.has_capacity.wait()
                     self._has_changed.clear()
+                    is_check_due = get_time() > self._checked_at + MAX_CHECK_AGE_S
+                    if is_check_due and (found := self._find_startable_group()):
+                        queue, index, _ = found
+                        await self._verify_code(queue[index].pipeline)
                     self._start_calls()
                     self._listener.record_free_slots(self._capacity)
+
+    @asynccontextmanager
+    async def _reserve_capacity(self, byte_count: int) -> AsyncIterator[None]:
+        """The reservation lasts until the outbox itself counts the outputs."""
+        async with self._outbox.reserve_capacity(byte_count):
+            yield
+            if self._unchecked:
+                await self._next_check.wait()
+
+    async def _check_results(self) -> None:
+        while True:
+            await self._has_results.wait()
+            self._has_results.clear()
+            if delay_s := await self._accept_unchecked_results():
+                await asyncio.sleep(delay_s)
+
+    async def _accept_unchecked_results(self) -> float:
+        """Check each pipeline's files once for all jobs that have ended. Return the next check's delay."""
+        items, check = self._unchecked, self._next_check
+        self._unchecked, self._next_check = [], asyncio.Event()
+        pipelines = dict.fromkeys(item.group.pipeline for item in items)
+        intact_pipelines = [pipeline for pipeline in pipelines if await self._verify_code(pipeline)]
+        for group, results, slot_count, job_seconds in items:
+            self._free_slots(group.lease, slot_count)
+            if group.pipeline in intact_pipelines and not group.lease.is_cancelled:
+                self._listener.accept_results(group.lease, results, job_seconds)
+            else:
+                self._outbox.add_cancelled_seconds(job_seconds * len(results.indexes))
+                self._listener.return_jobs(group.select_jobs(results.indexes))
+        check.set()
+        return group.stage.config.in_worker * min(CHECK_INTERVAL_SHARE * job_seconds, MAX_CHECK_INTERVAL_S)
+
+    async def _verify_code(self, pipeline: Pipeline) -> bool:
+        """Return whether the files of `pipeline` are unchanged since it was loaded, or else reject it."""
+        self._checked_at = get_time()
+        try:
+            if not pipeline.code.is_unchanged(MAX_INLINE_PATHS):
+                await asyncio.to_thread(pipeline.code.verify_digest)
+        except (CodeMismatchError, OSError) as error:
+            logger.warning("discarding the attempts of pipeline version %r: %s", pipeline.spec.version, error)
+            self._listener.reject_pipeline(pipeline)
+            if isinstance(error, FileVersionError):  # The reload succeeds, so it reports no problem.
+                self._context.faults.suspend_worker(str(error))
+            return False
+        return True
 
     def _start_calls(self) -> None:
         while found := self._find_startable_group():
@@ -170,7 +242,7 @@ class SlotPool:
 
     async def _run_call(self, allocation: _Allocation) -> None:
         group = allocation.group
-        call = self.runner.create_call(group, partial(self._accept_results, allocation))
+        call = self.runner.create_call(group, partial(self._hold_results, allocation))
         return_jobs = self._listener.return_jobs
         try:
             for indexes in reversed(await call.run()):
@@ -179,11 +251,6 @@ class SlotPool:
             return
         except OutOfMemoryError:
             return_jobs = self._listener.request_memory
-        except CodeMismatchError as error:
-            logger.warning("discarding an attempt: %s", error)
-            self._listener.reject_pipeline(group.pipeline)
-            if isinstance(error, FileVersionError):  # The reload succeeds, so it reports no problem.
-                self._context.faults.suspend_worker(str(error))
         except InfrastructureError as error:
             self._context.faults.suspend_worker(str(error))
         except OSError as error:
@@ -193,14 +260,13 @@ class SlotPool:
         for indexes in call.list_pending_jobs():
             return_jobs(group.select_jobs(indexes))
 
-    def _accept_results(self, allocation: _Allocation, results: Results) -> None:
+    def _hold_results(self, allocation: _Allocation, results: Results) -> None:
         group, job_count = allocation.group, len(results.indexes)
-        if not group.lease.is_cancelled:
-            job_seconds = (
-                self._free_slots(allocation, job_count if allocation.is_generator else 1) / job_count
-            )
-            self._last_job_seconds[group.batch.stage_name] = job_seconds
-            self._listener.accept_results(group.lease, results, job_seconds)
+        slot_count = job_count if allocation.is_generator else 1
+        job_seconds = allocation.release_slots(slot_count) / job_count
+        self._last_job_seconds[group.batch.stage_name] = job_seconds
+        self._unchecked.append(_UncheckedResults(group, results, slot_count, job_seconds))
+        self._has_results.set()
 
     def _end_call(self, allocation: _Allocation, _task: asyncio.Task[None]) -> None:
         del self._calls[allocation]
@@ -208,15 +274,13 @@ class SlotPool:
             del allocation.group.lease.open_batches[allocation]
             allocation.group.lease.has_changed.set()
         if allocation.slot_count:  # The call was cancelled, or it raised and its jobs run again.
-            self._outbox.add_cancelled_seconds(self._free_slots(allocation, allocation.slot_count))
+            self._free_slots(allocation.group.lease, allocation.slot_count)
+            self._outbox.add_cancelled_seconds(allocation.release_slots(allocation.slot_count))
 
-    def _free_slots(self, allocation: _Allocation, slot_count: int) -> float:
-        """Return the slot-seconds for which the call held them."""
-        allocation.slot_count -= slot_count
-        allocation.group.lease.slot_count -= slot_count
-        self._capacity.add_jobs(allocation.group.lease.grant.resources, -slot_count)
+    def _free_slots(self, lease: LeaseState, slot_count: int) -> None:
+        lease.slot_count -= slot_count
+        self._capacity.add_jobs(lease.grant.resources, -slot_count)
         self._has_changed.set()
-        return slot_count * max(get_time() - allocation.started_at, MIN_CALL_S)
 
 
 def _take_jobs(queue: deque[JobGroup], index: int, job_count: int) -> JobGroup:

@@ -1,15 +1,13 @@
 """A slot's call of a function in a child process."""
 
-import time
-
 import numpy as np
 
 from skyledger.plan.arrays import IntArray
 from skyledger.system.concurrency import gather_results
 from skyledger.worker.calls import JobGroup, ResultsCallback
 from skyledger.worker.failures import ProcessError
-from skyledger.worker.processes.checks import IsolatedCall, WorkerMonitor
-from skyledger.worker.processes.functions import FunctionProcess
+from skyledger.worker.processes.checks import IsolatedCall
+from skyledger.worker.processes.functions import FunctionProcess, ProcessContext
 from skyledger.worker.processes.pool import FunctionPool
 from skyledger.worker.processes.replies import Reply
 from skyledger.worker.processes.workspace import SharedWorkspaceError
@@ -18,23 +16,22 @@ from skyledger.worker.results import Results
 
 class ChildCall(IsolatedCall):
     def __init__(
-        self, group: JobGroup, monitor: WorkerMonitor, pool: FunctionPool, on_results: ResultsCallback
+        self, group: JobGroup, context: ProcessContext, pool: FunctionPool, on_results: ResultsCallback
     ) -> None:
-        super().__init__(group, monitor, on_results)
+        super().__init__(group, context, on_results)
         self._pool = pool
 
     async def run(self) -> list[IntArray]:
-        await self._check_start()
         async with self._pool.get_call_limit(self.group):
             return await self._run_rows(
                 np.arange(len(self.group.indexes)), self._pool.get_process(self.group)
             )
 
-    async def _check_reply(self, reply: Reply, finished_at: float) -> None:
+    async def _check_reply(self, reply: Reply) -> None:
         if reply.error:
             raise reply.error
         errors = reply.results.failures | reply.results.exclusions if reply.results else {}
-        await self._check_end(finished_at, "\n".join(dict.fromkeys(errors.values())))
+        await self._check_failure("\n".join(dict.fromkeys(errors.values())))
 
     async def _run_rows(self, rows: IntArray, process: FunctionProcess) -> list[IntArray]:
         def emit_results(results: Results) -> None:
@@ -63,7 +60,7 @@ class ChildCall(IsolatedCall):
 
         group = self.group
         if len(rows) == 1 and (process.job_count == 1 or not (process.key.is_shared or group.is_generator)):
-            await self._check_end(time.monotonic(), error)
+            await self._check_failure(error)
             self._emit_error(rows, error)
             return []
         if len(rows) > 1 and not group.is_generator:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from pathlib import Path
 
 import numpy as np
@@ -13,38 +12,28 @@ from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
 from skyledger.system.clock import get_time
-from skyledger.worker.calls import JobGroup, ResultsCallback
 from skyledger.worker.failures import OutputError, ProcessError
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
-from skyledger.worker.processes.checks import IsolatedCall, WorkerMonitor, check_free_space
+from skyledger.worker.processes.checks import IsolatedCall, check_free_space
 from skyledger.worker.processes.child import ChildProcess
-from skyledger.worker.processes.functions import ProcessContext
 from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
 
 
 class CommandCall(IsolatedCall):
-    def __init__(
-        self, group: JobGroup, monitor: WorkerMonitor, context: ProcessContext, on_results: ResultsCallback
-    ) -> None:
-        super().__init__(group, monitor, on_results)
-        assert isinstance(group.stage, CommandStage)
-        self._stage = group.stage
-        self._context = context
-
     async def run(self) -> list[IntArray]:
-        await self._check_start()
-        config, batch = self._stage.config, self.group.batch.select_jobs(self.group.indexes)
-        name = Path(self._stage.program).name
+        stage = self.group.stage
+        assert isinstance(stage, CommandStage)
+        config, batch = stage.config, self.group.batch.select_jobs(self.group.indexes)
+        name = Path(stage.program).name
         async with self._context.fork_server.open_child(name, self.group.lease.grant.resources) as child:
             try:
-                log, duration_s, peak_memory_mib = await _run_program(self._stage, batch, child)
+                log, duration_s, peak_memory_mib = await _run_program(stage, batch, child)
             except (ProcessError, ExcludeJob) as error:
-                await self._check_end(time.monotonic(), error)
+                await self._check_failure(error)
                 return self._isolate_error(error)
-            await self._check_end(finished_at := time.monotonic())
             check_free_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
             async with self._context.reserve_capacity(
@@ -52,7 +41,7 @@ class CommandCall(IsolatedCall):
             ):
                 results = await asyncio.to_thread(_read_results, config, batch, child.scratch_directory, log)
                 if results.failures:
-                    await self._check_end(finished_at, f"{results.failures[0]}\n{log}")
+                    await self._check_failure(f"{results.failures[0]}\n{log}")
                 results.log = log if results.failures or self._context.keeps_logs else ""
                 results.indexes = self.group.indexes
                 results.duration_s, results.peak_memory_mib = duration_s, peak_memory_mib

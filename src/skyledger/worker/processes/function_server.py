@@ -11,8 +11,6 @@ import pdb
 import signal
 import time
 import traceback
-from collections.abc import Iterator
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -22,12 +20,11 @@ import uvloop
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
-from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.procfs import read_resident_bytes
-from skyledger.worker.calls import ResultsCallback, StageJobs
+from skyledger.worker.calls import StageJobs
 from skyledger.worker.failures import InfrastructureError
-from skyledger.worker.function_calls import AsyncCall, BlockingCall, JobHooks
+from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
@@ -52,7 +49,6 @@ class Request(NamedTuple):
 
 class ReplyBatch(NamedTuple):
     replies: list[Reply]
-    finished_at: float  # In the machine's monotonic time.
     resident_bytes: int  # The process's memory before the call, if it is not shared.
     is_reusable: bool  # Whether the process may get another call.
 
@@ -102,12 +98,8 @@ class _Server(JobHooks):
             uvloop.run(self._serve_concurrent_calls())
         while True:
             for request in self._channel.read_message():
-                self._run_blocking_call(*request)
-
-    def _run_blocking_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
-        jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
-        with self._answer_call(call_id, jobs) as (on_results, unfinished):
-            unfinished += BlockingCall(jobs, on_results, self).run()
+                with contextlib.suppress(StopIteration):  # The function may start its own event loop.
+                    self._run_call(*request).send(None)
 
     async def _serve_concurrent_calls(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -119,30 +111,36 @@ class _Server(JobHooks):
         self._batcher.record_request()
         for call_id, batch in requests:
             if batch is not None:
-                self._tasks[call_id] = tasks.create_task(self._run_async_call(call_id, batch))
+                self._tasks[call_id] = tasks.create_task(self._run_call(call_id, batch))
             elif task := self._tasks.pop(call_id, None):
                 task.cancel()
 
-    async def _run_async_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
-        jobs = StageJobs(self._stage, batch, np.arange(len(batch)))
-        with self._answer_call(call_id, jobs) as (on_results, unfinished):
-            unfinished += await AsyncCall(jobs, on_results, self).run()
-        self._tasks.pop(call_id, None)
+    async def _run_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
+        def add_reply(reply: Reply) -> None:
+            if meter:
+                self._send_replies([reply], meter.resident_bytes)
+            else:
+                self._batcher.add_reply(reply, started_at)
 
-    @contextlib.contextmanager
-    def _answer_call(self, call_id: int, jobs: StageJobs) -> Iterator[tuple[ResultsCallback, list[IntArray]]]:
-        """Yield the call's `on_results`, and a list for the jobs that it leaves unfinished."""
+        def accept_results(results: Results) -> None:
+            if jobs.is_generator:
+                add_reply(Reply(call_id, results))
+            else:
+                final_results.append(results)
+
+        jobs, started_at = StageJobs(self._stage, batch, np.arange(len(batch))), time.monotonic()
         meter = None if self._is_shared else _CallMeter()
-        add_reply = partial(self._add_reply, call_id, time.monotonic(), meter)
-        results: list[Results] = []
-        unfinished: list[IntArray] = []
+        final_results: list[Results] = []
         try:
-            yield add_reply if jobs.is_generator else results.append, unfinished
+            unfinished = await FunctionCall(jobs, accept_results, self).run()
+            reply = Reply(call_id, final_results[0] if final_results else None, unfinished)
         except InfrastructureError as error:
-            add_reply(None, [], error)
-        else:
-            self.end_job()
-            add_reply(results[0] if results else None, unfinished)
+            reply = Reply(call_id, None, [], error)
+        self.end_job()
+        if meter and reply.results:  # A generator's concurrent jobs cannot be measured separately.
+            meter.record_usage(reply.results)
+        add_reply(reply)
+        self._tasks.pop(call_id, None)
 
     def report_error(self, error: BaseException) -> None:
         if not isinstance(error, ExcludeJob):
@@ -168,26 +166,6 @@ class _Server(JobHooks):
         if self._is_shared and not self._workspace.is_untouched():
             self._channel.send_message(SharedWorkspaceError())
 
-    def _add_reply(
-        self,
-        call_id: int,
-        started_at: float,
-        meter: _CallMeter | None,
-        results: Results | None,
-        unfinished: list[IntArray] | None = None,
-        error: InfrastructureError | None = None,
-    ) -> None:
-        # A generator's yields have no `unfinished`, and its concurrent jobs cannot be measured separately.
-        if meter and results and unfinished is not None:
-            meter.record_usage(results)
-        reply = Reply(call_id, results, unfinished, error)
-        if meter:
-            self._send_replies([reply], meter.resident_bytes)
-        else:
-            self._batcher.add_reply(reply, started_at)
-
     def _send_replies(self, replies: list[Reply], resident_bytes: int = 0) -> None:
         self._check_shared_workspace()
-        self._channel.send_message(
-            ReplyBatch(replies, time.monotonic(), resident_bytes, self._workspace.is_reusable)
-        )
+        self._channel.send_message(ReplyBatch(replies, resident_bytes, self._workspace.is_reusable))

@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import Pipeline
-from skyledger.pipeline.versions import CodeMismatchError
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import Resources
 from skyledger.system.errors import find_first_error
@@ -30,7 +29,7 @@ MAX_REQUESTS_PER_WRITE = 32
 
 # Waits until outputs of the given size may be loaded, and counts them while they are.
 ReserveCapacity = Callable[[int], AbstractAsyncContextManager[object]]
-ReplyCheck = Callable[[Reply, float], Awaitable[None]]  # The second argument is `finished_at`.
+ReplyCheck = Callable[[Reply], Awaitable[None]]
 
 
 class ProcessContext(NamedTuple):
@@ -39,6 +38,7 @@ class ProcessContext(NamedTuple):
     tasks: asyncio.TaskGroup
     slot_count: int
     keeps_logs: bool  # Whether the results of a successful command have its log.
+    is_draining: asyncio.Event
 
 
 class ProcessKey(NamedTuple):
@@ -173,8 +173,8 @@ class FunctionProcess:
 
     async def _accept_reply(self, call: _PendingCall, reply: Reply, batch: ReplyBatch, log: str) -> None:
         try:
-            await call.check_reply(reply, batch.finished_at)
-        except (InfrastructureError, CodeMismatchError, OutOfMemoryError, OSError) as error:
+            await call.check_reply(reply)
+        except (InfrastructureError, OutOfMemoryError, OSError) as error:
             if not call.unfinished.done():
                 call.unfinished.set_exception(error)
         if call.unfinished.done():

@@ -9,7 +9,6 @@ import errno
 import logging
 import os
 import sys
-import time
 from collections.abc import Callable
 from contextvars import ContextVar
 from functools import cache, partial
@@ -18,15 +17,10 @@ from typing import Any
 from skyledger.plan.arrays import IntArray
 from skyledger.system.process import JOB_VARIABLE_PREFIX
 from skyledger.worker.calls import JobGroup, ResultsCallback
-from skyledger.worker.function_calls import AsyncCall, DiscardedCallError
-from skyledger.worker.processes.checks import WorkerMonitor
+from skyledger.worker.function_calls import DiscardedCallError, FunctionCall
 from skyledger.worker.results import Results
 
 logger = logging.getLogger(__name__)
-
-# Jobs that end within this share of their duration share one check of the code, and a generator's next call.
-CHECK_INTERVAL_SHARE = 0.02
-MAX_CHECK_INTERVAL_S = 0.008
 
 _READ_ONLY_DIRECTORY = "/proc"  # Not even root, or compiled code, can create a file there.
 _CHILD_VARIABLE_PREFIXES = ("AWS_ACCESS_KEY", "AWS_SECRET", "AWS_SESSION_TOKEN", JOB_VARIABLE_PREFIX)
@@ -45,8 +39,6 @@ class LoopGuard:
         )
         self._refused_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
         self._previous_directory: str | None = None
-        self._checked_at = 0.0
-        self._next_check: asyncio.Event | None = None
 
     def close(self) -> None:
         if self._previous_directory:
@@ -72,29 +64,13 @@ class LoopGuard:
             self._previous_directory = directory
             os.chdir(_READ_ONLY_DIRECTORY)
 
-    async def wait_for_check(self, duration_s: float) -> None:
-        if self._next_check is None:
-            interval_s = min(CHECK_INTERVAL_SHARE * duration_s, MAX_CHECK_INTERVAL_S)
-            delay_s = self._checked_at + interval_s - time.monotonic()
-            self._next_check = asyncio.Event()
-            asyncio.get_running_loop().call_later(delay_s, self._start_check, self._next_check)
-        await self._next_check.wait()
 
-    def _start_check(self, event: asyncio.Event) -> None:
-        self._checked_at, self._next_check = time.monotonic(), None
-        event.set()
-
-
-class InWorkerCall(AsyncCall):
+class InWorkerCall(FunctionCall):
     group: JobGroup
 
-    def __init__(
-        self, group: JobGroup, monitor: WorkerMonitor, guard: LoopGuard, on_results: ResultsCallback
-    ) -> None:
+    def __init__(self, group: JobGroup, guard: LoopGuard, on_results: ResultsCallback) -> None:
         super().__init__(group, on_results)
-        self._monitor = monitor
         self._guard = guard
-        self._started_at = time.monotonic()
         self._is_refused = False
 
     async def run(self) -> list[IntArray]:
@@ -113,26 +89,16 @@ class InWorkerCall(AsyncCall):
 
     def _report_error(self, error: BaseException) -> None:
         """The read-only directory may have caused `error`, so only its repetition in a child counts."""
+        super()._report_error(error)
         self.refuse_call(f"raised {type(error).__name__}")
         raise DiscardedCallError from error
 
-    async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
-        results = await super()._run_conversion(convert, *arguments)
-        finished_at = time.monotonic()
-        await self._guard.wait_for_check(finished_at - self._started_at)
-        await self._monitor.verify_code(self.group.pipeline, finished_at)
+    def _emit_results(self, rows: IntArray | slice, results: Results) -> None:
         if results.exclusions:  # The read-only directory may have caused these too.
             self.refuse_call("excluded itself")
         if self._is_refused:  # A job may have caught the `PermissionError`.
             raise DiscardedCallError
-        return results
-
-    def _emit_results(self, rows: IntArray | slice, results: Results) -> None:
-        token = _running_call.set(None)  # Tasks that the worker starts here would inherit the restrictions.
-        try:
-            super()._emit_results(rows, results)
-        finally:
-            _running_call.reset(token)
+        super()._emit_results(rows, results)
 
 
 @cache

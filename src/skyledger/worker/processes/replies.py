@@ -21,8 +21,8 @@ MAX_BATCH_BYTES = 1 << 20
 class Reply(NamedTuple):
     call_id: int
     results: Results | None
-    unfinished: list[IntArray] | None  # The return value of `SlotCall.run`. None if more replies follow.
-    error: InfrastructureError | None
+    unfinished: list[IntArray] | None = None  # The result of `SlotCall.run`. None if more replies follow.
+    error: InfrastructureError | None = None
 
 
 class ReplyBatcher:

@@ -8,7 +8,6 @@ from functools import partial
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.external_inputs import CheckedCall, FileHasher
 from skyledger.worker.processes.calls import ChildCall
-from skyledger.worker.processes.checks import WorkerMonitor
 from skyledger.worker.processes.child import ForkServer
 from skyledger.worker.processes.commands import CommandCall
 from skyledger.worker.processes.functions import ProcessContext, ReserveCapacity
@@ -32,11 +31,12 @@ class AttemptRunner:
         keeps_logs: bool = False,
     ) -> None:
         """If `is_interactive`, children use this process's stdin, stdout and stderr."""
-        self._monitor = WorkerMonitor()
         self._guard = LoopGuard(is_enabled=allows_in_worker)
         self._hasher = FileHasher()
         fork_server = ForkServer(is_interactive=is_interactive)
-        self._context = ProcessContext(fork_server, reserve_capacity, tasks, slot_count, keeps_logs)
+        self._context = ProcessContext(
+            fork_server, reserve_capacity, tasks, slot_count, keeps_logs, asyncio.Event()
+        )
         self._pool = FunctionPool(
             self._context,
             shares_processes=slot_count > MAX_UNSHARED_SLOTS,
@@ -50,7 +50,7 @@ class AttemptRunner:
 
     def start_drain(self) -> None:
         """Count no further failures, because the worker's signal may have reached its jobs too."""
-        self._monitor.is_draining = True
+        self._context.is_draining.set()
         self._pool.close_idle_processes()
 
     def create_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
@@ -60,10 +60,10 @@ class AttemptRunner:
 
     def _create_stage_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
         if group.stage.config.command:
-            return CommandCall(group, self._monitor, self._context, on_results)
+            return CommandCall(group, self._context, on_results)
         if self._guard.allows_stage(group):
-            return InWorkerCall(group, self._monitor, self._guard, on_results)
-        return ChildCall(group, self._monitor, self._pool, on_results)
+            return InWorkerCall(group, self._guard, on_results)
+        return ChildCall(group, self._context, self._pool, on_results)
 
 
 @asynccontextmanager
