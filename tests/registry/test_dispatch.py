@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.net.rpc import RpcError
@@ -34,10 +35,10 @@ class Leader:
             status,
         )
 
-    def send_batch(self, *polls, front_end="a", session=1, now=0.0, is_first=True):
+    def send_batch(self, *polls, front_end="a", session=1, now=0.0, is_first=True, timeout_s=TIMEOUT_S):
         """Return the leases in the replies, by worker."""
-        batch = PollBatch(front_end, session, is_first, True, list(polls), TIMEOUT_S)
-        replies = self.machine.handle_batch(batch, now).take_replies(session)
+        batch = PollBatch(front_end, session, is_first, True, list(polls), timeout_s)
+        replies = self.machine.handle_batch(batch, now).take_replies()
         return {item.worker: item.reply.leases for item in replies if not isinstance(item.reply, str)}
 
 
@@ -76,7 +77,7 @@ def test_a_new_leader_leases_nothing_before_the_last_poll_of_the_last_front_end(
 def test_a_new_leader_that_hears_no_front_end_waits_for_the_grace_period():
     leader = Leader("a", "b")
     leader.machine.handle_tick(100, can_checkpoint=True)
-    leader.send_batch(now=100)
+    leader.send_batch(leader.build_poll("w", 1), now=100)
     leader.machine.handle_tick(101, can_checkpoint=True)
     assert not leader.machine.knows_all_leases
     silent_leader = Leader("a")
@@ -86,7 +87,7 @@ def test_a_new_leader_that_hears_no_front_end_waits_for_the_grace_period():
 
 def test_a_new_leader_stops_waiting_for_a_dead_front_end():
     leader = Leader("dead")
-    leader.send_batch()
+    leader.send_batch(leader.build_poll("w", 1))
     leader.machine.handle_tick(TIMEOUT_S - 1, can_checkpoint=True)
     assert not leader.machine.knows_all_leases
     leader.machine.handle_tick(TIMEOUT_S + 1, can_checkpoint=True)
@@ -131,3 +132,50 @@ def test_a_late_worker_that_has_restarted_gets_no_grace_period(new_worker, is_re
     leader.send_batch(leader.build_poll("w.1", 2, running), leader.build_poll(new_worker, 1))
     leader.send_batch(leader.build_poll("w.1", 2, running, WorkerStatus.LATE))
     assert ("w.1" not in leader.machine.leases.workers) == is_released
+
+
+def test_a_new_session_gets_no_reply_to_a_poll_that_it_has_not_sent():
+    """The poll would arrive after the reply, and release its lease to another worker."""
+    leader = Leader("a", "b")
+    leader.send_batch(leader.build_poll("w", 1))
+    leader.send_batch(session=2)
+    leader.send_batch(front_end="b")
+    leader.machine.offer_work(0.0)
+    assert leader.send_batch(session=2, is_first=False) == {}
+    assert list(leader.send_batch(leader.build_poll("w", 1), session=2, is_first=False)) == ["w"]
+    assert leader.machine.leases.job_count == 1
+
+
+@pytest.mark.parametrize(("restarted_stores", "expected_s"), [("a", 61), ("ab", 10), ("abc", 10)])
+def test_after_a_power_loss_the_leader_waits_only_while_leases_return(restarted_stores, expected_s):
+    previous = Leader()
+    running = previous.send_batch(previous.build_poll("busy", 1))["busy"]
+    leader = Leader("a.old", "b.old", "c.old")
+    polls = {0: [leader.build_poll("idle", 1)], 4: [leader.build_poll("busy", 2, running)]}
+    for now in range(expected_s + 1):
+        assert not leader.machine.knows_all_leases
+        for store in restarted_stores:
+            leader.send_batch(*polls.pop(now, ()), front_end=f"{store}.new", now=now, timeout_s=60)
+        leader.machine.handle_tick(now, can_checkpoint=True)
+    assert leader.machine.knows_all_leases
+
+
+def test_a_silent_front_end_stays_registered_while_its_workers_keep_their_jobs():
+    leader = Leader("a")
+    running = leader.send_batch(leader.build_poll("w", 1))["w"]
+    leader.send_batch(leader.build_poll("w", 2, running))
+    for now, expected in [(10, []), (60, []), (200, []), (201, ["a"])]:
+        leader.machine.handle_tick(now, can_checkpoint=True)
+        assert leader.machine.list_departed_front_ends() == expected
+
+
+def test_a_job_stays_leased_until_its_last_lease_ends():
+    leader = Leader()
+    (lease,) = leader.send_batch(leader.build_poll("w0", 1))["w0"]
+    names = ["w0", "w1", "w2"]
+    for index, name in enumerate(names):
+        leader.send_batch(leader.build_poll(name, 2, [replace(lease, lease_id=lease.lease_id - index)]))
+    for name in names:
+        assert leader.machine.leases.find_leased_jobs(lease.block, lease.epoch) == BitMap(decode_jobs(lease))
+        leader.send_batch(leader.build_poll(name, 3, status=WorkerStatus.ANSWERED))
+    assert not leader.machine.leases.find_leased_jobs(lease.block, lease.epoch)

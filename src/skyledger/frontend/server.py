@@ -23,6 +23,7 @@ from skyledger.protocol.work import (
 )
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
+from skyledger.system.concurrency import preserve_cancellation
 
 logger = logging.getLogger(__name__)
 
@@ -52,9 +53,10 @@ class FrontEnd:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._reports.run())
+            tasks.create_task(self._expire_workers())
             for session in itertools.count(1):
-                await self._has_changes.wait()
-                await self._run_session(session)
+                await preserve_cancellation(self._run_session(session))
+                await asyncio.sleep(self._backoff.record_failure())
 
     async def _poll_work(self, _caller: Identity, request: PollRequest) -> FrontEndReply:
         if (record := self._workers.record_poll(request, get_time())) is None:
@@ -91,25 +93,17 @@ class FrontEnd:
             _set_result(call, refusal)
 
     async def _run_session(self, session: int) -> None:
-        """Return after an error, or when the last worker has left."""
-        self._workers.expire_workers(get_time())
+        """Return after an error. A front end without workers has a session too, as its heartbeat."""
         self._workers.start_session(get_time())
         try:
             await self._send_changes(session, is_first=True)
             async with asyncio.TaskGroup() as tasks:
-                senders = [
-                    tasks.create_task(self._relay_changes(session)),
-                    tasks.create_task(self._expire_workers()),
-                ]
-                while self._workers.records:
+                tasks.create_task(self._relay_changes(session))
+                while True:
                     await self._exchange_batch(session, [])
-                for task in senders:
-                    task.cancel()
         except* RpcError as errors:
             logger.debug("session %d with the leader failed: %s", session, errors.exceptions[0])
             self._leader_lost_at = self._leader_lost_at or get_time()
-            self._has_changes.set()
-            await asyncio.sleep(self._backoff.record_failure())
 
     async def _expire_workers(self) -> None:
         while True:
@@ -131,7 +125,9 @@ class FrontEnd:
 
     async def _send_changes(self, session: int, *, is_first: bool = False) -> None:
         polls = self._workers.take_changes(get_time())
-        if not self._workers.changed_at:
+        if self._workers.changed_at:
+            self._has_changes.set()
+        else:
             self._has_changes.clear()
         if polls or is_first:
             await self._exchange_batch(session, polls, is_first=is_first)

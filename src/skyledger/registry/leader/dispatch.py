@@ -76,6 +76,9 @@ class Dispatcher:
     def is_paused(self) -> bool:
         return self._machine.is_paused
 
+    def list_front_end_stores(self) -> set[str]:
+        return self._machine.sessions.list_stores()
+
     def get_batch_interval(self) -> float:
         return min(BATCH_INTERVAL_PER_WORKER_S * len(self.leases.workers), MAX_BATCH_INTERVAL_S)
 
@@ -103,9 +106,9 @@ class Dispatcher:
                 self.scheduler.queue.set_readability(block, is_readable)
 
     async def relay_polls(self, _caller: Identity, batch: PollBatch) -> ReplyBatch:
-        if batch.front_end not in self._context.machine.workers:
-            await self._context.commit_entry(WorkerChange(batch.front_end, is_present=True))
         if batch.polls:
+            if batch.front_end not in self._context.machine.workers:
+                await self._context.commit_entry(WorkerChange(batch.front_end, is_present=True))
             await self._context.wait_for_batch_turn(len(batch.polls))
         session = self._handle_batch(batch)
         if not (batch.polls or batch.is_first or session.replies):
@@ -113,7 +116,7 @@ class Dispatcher:
             await wait_for_event(has_replies, EMPTY_BATCH_HOLD_S)
             if self._held_batches.get(batch.front_end) is has_replies:
                 del self._held_batches[batch.front_end]
-        return ReplyBatch(session.take_replies(batch.session), self.get_batch_interval(), self._has_stores)
+        return ReplyBatch(session.take_replies(), self.get_batch_interval(), self._has_stores)
 
     def _handle_batch(self, batch: PollBatch) -> Session:
         if self._restart_at is None:  # Without a scheduler, a reply would end the workers' campaign.
@@ -170,15 +173,9 @@ class Dispatcher:
             with self._run_step():
                 self._machine.follow_campaign()
                 self._machine.handle_tick(get_time(), can_checkpoint=self._link.is_fresh)
-            await self._unregister_front_ends()
+            changes = (WorkerChange(name, False) for name in self._machine.list_departed_front_ends())
+            await asyncio.gather(*map(self._context.commit_entry, changes))
         return TICK_INTERVAL_S
-
-    async def _unregister_front_ends(self) -> None:
-        context, table = self._context, self._machine.sessions
-        departed = sorted(context.machine.workers - table.sessions.keys() - table.awaited_front_ends)
-        await asyncio.gather(
-            *(context.commit_entry(WorkerChange(name, is_present=False)) for name in departed)
-        )
 
     async def _record_loss(self, worker: WorkerState, failures: list[Failure]) -> None:
         try:

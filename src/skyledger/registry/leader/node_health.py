@@ -8,18 +8,25 @@ from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.protocol.operator import GET_NODE_STATUS, FollowerLags, NodeStatus
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.leader.context import LeaderContext, attempt_step
+from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
 from skyledger.system.clock import get_time
 
 POLL_INTERVAL_S = 2.0
 POLL_TIMEOUT_S = 4.0
 SILENCE_TIMEOUT_S = 30.0  # A restart is shorter.
+FRONT_END_TIMEOUT_S = 10.0  # Counted from the end of its session.
 
 
 class NodeHealthMonitor:
-    def __init__(self, context: LeaderContext, stores: StoreMonitor) -> None:
+    def __init__(self, context: LeaderContext, stores: StoreMonitor, dispatcher: Dispatcher) -> None:
         self._context = context
         self._stores = stores
+        self._dispatcher = dispatcher
+        # By store: when its front end last had a session, or the store itself was down.
+        self._front_end_times = dict.fromkeys(
+            context.cluster.list_nodes(context.site, Role.STORE), get_time()
+        )
         self._last_report_times = dict.fromkeys(
             context.cluster.list_nodes(context.site, Role.REGISTRY), get_time()
         )
@@ -28,6 +35,7 @@ class NodeHealthMonitor:
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
+        self._context.run_on_events(self._record_front_ends)
         for node in self._last_report_times:
             self._context.run_on_events(partial(self._poll_node, node))
 
@@ -38,6 +46,11 @@ class NodeHealthMonitor:
             for name, group in (("registry", status.registry), ("ledger", status.ledger))
             if group.follower_lags
         }
+
+    async def _record_front_ends(self) -> float:
+        stores = self._dispatcher.list_front_end_stores().union(self._stores.list_down_stores())
+        self._front_end_times.update(dict.fromkeys(stores & self._front_end_times.keys(), get_time()))
+        return POLL_INTERVAL_S
 
     async def _poll_node(self, node: str) -> float:
         status = await attempt_step(
@@ -57,6 +70,13 @@ class NodeHealthMonitor:
                 ProblemKind.SILENT_NODE,
                 f"{format_stores(nodes)}: no response for over {SILENCE_TIMEOUT_S:g} s",
                 "check each node's process, log and disk, or run `skyledger cluster replace-node`",
+            )
+        oldest = get_time() - FRONT_END_TIMEOUT_S
+        if stores := [store for store, seen_at in self._front_end_times.items() if seen_at < oldest]:
+            yield Problem(
+                ProblemKind.SILENT_NODE,
+                f"{format_stores(stores)}: the store responds, but its front end process does not",
+                "restart each of these stores",
             )
         for node, status in sorted(self._statuses.items()):
             if failure := status.disk_failure:

@@ -44,7 +44,7 @@ class LeaderServices:
         sealer = Sealer(context)
         self.reuser = Reuser(context, self.dispatcher)
         checkpointer = Checkpointer(context, link, peers, self.dispatcher)
-        node_health = NodeHealthMonitor(context, self.monitor)
+        node_health = NodeHealthMonitor(context, self.monitor, self.dispatcher)
         self.reporter = Reporter(
             context,
             peers,

@@ -5,15 +5,14 @@ an event touches only the workers that it names, and a tick reviews a fixed numb
 """
 
 import heapq
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.frontend import PollBatch, RelayedPoll, RelayedReply, WorkerStatus
 from skyledger.protocol.ledger import LedgerDelta
-from skyledger.protocol.resources import (
-    Resources,
-)
+from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, Failure, Lease, PollReply, PollRequest
 from skyledger.registry.entries import Entry, PlanHeld
 from skyledger.registry.machine import RegistryMachine
@@ -49,6 +48,7 @@ class DispatchMachine:
         # The workers whose open polls found nothing to lease: for each size, a heap by `offer_rank`.
         self._idle_workers: dict[Resources, list[tuple[tuple[float, int], WorkerState]]] = {}
         self._unreviewed_workers: list[WorkerState] = []
+        self._occupied_front_ends: set[str] = set()  # Had workers when the review round started.
         self._due_workers: list[WorkerState] = []  # The last tick left their reviews to `offer_work`.
         # The workers that have not been told of a new campaign or pipeline version.
         self._uninformed_workers: list[WorkerState] = []
@@ -67,6 +67,11 @@ class DispatchMachine:
         """Whether `offer_work` has something to do."""
         is_rebuilding = self.scheduler is not None and self.scheduler.queue.is_rebuilding
         return is_rebuilding or bool(self._due_workers or self._uninformed_workers or self._find_idle_size())
+
+    def list_departed_front_ends(self) -> list[str]:
+        """A silent front end stays registered while its workers keep their leases."""
+        present = self.sessions.sessions.keys() | self.sessions.awaited_front_ends | self._occupied_front_ends
+        return sorted(self._registry.workers - present)
 
     def take_instructions(self) -> Instructions:
         instructions, self._instructions = self._instructions, Instructions()
@@ -140,12 +145,14 @@ class DispatchMachine:
     def _review_due_workers(self, now: float) -> None:
         workers, self._due_workers = self._due_workers[:OFFERS_PER_STEP], self._due_workers[OFFERS_PER_STEP:]
         for worker in filter(self._is_known, workers):
-            if worker.session and worker.session.is_expired:
+            if worker.session and worker.session.front_end not in self.sessions.sessions:
                 self._record_silence(worker, now)
             self._review_worker(worker, now)
 
     def _start_review_round(self) -> None:
         self._unreviewed_workers = list(self.leases.workers.values())
+        sessions = {worker.session for worker in self._unreviewed_workers}
+        self._occupied_front_ends = {session.front_end for session in sessions if session}
         for size, heap in list(self._idle_workers.items()):
             if len(heap) > 2 * len(self.leases.workers):  # Old workers rank last, and leave without an offer.
                 heap[:] = sorted(item for item in heap if self._is_known(item[1]))
@@ -162,38 +169,40 @@ class DispatchMachine:
             # The front end's timeout notice would carry the same invalid poll.
             self._record_silence(previous, now)
             return previous
-        is_new = previous is None or request.sequence > previous.sequence
+        if previous is None and request.leases:
+            self.sessions.lease_recovered_at = now
         is_silent = poll.status in (WorkerStatus.LATE, WorkerStatus.LOST)
         if not is_silent and (previous is None or previous.late_since is not None):
             self.silent_slots.record_arrival(request.slot_count)
-        worker = (
-            previous
-            if previous and is_silent and not is_new
-            else self.leases.update_worker(request, now - poll.age_s)
-        )
-        if (worker.session, worker.session_number) != (session, session.number):
-            worker.session, worker.session_number = session, session.number
-            if poll.status is not WorkerStatus.ANSWERED:  # Any reply of an earlier session is lost.
-                worker.answered_sequence, is_new = -1, True
+        is_new = previous is None or request.sequence > previous.sequence
+        if previous and is_silent and not is_new:
+            worker = previous  # Its grace period continues.
+        else:
+            worker = self.leases.update_worker(request, now - poll.age_s)
+        if worker.session is not session and poll.status is not WorkerStatus.ANSWERED:
+            worker.answered_sequence, is_new = -1, True  # Any reply of an earlier session is lost.
         # Otherwise a reply is on its way, whose leases the poll cannot list. The worker will poll again.
         is_current = request.first_sequence > worker.answered_sequence
+        worker.session = session
         worker.open_poll = request if is_current and poll.status is WorkerStatus.WAITING else None
         if scheduler:
+            self._record_events(scheduler, worker, request)
+            if is_new and is_current:
+                scheduler.update_leases(worker, request.leases, now - poll.age_s)
+        if is_silent:
+            self._record_silence(worker, now)
+        if poll.status is WorkerStatus.LOST and worker.release_at is None:
+            worker.release_at = now + (0.0 if request.is_final else max(MIN_WORKER_TIMEOUT_S, request.hold_s))
+        return worker
+
+    def _record_events(self, scheduler: Scheduler, worker: WorkerState, request: PollRequest) -> None:
+        if request.has_events or request.excluded_probe_ids:
             self._instructions.unreadable_blocks += [
                 (scheduler.campaign.name, block) for block in request.unreadable_blocks
             ]
             scheduler.record_samples(worker, request.samples)
             scheduler.record_memory_requests(request.memory_requests)
             scheduler.attributor.record_excluded_probes(worker, request.excluded_probe_ids)
-            if is_new and is_current:
-                scheduler.update_leases(worker, request.leases, now - poll.age_s)
-        if is_silent:
-            self._record_silence(worker, now)
-        if poll.status is WorkerStatus.LOST:
-            worker.reconnect_timeout_s = (
-                0.0 if request.is_final else max(MIN_WORKER_TIMEOUT_S, request.hold_s)
-            )
-        return worker
 
     def _find_refusal(
         self, request: PollRequest, worker: WorkerState | None, scheduler: Scheduler | None
@@ -216,16 +225,14 @@ class DispatchMachine:
         if (late_since := worker.late_since) is None:
             self._answer_poll(worker, now)
             return
-        scheduler = self.scheduler
-        if (grace_s := worker.reconnect_timeout_s) is None:
-            grace_s = (
-                scheduler.compute_grace_period(worker)
-                if scheduler and not self.leases.has_restarted(worker)
-                else 0.0
-            )
-        if worker.is_expired or now - late_since < grace_s or not self.knows_all_leases:
+        scheduler, release_at = self.scheduler, worker.release_at
+        if release_at is None:
+            release_at = late_since
+            if scheduler and not self.leases.has_restarted(worker):
+                release_at += scheduler.compute_grace_period(worker)
+        if now < release_at or not self.knows_all_leases:
             return
-        worker.is_expired = True
+        worker.release_at = math.inf
         if scheduler and (failures := scheduler.losses.record_loss(worker, now)):
             self._instructions.losses.append((worker, failures))
         else:
@@ -271,7 +278,7 @@ class DispatchMachine:
     def _send_reply(
         self, session: Session | None, worker: str, sequence: int, reply: PollReply | str
     ) -> None:
-        if session and not session.is_expired:
+        if session and self.sessions.is_current(session):
             session.replies.append(RelayedReply(worker, sequence, reply))
             self._instructions.answered_front_ends[session.front_end] = None
 

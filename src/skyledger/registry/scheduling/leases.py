@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from operator import attrgetter
 
 from msgspec import Struct, field
 from pyroaring import BitMap
@@ -17,6 +18,18 @@ from skyledger.registry.scheduling.evidence import EvidenceTable
 from skyledger.registry.scheduling.sessions import Session
 
 WorkerCondition = tuple[str | None, str | None]  # A worker's `problem` and `pipeline_version`.
+
+_get_profile = attrgetter(
+    "slot_count",
+    "resources",
+    "is_draining",
+    "backlog",
+    "problem",
+    "campaign",
+    "pipeline_version",
+    "environments",
+    "file_check",
+)
 
 
 class _Untracked(Struct, eq=False, gc=False):
@@ -61,14 +74,14 @@ class WorkerState(_Untracked):
     backlog: Backlog | None = None
     leases: dict[int, ActiveLease] = field(default_factory=dict)
     unfinished_count: int = 0  # The total over the worker's leases.
+    profile: tuple[object, ...] = ()  # The poll's fields that the table's totals depend on. Empty if late.
     session: Session | None = None
-    session_number: int = 0
     open_poll: PollRequest | None = None
-    answered_sequence: int = -1
+    answered_sequence: int = -1  # The last poll that was answered in `session`.
     is_idle: bool = False  # The worker is in the queue of workers that wait for a lease.
     late_since: float | None = None
-    reconnect_timeout_s: float | None = None  # Replaces the grace period once its connection has closed.
-    is_expired: bool = False  # The worker's loss is being recorded.
+    # Replaces a late worker's grace period once its connection has closed. Infinite while its loss commits.
+    release_at: float | None = None
 
     @property
     def restart_key(self) -> tuple[str, str]:
@@ -79,6 +92,31 @@ class WorkerState(_Untracked):
     def offer_rank(self) -> tuple[float, int]:
         """Work goes first to the lowest rank: the latest deadline, and then the youngest worker."""
         return -self.deadline, -self.join_index
+
+
+class _BlockLeases:
+    """The leases of one block. It may have thousands, so no frequent operation visits them all."""
+
+    def __init__(self) -> None:
+        self.leases: dict[int, ActiveLease] = {}
+        self.overlapping: dict[int, ActiveLease] = {}  # The leases that got a job which another one held.
+        # By epoch. Item `n` has the jobs that more than `n` leases hold.
+        self.levels: defaultdict[int, list[BitMap]] = defaultdict(lambda: [BitMap()])
+
+    def add_jobs(self, lease: ActiveLease, jobs: BitMap) -> None:
+        for level in (levels := self.levels[lease.epoch]):
+            repeated = jobs & level
+            level |= jobs
+            if not (jobs := repeated):
+                return
+            self.overlapping[lease.lease_id] = lease
+        levels.append(jobs)
+
+    def remove_jobs(self, lease: ActiveLease, jobs: BitMap) -> None:
+        for level in reversed(self.levels[lease.epoch]):
+            remaining = jobs - level
+            level -= jobs
+            jobs = remaining
 
 
 class LeaseTable:
@@ -100,12 +138,10 @@ class LeaseTable:
         self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # The workers that are not late.
         self.evidence = EvidenceTable()
         self.copies: dict[int, ActiveLease] = {}
-        self._leased_jobs: dict[int, BitMap] = {}  # By block: all that were leased since it had no lease.
-        self._repeated_leases: dict[int, dict[int, ActiveLease]] = {}  # By block: those of such jobs.
-        self._by_block: dict[int, dict[int, ActiveLease]] = {}
+        self._by_block: dict[int, _BlockLeases] = {}
 
     def __iter__(self) -> Iterator[ActiveLease]:
-        return (lease for leases in self._by_block.values() for lease in leases.values())
+        return (lease for block in self._by_block.values() for lease in block.leases.values())
 
     @property
     def worker_count(self) -> int:
@@ -124,12 +160,14 @@ class LeaseTable:
         worker.last_join_index = self._join_count
         if request.remaining_s is not None:  # A repeated or delayed poll overstates `remaining_s`.
             worker.deadline = min(worker.deadline, sent_at + request.remaining_s)
+        worker.sequence, profile = request.sequence, _get_profile(request)
+        if profile == worker.profile:
+            return worker
         self._remove_from_totals(worker)
-        worker.sequence, worker.slot_count = request.sequence, request.slot_count
+        worker.profile, worker.slot_count, worker.backlog = profile, request.slot_count, request.backlog
         worker.resources, worker.is_draining = request.resources, request.is_draining
         worker.pipeline_version, worker.problem = request.pipeline_version, request.problem
-        worker.backlog = request.backlog
-        worker.late_since, worker.reconnect_timeout_s, worker.is_expired = None, None, False
+        worker.late_since = worker.release_at = None
         self.evidence.add_worker(request)
         self.live_workers.setdefault((worker.problem, worker.pipeline_version), {})[worker.name] = None
         if worker.slot_count and worker.problem is None:
@@ -142,7 +180,7 @@ class LeaseTable:
 
     def mark_late(self, worker: WorkerState, now: float) -> None:
         """The worker keeps its leases, but no longer counts."""
-        worker.late_since, worker.open_poll = now, None
+        worker.late_since, worker.open_poll, worker.profile = now, None, ()
         self._remove_from_totals(worker)
 
     def remove_worker(self, worker: WorkerState) -> None:
@@ -160,15 +198,13 @@ class LeaseTable:
         return self._latest_starts.get(worker.restart_key, worker).join_index > worker.last_join_index
 
     def add_lease(self, lease: ActiveLease) -> None:
-        block, lease_id = lease.block, lease.lease_id
-        if block not in self._by_block:
-            self._by_block[block], self._repeated_leases[block], self._leased_jobs[block] = {}, {}, BitMap()
-        self.workers[lease.worker].leases[lease_id] = self._by_block[block][lease_id] = lease
-        if self._leased_jobs[block].intersect(lease.jobs):
-            self._repeated_leases[block][lease_id] = lease
+        lease_id, block = lease.lease_id, self._by_block.get(lease.block)
+        if block is None:
+            block = self._by_block[lease.block] = _BlockLeases()
+        self.workers[lease.worker].leases[lease_id] = block.leases[lease_id] = lease
+        block.add_jobs(lease, lease.jobs)
         if lease.generation:
             self.copies[lease_id] = lease
-        self._leased_jobs[block] |= lease.jobs
         self.last_lease_id = max(self.last_lease_id, lease_id)
         self.job_count += len(lease.jobs)
         self._add_unfinished_jobs(lease, len(lease.unfinished))
@@ -179,19 +215,24 @@ class LeaseTable:
         lease.running, lease.slot_count = jobs, min(len(jobs) / jobs_per_slot, max_slot_count)
 
     def update_lease(self, lease: ActiveLease, jobs: BitMap, unfinished: BitMap) -> None:
-        self.job_count += len(jobs) - len(lease.jobs)
-        self._add_unfinished_jobs(lease, len(unfinished) - len(lease.unfinished))
+        if jobs != lease.jobs:
+            self._by_block[lease.block].remove_jobs(lease, lease.jobs)
+            self._by_block[lease.block].add_jobs(lease, jobs)
+            self.job_count += len(jobs) - len(lease.jobs)
+        if job_count := len(unfinished) - len(lease.unfinished):
+            self._add_unfinished_jobs(lease, job_count)
         lease.jobs, lease.unfinished = jobs, unfinished
 
     def remove_lease(self, lease: ActiveLease) -> None:
-        block, lease_id = lease.block, lease.lease_id
+        block, lease_id = self._by_block[lease.block], lease.lease_id
         self.job_count -= len(lease.jobs)
         self._add_unfinished_jobs(lease, -len(lease.unfinished))
-        del self.workers[lease.worker].leases[lease_id], self._by_block[block][lease_id]
-        self._repeated_leases[block].pop(lease_id, None)
+        del self.workers[lease.worker].leases[lease_id], block.leases[lease_id]
+        block.remove_jobs(lease, lease.jobs)
+        block.overlapping.pop(lease_id, None)
         self.copies.pop(lease_id, None)
-        if not self._by_block[block]:
-            del self._by_block[block], self._repeated_leases[block], self._leased_jobs[block]
+        if not block.leases:
+            del self._by_block[lease.block]
 
     def count_concurrent_jobs(self, job: Resources) -> int:
         """Return how many such jobs all usable workers can run at once."""
@@ -213,28 +254,26 @@ class LeaseTable:
 
     def find_oldest_lease(self) -> ActiveLease | None:
         """Visit one lease per block. After a failover, that is the first one that a worker listed."""
-        first_leases = (next(iter(leases.values())) for leases in self._by_block.values())
+        first_leases = (next(iter(block.leases.values())) for block in self._by_block.values())
         return min(first_leases, key=lambda lease: lease.granted_at, default=None)
 
     def list_leases(self, block: int, epoch: int) -> list[ActiveLease]:
-        return [lease for lease in self._by_block.get(block, {}).values() if lease.epoch == epoch]
+        leases = self._by_block[block].leases.values() if block in self._by_block else ()
+        return [lease for lease in leases if lease.epoch == epoch]
 
     def find_leased_jobs(self, block: int, epoch: int, *, only_exclusions: bool = False) -> BitMap:
-        leases = self.list_leases(block, epoch)
-        return BitMap.union(
-            BitMap(), *(item.jobs for item in leases if item.is_exclusion or not only_exclusions)
-        )
+        if only_exclusions:
+            leases = self.list_leases(block, epoch)
+            return BitMap.union(BitMap(), *(lease.jobs for lease in leases if lease.is_exclusion))
+        return self._by_block[block].levels[epoch][0].copy() if block in self._by_block else BitMap()
 
     def find_uncopied_jobs(self, lease: ActiveLease) -> BitMap:
         """Return the running jobs of `lease` that no later lease holds. A copy may fail or be lost."""
-        leases = self._by_block.get(lease.block, {})
-        if lease.lease_id not in leases:
+        if (block := self._by_block.get(lease.block)) is None or lease.lease_id not in block.leases:
             return BitMap()
-        later_jobs = (
-            other.jobs
-            for other in self._repeated_leases[lease.block].values()
-            if other.lease_id > lease.lease_id
-        )
+        # After a failover, a copy may be listed before its original, which then counts as overlapping.
+        others = block.leases if lease.lease_id in block.overlapping else block.overlapping
+        later_jobs = (other.jobs for other in others.values() if other.lease_id > lease.lease_id)
         return lease.running - BitMap.union(BitMap(), *later_jobs)
 
     def _add_unfinished_jobs(self, lease: ActiveLease, job_count: int) -> None:

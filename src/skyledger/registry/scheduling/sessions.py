@@ -6,9 +6,13 @@ from dataclasses import dataclass, field
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.frontend import PollBatch, RelayedReply
-from skyledger.protocol.work import MIN_HOLD_S, compute_worker_timeout
+from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S
 
 MAX_BATCH_REPLIES = 1024
+
+
+def get_store_name(front_end: str) -> str:
+    return front_end.rsplit(".", 1)[0]
 
 
 @dataclass(slots=True, eq=False)
@@ -16,15 +20,11 @@ class Session:
     front_end: str
     number: int
     expires_at: float = 0.0
-    is_expired: bool = False
     queue_delay_s: float = 0.0
     loop_delay_s: float = 0.0
     replies: list[RelayedReply] = field(default_factory=list)
 
-    def take_replies(self, number: int) -> list[RelayedReply]:
-        """A batch that was held beyond the end of its session gets none."""
-        if number != self.number:
-            return []
+    def take_replies(self) -> list[RelayedReply]:
         replies, self.replies = self.replies[:MAX_BATCH_REPLIES], self.replies[MAX_BATCH_REPLIES:]
         return replies
 
@@ -34,9 +34,10 @@ class SessionTable:
         self.sessions: dict[str, Session] = {}
         # Nothing is leased until these have said what their workers are running, or have timed out (R3).
         self.awaited_front_ends = set(registered_front_ends)
+        self.lease_recovered_at = -math.inf  # When an unknown worker last arrived with leases.
         self._started_at = now
-        self._first_batch_at = math.inf
-        self._await_timeout_s = compute_worker_timeout(MIN_HOLD_S)
+        self._first_poll_at = math.inf
+        self._worker_timeout_s = MIN_WORKER_TIMEOUT_S
 
     @property
     def max_queue_delay_s(self) -> float:
@@ -45,24 +46,36 @@ class SessionTable:
     def record_batch(self, batch: PollBatch, now: float) -> Session:
         """Raise an error that makes the front end send all its workers, unless its session is known."""
         session = self.sessions.get(batch.front_end)
-        if batch.is_first and session is None:
+        if batch.is_first and (session is None or batch.session > session.number):
             session = self.sessions[batch.front_end] = Session(batch.front_end, batch.session)
-        elif batch.is_first and session and batch.session > session.number:
-            session.number, session.replies = batch.session, []
         if session is None or session.number != batch.session:
             raise RpcError(ErrorCode.UNAVAILABLE, f"session {batch.session} of {batch.front_end} has ended")
         session.expires_at, session.queue_delay_s = now + batch.worker_timeout_s, batch.queue_delay_s
         session.loop_delay_s = batch.loop_delay_s
-        self._await_timeout_s = max(self._await_timeout_s, batch.worker_timeout_s)
-        self._first_batch_at = min(self._first_batch_at, now)
+        self._worker_timeout_s = max(self._worker_timeout_s, batch.worker_timeout_s)
+        if batch.polls:
+            self._first_poll_at = min(self._first_poll_at, now)
         if batch.is_complete:
             self.awaited_front_ends.discard(batch.front_end)
         return session
 
+    def is_current(self, session: Session) -> bool:
+        return self.sessions.get(session.front_end) is session
+
+    def list_stores(self) -> set[str]:
+        return set(map(get_store_name, self.sessions))
+
     def expire_sessions(self, now: float, grace_s: float) -> None:
-        """While every front end is silent, no worker can list its leases, which it keeps for `grace_s`."""
-        for session in [item for item in self.sessions.values() if item.expires_at < now]:
-            session.is_expired = True
-            del self.sessions[session.front_end]
-        if now - min(self._first_batch_at, self._started_at + grace_s) > self._await_timeout_s:
-            self.awaited_front_ends &= self.sessions.keys()
+        """While no poll arrives, the workers may be cut off, and they keep their leases for `grace_s`."""
+        self.sessions = {name: item for name, item in self.sessions.items() if item.expires_at >= now}
+        if not (missing := self.awaited_front_ends - self.sessions.keys()):
+            return
+        waiting_since = min(self._first_poll_at, self._started_at + grace_s)
+        deadline = waiting_since + self._worker_timeout_s
+        # The workers of a restarted store need no timeout to notice, so they return in one burst if at all.
+        # A majority suffices, because some machines do not start again after a power loss.
+        missing_stores = set(map(get_store_name, missing))
+        if 2 * len(missing_stores & self.list_stores()) > len(missing_stores):
+            deadline = min(deadline, max(waiting_since, self.lease_recovered_at) + MIN_WORKER_TIMEOUT_S)
+        if now > deadline:
+            self.awaited_front_ends -= missing
