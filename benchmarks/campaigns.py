@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
@@ -15,6 +16,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import Role
 from skyledger.config.pipeline import PipelineConfig, StageConfig, resolve_pipeline
 from skyledger.config.scenario import Scenario
+from skyledger.pipeline.versions import pin_pipeline
 from skyledger.plan.plan import Plan
 from skyledger.protocol.operator import Status
 from skyledger.specs.pipeline import StageSpec
@@ -86,6 +88,8 @@ async def open_ready_testbed(scenario: Scenario, directory: Path) -> AsyncIterat
 
 async def time_campaign(scenario: Scenario, plan: Plan, directory: Path) -> tuple[float, Counter[Role]]:
     """Return the seconds from submission until every job is done, and each role's CPU seconds in them."""
+    # Without a code digest, workers would neither check the code nor inspect its environment.
+    plan = dataclasses.replace(plan, pipeline=pin_pipeline(plan.pipeline, scenario.directory))
     async with open_ready_testbed(scenario, directory) as testbed:
         operator = testbed.operators[scenario.sites[0]]
         initial_cpu_s, started_at = _sum_cpu_seconds(testbed), time.monotonic()

@@ -41,7 +41,7 @@ with open(sys.argv[2], "a") as log:
 COMMAND = ("{python}", "-S", "-c", SCRIPT, "{parameters.cpu_s}", "{parameters.log}")
 STAGES = {
     "function": StageConfig(("image",), function="benchmarks.pipelines:run_loop"),
-    "command": StageConfig(("image",), command=COMMAND),
+    "command": StageConfig(("log",), command=COMMAND),
 }
 
 
@@ -63,7 +63,9 @@ def run_pool(kind: str, parameters: dict, job_count: int, slot_count: int, _dire
 
 
 def run_cluster(kind: str, parameters: dict, job_count: int, slot_count: int, directory: Path) -> float:
-    patch = StageConfig(("empty",), batch_function="benchmarks.pipelines:skip_patches", inputs=("image",))
+    patch = StageConfig(
+        ("empty",), batch_function="benchmarks.pipelines:skip_patches", inputs=STAGES[kind].outputs
+    )
     campaign = CampaignConfig(
         "cpu-bound",
         ExposuresConfig(synthetic=SyntheticExposures(job_count, ra=(10, 12), dec=(10, 12))),

@@ -9,10 +9,11 @@ import sys
 import venv
 
 import msgspec
+import numpy as np
 import pytest
 
-from skyledger.config.pipeline import PipelineConfig, resolve_pipeline
-from skyledger.pipeline.environment.digests import measure_environment
+from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
+from skyledger.pipeline.environment.digests import measure_environments
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.system.errors import InputError
 
@@ -67,7 +68,7 @@ class Installation:
             {"image": {"outputs": ["image"], **stage}, "patch": patch, **keys}, PipelineConfig
         )
         directory = self.root / "pipeline"
-        return measure_environment(pin_pipeline(resolve_pipeline(config), directory), "image", directory)
+        return measure_environments(pin_pipeline(resolve_pipeline(config), directory), directory)[0]
 
     def check_coverage(self, stage, name):
         environment = self.measure_stage(stage)
@@ -423,3 +424,9 @@ def test_login_variable_counts_only_in_the_stage(installation, monkeypatch, name
     digest = installation.measure_stage(FUNCTION).digest
     monkeypatch.setenv(name, "17")
     assert (installation.measure_stage(FUNCTION).digest != digest) == is_covered
+
+
+def test_synthetic_pipeline_covers_its_libraries(tmp_path):
+    spec = pin_pipeline(resolve_pipeline(PipelineConfig(synthetic=SyntheticPipeline())), tmp_path)
+    for environment in measure_environments(spec, tmp_path):
+        assert environment.digest and np.__file__ in environment.snapshot.versions

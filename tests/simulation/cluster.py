@@ -290,9 +290,10 @@ def run_cluster(
         # Child processes cannot run in virtual time.
         "skyledger.worker.processes.runner.ChildCall": create_inline_call,
         "skyledger.worker.processes.runner.InWorkerCall": create_inline_call,
-        "skyledger.worker.loading.measure_environment": lambda _spec, stage_name, _directory: Environment(
-            [cluster.pipeline.describe_environment(get_current_process().name, stage_name)]
-        ),
+        "skyledger.worker.loading.measure_environments": lambda spec, _directory: [
+            Environment([cluster.pipeline.describe_environment(get_current_process().name, name)])
+            for name in spec.stages
+        ],
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.worker.loading.PlanExpander": lambda plan: (
             build_shared_expander(cluster.plan) if cluster.has_one_plan else PlanExpander(plan)

@@ -86,8 +86,6 @@ def test_worker_with_an_outdated_library_uses_a_child(
 
     async def allows_in_worker():
         pipeline = await loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path)
-        if is_lazy:
-            await loader.measure_environments(spec, site._pipeline_path)
         loader.discard_pipeline(pipeline)
         return LoopGuard(is_enabled=True).allows_stage(
             mock.Mock(pipeline=pipeline, stage=pipeline.stages["image"])

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
+from skyledger.pipeline.environment.digests import Environment
 from skyledger.pipeline.versions import InstalledCode
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, AllowedPipeline, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
@@ -53,6 +54,7 @@ class Pipeline:
     spec: PipelineSpec
     code: InstalledCode
     stages: dict[str, Stage]
+    environments: Sequence[Environment] = ()  # By stage. Only a worker measures them.
     uses_debugger: bool = False
     has_outdated_imports: bool = False  # Only a child would import the libraries that are installed now.
 

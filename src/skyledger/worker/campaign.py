@@ -98,6 +98,7 @@ class CampaignRunner:
         unreadable_blocks, self._unreadable_blocks = self._unreadable_blocks, []
         memory_requests, self._memory_requests = tuple(self._memory_requests), []
         delivery_problem = self._outbox.find_problem()
+        environments = self._versions.pipeline.environments if self._versions.pipeline else ()
         return replace(
             request,
             campaign=self._name,
@@ -113,7 +114,7 @@ class CampaignRunner:
             pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
             problem=request.problem or delivery_problem or self._versions.problem,
             backlog=self._outbox.find_backlog(),
-            environments=tuple(environment.digest for environment in self._versions.environments),
+            environments=tuple(environment.digest for environment in environments),
             file_check=self._file_checker.state,
         )
 
@@ -219,11 +220,9 @@ class CampaignRunner:
             self._announce_progress(lease)
 
     def _start_preparation(self, lease: LeaseState) -> None:
-        if lease.grant.exclusion_reason is None:
-            lease.environment = self._versions.environments[self._graph.is_patch_block(lease.grant.block)]
-        self._preparations[lease] = self._tasks.create_task(
-            self._prepare_lease(lease, self._versions.pipeline)
-        )
+        if (pipeline := self._versions.pipeline) and lease.grant.exclusion_reason is None:
+            lease.environment = pipeline.environments[self._graph.is_patch_block(lease.grant.block)]
+        self._preparations[lease] = self._tasks.create_task(self._prepare_lease(lease, pipeline))
         self._preparations[lease].add_done_callback(lambda _: self._end_preparation(lease))
         self._slots.review_queue()
 

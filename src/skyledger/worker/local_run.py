@@ -90,7 +90,6 @@ async def run_job(
                 group = JobGroup(stage, batch, np.arange(1), lease, pipeline, 1)
                 await runner.create_call(group, results.append).run()
                 runner.start_drain()
-    await asyncio.to_thread(pipeline.code.verify_digest)
     return results[0]
 
 

@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from skyledger.pipeline.environment.digests import Environment
 from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, MIN_HOLD_S
 from skyledger.specs.pipeline import PipelineSpec
@@ -24,12 +23,11 @@ class VersionTracker:
         self._needs_load = asyncio.Event()
         self.spec = spec
         self.pipeline: Pipeline | None = None  # Always of `spec`.
-        self.environments: list[Environment] = []  # By stage, while `pipeline` is set.
         self.problem: str | None = None
 
     def reload_pipeline(self, spec: PipelineSpec) -> None:
         self._context.loader.discard_pipeline(self.pipeline)
-        self.spec, self.pipeline, self.environments, self.problem = spec, None, [], None
+        self.spec, self.pipeline, self.problem = spec, None, None
         self._needs_load.set()
 
     async def run(self, reject_pipeline: Callable[[Pipeline], None]) -> None:
@@ -40,8 +38,10 @@ class VersionTracker:
             if (pipeline := self.pipeline) is None:
                 await self.load_version()
                 continue
-            for environment in self.environments:
-                if environment.has_files and await asyncio.to_thread(environment.detect_change):
+            for environment in pipeline.environments:
+                if environment.needs_check(RELOAD_INTERVAL_S / 2) and await asyncio.to_thread(
+                    environment.detect_change
+                ):
                     reject_pipeline(pipeline)
                     self._context.poller.request_poll(0.0)
 
@@ -52,8 +52,6 @@ class VersionTracker:
             pipeline = await context.loader.load_pipeline(
                 spec, context.allowed_pipelines, context.pipeline_path
             )
-            # Jobs run in processes that start after this, so they import the files that it measures.
-            environments = await context.loader.measure_environments(spec, context.pipeline_path)
         except (InputError, OSError) as error:
             problem = truncate_text(str(error), MAX_FAILURE_MESSAGE_LENGTH)
             if spec is self.spec and problem != self.problem:
@@ -62,5 +60,5 @@ class VersionTracker:
         else:
             if spec is self.spec:
                 logger.info("%s loaded pipeline version %r", context.worker_id, spec.version)
-                self.pipeline, self.environments, self.problem = pipeline, environments, None
+                self.pipeline, self.problem = pipeline, None
                 context.poller.request_poll(0.0)

@@ -9,13 +9,15 @@ import platform
 import sys
 import time
 from collections.abc import Collection, Iterable
+from contextlib import ExitStack
 from pathlib import Path
 
-from skyledger.pipeline.environment.discovery import SoftwareFinder
+from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
 from skyledger.pipeline.environment.variables import select_variables
-from skyledger.specs.pipeline import CONTAINER_DIGEST, SYNTHETIC_MODULE, PipelineSpec
+from skyledger.specs.pipeline import CONTAINER_DIGEST, PipelineSpec
 from skyledger.system.errors import InputError
+from skyledger.system.file_versions import FileSnapshot, read_file_version
 
 logger = logging.getLogger(__name__)
 
@@ -25,41 +27,41 @@ CHANGED_DIGEST = "changed"  # Recorded if a file changed around a job's attempt.
 FULL_CHECK_INTERVAL_S = 10.0
 MAX_SMALL_LIBRARY_FILES = 256
 
-_Signature = tuple[int, int, int] | None
-
 
 class Environment:
     """`digest` is empty if the worker cannot tell what the stage uses. Methods block, and are thread-safe."""
 
     def __init__(self, labels: Iterable[str] = (), groups: Iterable[list[SoftwareFile]] = ()) -> None:
         self._has_changed = False
-        self.signatures: dict[str, _Signature] = {}
+        # Installers that share files between environments add hard links, which change the ctime.
+        self.snapshot = FileSnapshot(ignores_ctime=True)
         self._frequent_paths: list[str] = []
-        self._full_check_at = time.monotonic() + FULL_CHECK_INTERVAL_S
+        self._checked_at = self._fully_checked_at = time.monotonic()
         lines = set(labels)
         for files in groups:
             is_large = len(files) > MAX_SMALL_LIBRARY_FILES and files[0].path.endswith("/RECORD")
+            self.snapshot.add_paths(file.path for file in files)
             for file in files:
-                self.signatures.setdefault(file.path, _read_signature(file.path))
                 if not (is_large or file.sha256) or not file.name:
                     self._frequent_paths.append(file.path)
                 if file.name:
                     lines.add(f"{file.name} {file.sha256 or _hash_file(file)}")
         self.digest = hashlib.sha256(os.fsencode("\0".join(sorted(lines)))).hexdigest() if lines else ""
 
-    @property
-    def has_files(self) -> bool:
-        return bool(self.signatures)
+    def needs_check(self, max_age_s: float) -> bool:
+        """Does not block. All workers of a process, and their completions, share the checks."""
+        is_stale = time.monotonic() > self._checked_at + max_age_s
+        return self._has_changed or (is_stale and bool(self.snapshot.versions))
 
     def detect_change(self) -> bool:
         """Return whether `digest` may not describe an attempt that has finished by now."""
-        paths: Iterable[str] = self._frequent_paths
-        if time.monotonic() >= self._full_check_at:
-            paths, self._full_check_at = self.signatures, time.monotonic() + FULL_CHECK_INTERVAL_S
-        for path in paths:
-            if not self._has_changed and _read_signature(path) != self.signatures[path]:
-                logger.warning("%s has changed, so the pipeline will be loaded again", path)
-                self._has_changed = True
+        paths: list[str] | None = self._frequent_paths
+        self._checked_at = now = time.monotonic()
+        if now >= self._fully_checked_at + FULL_CHECK_INTERVAL_S:
+            paths, self._fully_checked_at = None, now
+        if not self._has_changed and (path := self.snapshot.find_changed_path(paths)):
+            logger.warning("%s has changed, so the pipeline will be loaded again", path)
+            self._has_changed = True
         return self._has_changed
 
 
@@ -67,37 +69,43 @@ class ImportTracker:
     """Detects that this process, which never imports a library again, has an outdated one. Methods block."""
 
     def __init__(self) -> None:
-        self._signatures: dict[str, _Signature] = {}
+        self._snapshot = FileSnapshot(ignores_ctime=True)
         self._is_outdated = False
         self.record_modules()
 
     def record_modules(self, reloaded_paths: Collection[str] = ()) -> None:
-        for module in list(sys.modules.values()):
-            path = inspect.getattr_static(module, "__file__", None)
-            if isinstance(path, str) and path not in self._signatures and path not in reloaded_paths:
-                self._signatures[path] = _read_signature(path)
+        paths = [inspect.getattr_static(module, "__file__", None) for module in list(sys.modules.values())]
+        self._snapshot.add_paths(
+            path for path in paths if isinstance(path, str) and path not in reloaded_paths
+        )
 
-    def record_environment(self, environment: Environment) -> None:
-        """`environment` also has data files, and the modules that a job may import later."""
-        self._signatures = environment.signatures | self._signatures
-
-    def detect_change(self) -> bool:
-        for path, signature in self._signatures.items():
-            if not self._is_outdated and _read_signature(path) != signature:
-                logger.info("%s has changed, so in_worker is ignored until the worker restarts", path)
-                self._is_outdated = True
+    def detect_change(self, environments: Iterable[Environment]) -> bool:
+        """`environments` also have data files, and the modules that a job may import later."""
+        for environment in environments:
+            self._snapshot.versions = environment.snapshot.versions | self._snapshot.versions
+        if not self._is_outdated and (path := self._snapshot.find_changed_path()):
+            logger.info("%s has changed, so in_worker is ignored until the worker restarts", path)
+            self._is_outdated = True
         return self._is_outdated
 
 
-def measure_environment(spec: PipelineSpec, stage_name: str, directory: Path | None) -> Environment:
-    """Blocks. Raises `InputError` if a declared lock file is unreadable."""
+def measure_environments(spec: PipelineSpec, directory: Path | None) -> list[Environment]:
+    """Blocks. Return each stage's environment. Raises `InputError` if a declared lock file is unreadable."""
+    with ExitStack() as processes:
+        index = SoftwareIndex(processes)
+        return [_measure_stage(spec, name, directory, index) for name in spec.stages]
+
+
+def _measure_stage(
+    spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex
+) -> Environment:
     stage = spec.stages[stage_name]
     if stage.environment:
         return _read_declaration(stage.environment, directory)
-    if stage.module_name == SYNTHETIC_MODULE or not spec.code_digest:
+    if not spec.code_digest:
         return Environment([f"python {platform.python_version()}"])
     try:
-        finder = SoftwareFinder(spec, stage_name, directory)
+        finder = SoftwareFinder(spec, stage_name, directory, index)
         finder.find_software()
         variables = select_variables(finder.variable_names)
         labels = finder.labels | {f"${name}={value}" for name, value in variables.items()}
@@ -121,17 +129,8 @@ def _read_declaration(value: str, directory: Path | None) -> Environment:
         raise InputError(f"environment = {value!r}: cannot read the lock file: {error}") from error
 
 
-def _read_signature(path: str) -> _Signature:
-    """`st_ctime` is omitted, because installers that share files between environments add hard links."""
-    try:
-        status = os.stat(path)
-    except OSError:
-        return None
-    return status.st_ino, status.st_size, status.st_mtime_ns
-
-
 def _hash_file(file: SoftwareFile) -> str:
-    return _hash_version(file.path, file.offset, (_read_signature(file.path), os.stat(file.path).st_ctime_ns))
+    return _hash_version(file.path, file.offset, read_file_version(file.path))
 
 
 @functools.lru_cache(1 << 16)

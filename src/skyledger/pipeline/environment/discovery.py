@@ -10,7 +10,7 @@ import re
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from itertools import product
 from pathlib import Path
 
@@ -45,8 +45,22 @@ MAX_SCRIPT_BYTES = 1 << 20
 MAX_SETTINGS_BYTES = 1 << 16  # A larger file of the pipeline is data, and is not searched for names.
 
 
+class SoftwareIndex:
+    """Lets the stages of one measurement share their reads, since they mostly use the same libraries."""
+
+    def __init__(self, processes: contextlib.ExitStack) -> None:
+        self.open_interpreter = functools.cache(functools.partial(Interpreter, processes=processes))
+        self.open_site_directory = functools.cache(libraries.SiteDirectory)
+        self.list_distribution_files = functools.cache(Distribution.list_files)
+        self.list_library_files = functools.cache(libraries.list_library_files)
+        self.parse_library = functools.cache(references.parse_library)
+        self.parse_python_file = functools.cache(references.parse_python_file)
+
+
 class SoftwareFinder:
-    def __init__(self, spec: PipelineSpec, stage_name: str, directory: Path | None) -> None:
+    def __init__(
+        self, spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex
+    ) -> None:
         self.labels: set[str] = set()  # The versions of the interpreters.
         self.groups: dict[str, list[SoftwareFile]] = {}  # By the path of a program or library.
         self.variable_names: set[str] = set()  # The covered software may read these environment variables.
@@ -65,9 +79,8 @@ class SoftwareFinder:
         }
         self._programs = ProgramIndex()
         self._library_words: set[str] = set()  # A library may run or load these names.
-        self._processes = contextlib.ExitStack()
+        self._index = index
         self._interpreters: dict[str, Interpreter] = {}
-        self._open_site_directory = functools.cache(libraries.SiteDirectory)
         self._sources: list[tuple[Path | None, References]] = []  # Each has the directory of its file.
         self._modules: set[str] = set()
         self._optional_modules: set[str] = set()  # A distribution or a computed name may import these.
@@ -78,14 +91,13 @@ class SoftwareFinder:
 
     def find_software(self) -> None:
         """Fill `labels` and `groups`. Raises `OpaqueEnvironmentError` and `OSError`."""
-        with self._processes:
-            self._add_entry_point()
-            visited_count = -1
-            while visited_count < (visited_count := len(self._visited)):
-                self._follow_words()
-                self._follow_modules()
-                if self._library_words:
-                    self._add_library_programs()
+        self._add_entry_point()
+        visited_count = -1
+        while visited_count < (visited_count := len(self._visited)):
+            self._follow_words()
+            self._follow_modules()
+            if self._library_words:
+                self._add_library_programs()
         required_names = {
             name.partition(".")[0] for _, found in self._sources for name in found.required_modules
         }
@@ -114,8 +126,11 @@ class SoftwareFinder:
         self.variable_names |= find_variable_names(repr(self._parameters))
         self._sources.append((self._directory, References(words=words)))
         if self._stage.command is None:
-            self._add_interpreter(sys.executable, list(map(os.path.abspath, sys.path)))
-            self._modules.add(self._stage.module_name)
+            self._add_interpreter(sys.executable, tuple(map(os.path.abspath, sys.path)))
+            self._modules.add(name := self._stage.module_name)
+            if name.partition(".")[0] in _IGNORED_MODULES:  # `_follow_modules` would skip the stage's code.
+                for path in self._stage_paths:
+                    self._add_source_file(path, name)
             return
         values = {"pipeline": self._directory, "python": sys.executable}
         values |= {f"parameters.{name}": value for name, value in self._parameters.items()}
@@ -139,9 +154,9 @@ class SoftwareFinder:
                 Path(path) for path in map(os.path.normpath, paths) if path.strip("/")
             }
 
-    def _add_interpreter(self, program: str, search_path: Sequence[str] = ()) -> None:
+    def _add_interpreter(self, program: str, search_path: tuple[str, ...] = ()) -> None:
         if program not in self._interpreters:
-            self._interpreters[program] = Interpreter(program, search_path, self._processes)
+            self._interpreters[program] = self._index.open_interpreter(program, search_path)
             self.labels.add(f"python {self._interpreters[program].version}")
 
     def _follow_words(self) -> None:
@@ -253,14 +268,14 @@ class SoftwareFinder:
         if (library := libraries.select_library(location, module_name)) is None:
             return
         name, is_own = os.path.relpath(library, root), bool(paths) and own_paths == paths and not is_optional
-        owners = [] if is_own else self._open_site_directory(root).find_owners(name)
+        owners = [] if is_own else self._index.open_site_directory(root).find_owners(name)
         for path in own_paths if owners or is_optional else paths:
             self._add_source_file(path, ".".join(path.parent.relative_to(root).parts))
         for distribution in owners:
             self._add_distribution(distribution, is_optional=is_optional)
         if (owners and is_optional) or not self._mark_visited("library", library, is_own, is_optional):
             return
-        files = list(libraries.list_library_files(library, name))
+        files = self._index.list_library_files(library, name)
         if owners:  # Only the files that were added after the installation are not yet covered.
             recorded = {file.path for owner in owners for file in self.groups[str(owner.record.parent)]}
             files = [file for file in files if file.path not in recorded]
@@ -274,7 +289,7 @@ class SoftwareFinder:
 
     def _add_source_file(self, path: Path, package: str) -> None:
         if self._mark_visited("source", path):
-            self._add_references(path.parent, found := references.parse_python_file(path, package))
+            self._add_references(path.parent, found := self._index.parse_python_file(path, package))
             if found.uses_own_path and not package and os.path.realpath(path) not in self._code_paths:
                 for data_path in filter(os.path.isfile, _list_paths(found.words, path.parent)):
                     if data_path.is_relative_to(path.parent):
@@ -285,8 +300,8 @@ class SoftwareFinder:
         key = str(distribution.record.parent)
         if (is_optional and key in self.groups) or not self._mark_visited("distribution", key, is_optional):
             return
-        files = self.groups[key] = list(distribution.list_files(is_optional=is_optional))
-        siblings = self._open_site_directory(distribution.record.parent.parent).distributions
+        files = self.groups[key] = self._index.list_distribution_files(distribution, is_optional=is_optional)
+        siblings = self._index.open_site_directory(distribution.record.parent.parent).distributions
         for name in siblings.keys() & distribution.list_requirements() - {"skyledger"}:
             self._add_distribution(siblings[name], is_optional=is_optional)
         if is_optional:
@@ -297,7 +312,7 @@ class SoftwareFinder:
 
     def _add_optional_references(self, files: list[SoftwareFile]) -> None:
         packages = {file.name.removesuffix("/__init__.py") for file in files}
-        found = references.parse_library([file.path for file in files if _is_used_source(file)])
+        found = self._index.parse_library(tuple(file.path for file in files if _is_used_source(file)))
         self._add_optional_modules(name for name in found.modules if name.partition(".")[0] not in packages)
         self._add_plugins(found.words)
         if not packages & _SELF_CONTAINED_LIBRARIES:

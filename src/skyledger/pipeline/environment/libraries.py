@@ -7,7 +7,7 @@ import json
 import os
 import re
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -66,6 +66,7 @@ class Interpreter:
             env=read_job_variables(),
         )
         processes.enter_context(self._process)
+        self._get_reply = functools.cache(self._send_query)
         self.version, self.plugins = self._read_reply()  # Each plugin is an entry point's group and module.
 
     def _read_reply(self) -> Any:
@@ -77,12 +78,12 @@ class Interpreter:
 
     def locate_module(self, top_name: str, directories: list[Path]) -> list[Path]:
         """Return the module's file or the package's directories, on the path and in each of `directories`."""
-        return list(map(Path, self._send_query(top_name, directories)))
+        return list(map(Path, self._get_reply(top_name, *directories)))
 
     def list_modules(self, directories: list[Path]) -> list[str]:
-        return self._send_query("", directories)
+        return self._get_reply("", *directories)
 
-    def _send_query(self, name: str, directories: list[Path]) -> list[str]:
+    def _send_query(self, name: str, *directories: Path) -> list[str]:
         assert self._process.stdin is not None
         self._process.stdin.write(json.dumps([name, *map(str, directories)]).encode() + b"\n")
         self._process.stdin.flush()
@@ -103,10 +104,10 @@ class Distribution:
     def bundles_shared_libraries(self) -> bool:
         return "manylinux" in self._read_metadata("WHEEL")
 
-    def list_files(self, *, is_optional: bool) -> Iterator[SoftwareFile]:
+    def list_files(self, *, is_optional: bool) -> list[SoftwareFile]:
         """Omit the files that installers generate, since their contents depend on the location."""
         root, installed_at = str(self.record.parent.parent), self.record.stat().st_mtime_ns
-        yield SoftwareFile("", str(self.record))
+        files = [SoftwareFile("", str(self.record))]
         for row in filter(None, csv.reader(self.record_text.splitlines())):
             name, checksum, size, *_ = *row, "", ""
             path = f"{root}/{name}"
@@ -119,7 +120,8 @@ class Distribution:
             )
             if is_trusted and re.fullmatch(r"sha256=[\w-]{43}", checksum):
                 sha256 = base64.urlsafe_b64decode(checksum.removeprefix("sha256=") + "=").hex()
-            yield SoftwareFile(name, path, sha256)
+            files.append(SoftwareFile(name, path, sha256))
+        return files
 
     def _read_metadata(self, name: str) -> str:
         path = self.record.with_name(name)
@@ -152,15 +154,16 @@ def select_library(location: Path, module_name: str) -> Path | None:
     return next(filter(Path.exists, (location, *location.parents)))  # The parent is a ZIP archive.
 
 
-def list_library_files(library: Path, name: str) -> Iterator[SoftwareFile]:
-    byte_count = 0
-    for file_count, path in enumerate(list_files(library)):
+def list_library_files(library: Path, name: str) -> list[SoftwareFile]:
+    files, byte_count = list[SoftwareFile](), 0
+    for path in list_files(library):
         byte_count += path.stat().st_size
-        if file_count > MAX_LIBRARY_FILES or byte_count > MAX_LIBRARY_BYTES:
+        if len(files) > MAX_LIBRARY_FILES or byte_count > MAX_LIBRARY_BYTES:
             raise OpaqueEnvironmentError(
                 f"{library} has over {MAX_LIBRARY_FILES} files or {MAX_LIBRARY_BYTES} bytes"
             )
-        yield SoftwareFile(name + str(path).removeprefix(str(library)), str(path))
+        files.append(SoftwareFile(name + str(path).removeprefix(str(library)), str(path)))
+    return files
 
 
 def _normalize_name(name: str) -> str:

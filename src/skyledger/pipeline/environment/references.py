@@ -118,7 +118,7 @@ def parse_python_file(path: Path, package: str) -> References:
     )
 
 
-def parse_library(paths: list[str]) -> References:
+def parse_library(paths: tuple[str, ...]) -> References:
     """Regular expressions take a small fraction of the time of parsing a library as large as astropy."""
     texts = ["\n" + Path(path).read_text(errors="replace") for path in paths]
     loaders = [text for text in texts if any(call in text for call in _LOADING_CALLS)]
