@@ -134,3 +134,30 @@ async def test_a_new_leader_learns_of_a_lease_that_no_poll_lists_yet(cluster: Si
         await asyncio.sleep(30)
     assert len(cluster.pipeline.start_counts) > 1
     assert set(cluster.pipeline.start_counts.values()) == {1}
+
+
+@simulate_cluster(**LONG_JOBS)
+async def test_status_answers_within_a_second_while_the_leader_is_silent(cluster: SimulatedCluster) -> None:
+    await start_long_job(cluster)
+    await count_workers(cluster)
+    cluster.fabric.isolate_node(cluster.find_leader(LYRA).name)
+    async with asyncio.timeout(1):
+        await count_workers(cluster)
+
+
+@pytest.mark.slow
+@simulate_cluster(**LONG_JOBS)
+async def test_status_names_a_silent_front_end_until_it_returns(cluster: SimulatedCluster) -> None:
+    async def list_problems() -> list[str]:
+        return [item for item in (await cluster.operators[LYRA].get_status()).problems if "front end" in item]
+
+    _, store = await start_long_job(cluster)
+    cluster.fabric.refusals.append(
+        (lambda event: event.source == store.name and event.method is RELAY_POLLS, ErrorCode.UNREACHABLE)
+    )
+    await asyncio.sleep(20)
+    (problem,) = await list_problems()
+    assert f"{store.name}: the store responds" in problem
+    cluster.fabric.refusals.clear()
+    await asyncio.sleep(4)
+    assert not await list_problems()

@@ -98,10 +98,11 @@ class OperatorClient:
         call_timeout_s: float | None = None,
     ) -> ReplyT:
         """Call the leader of `site`, by default the operator's. An invalid request raises `InputError`."""
+        leader = self._registries[site or self.site]
         try:
-            return await self._registries[site or self.site].call(
-                method, request, timeout_s=timeout_s, call_timeout_s=call_timeout_s
-            )
+            if method.name == operator.GET_STATUS.name:
+                return await leader.call_hedged(method, request, timeout_s=timeout_s)
+            return await leader.call(method, request, timeout_s=timeout_s, call_timeout_s=call_timeout_s)
         except RpcError as error:
             if error.code == ErrorCode.INVALID:
                 raise InputError(str(error)) from error

@@ -1,15 +1,17 @@
 """Calls to whichever node leads a Raft group."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
-from skyledger.system.deadlines import get_deadline
+from skyledger.system.deadlines import get_deadline, start_child_task
 
 RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 0.25
+HEDGE_DELAY_S = 0.4  # No other node can have been elected earlier.
 RETRYABLE_CODES = (
     ErrorCode.NOT_LEADER,
     ErrorCode.UNREACHABLE,
@@ -90,6 +92,30 @@ class LeaderClient:
                     raise
             await asyncio.sleep(delay_s)
             delay_s = backoff.record_failure()
+
+    async def call_hedged(
+        self, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float
+    ) -> ReplyT:
+        """Like `call`, but also ask the other nodes: an election is faster than a hung leader's timeout."""
+
+        async def poll_node(node: str) -> ReplyT:
+            await asyncio.sleep(HEDGE_DELAY_S)
+            while True:
+                if node != self.target:
+                    with contextlib.suppress(RpcError):
+                        reply = await self._network.call(node, method, request, timeout_s=timeout_s)
+                        self.target = node
+                        return reply
+                await asyncio.sleep(RETRY_DELAY_S)
+
+        calls = [self.call(method, request, timeout_s=timeout_s), *map(poll_node, self._nodes)]
+        tasks = list(map(start_child_task, calls))
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            return next(task for task in tasks if task.done()).result()
+        finally:
+            for task in tasks:
+                task.cancel()
 
     async def _find_leader(self, probe: Method[None, None], timeout_s: float, lane: int) -> None:
         """Only one call probes at a time, so the load on the candidates does not grow with the backlog."""
