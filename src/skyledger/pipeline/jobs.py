@@ -1,7 +1,7 @@
 """What a pipeline's functions receive and return. Angles are in degrees."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, ClassVar, TypeAlias
 
@@ -17,6 +17,7 @@ from skyledger.plan.healpix import compute_corners
 from skyledger.specs.pipeline import ExternalInputSpec
 
 OutputColumn: TypeAlias = "Sequence[bytes | Path | pa.Table | None] | NDArray[Any] | pa.Array"
+_IMAGE_COLUMNS = ("exposure_id", "detector", "band", "ra", "dec", "rotation", "mjd")
 
 
 class ExcludeJob(Exception):  # noqa: N818
@@ -66,9 +67,20 @@ class ImageBatch:
         return len(self.detector)
 
     def __getitem__(self, index: int) -> ImageJob:
-        values = [column.item(index) for column in self._list_columns()]
-        job = ImageJob(*values, *self._list_other_fields(index))
-        job.detector_name = self.detector_names.get(job.detector, "")
+        job = ImageJob(
+            self.exposure_id.item(index),
+            detector := self.detector.item(index),
+            self.band.item(index),
+            self.ra.item(index),
+            self.dec.item(index),
+            self.rotation.item(index),
+            self.mjd.item(index),
+            self.site,
+            self.attempt,
+            self.parameters,
+            {} if self.row is None else self.row[index],
+            self.detector_names.get(detector, ""),
+        )
         if self.external_input_specs:
             job.external_inputs = expand_paths(self.external_input_specs, job, self.site)
         return job
@@ -78,18 +90,8 @@ class ImageBatch:
 
     def select_jobs(self, indexes: IntArray) -> "ImageBatch":
         """Return a copy that has only the jobs at `indexes`."""
-        columns = [column[indexes] for column in self._list_columns()]
-        batch = ImageBatch(*columns, *self._list_other_fields(indexes))
-        batch.detector_names, batch.external_input_specs = self.detector_names, self.external_input_specs
-        return batch
-
-    def _list_columns(self) -> list[Any]:
-        return [self.exposure_id, self.detector, self.band, self.ra, self.dec, self.rotation, self.mjd]
-
-    def _list_other_fields(self, selection: int | IntArray) -> list[Any]:
-        if self.row is None:
-            return [self.site, self.attempt, self.parameters]
-        return [self.site, self.attempt, self.parameters, self.row[selection]]
+        columns = {name: getattr(self, name)[indexes] for name in _IMAGE_COLUMNS}
+        return replace(self, **columns, row=None if self.row is None else self.row[indexes])
 
 
 @dataclass(slots=True, eq=False)
@@ -141,7 +143,9 @@ class PatchBatch:
 
     def __getitem__(self, index: int) -> PatchJob:
         patch, ra, dec = self.patch.item(index), self.ra.item(index), self.dec.item(index)
-        job = PatchJob(patch, ra, dec, self.inputs[index], *self._list_scalars())
+        job = PatchJob(
+            patch, ra, dec, self.inputs[index], self.order, self.site, self.attempt, self.parameters
+        )
         if self.external_input_specs:
             job.external_inputs = expand_paths(self.external_input_specs, job, self.site)
         return job
@@ -152,12 +156,7 @@ class PatchBatch:
     def select_jobs(self, indexes: IntArray) -> "PatchBatch":
         """Return a copy that has only the jobs at `indexes`."""
         patch, ra, dec = self.patch[indexes], self.ra[indexes], self.dec[indexes]
-        batch = PatchBatch(patch, ra, dec, [self.inputs[index] for index in indexes], *self._list_scalars())
-        batch.external_input_specs = self.external_input_specs
-        return batch
-
-    def _list_scalars(self) -> list[Any]:
-        return [self.order, self.site, self.attempt, self.parameters]
+        return replace(self, patch=patch, ra=ra, dec=dec, inputs=[self.inputs[index] for index in indexes])
 
 
 @dataclass(slots=True, eq=False)

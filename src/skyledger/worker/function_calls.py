@@ -90,7 +90,7 @@ class FunctionCall(SlotCall):
                 returned.append(error)
                 if not isinstance(error, ExcludeJob):
                     break  # The call's log then ends with this job's.
-            self._remove_copies([index])
+            self._remove_copies((index,))
             if not self._hooks.end_job() or get_time() >= deadline:
                 break
         return returned

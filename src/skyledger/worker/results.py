@@ -1,5 +1,6 @@
 """Validates what a pipeline returned, and converts it to columns of bytes."""
 
+import struct
 from array import array
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields
@@ -22,6 +23,8 @@ from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, ProcessError, format_failure
+
+_SIZE = struct.Struct("q")
 
 
 class ByteColumn(NamedTuple):
@@ -113,7 +116,7 @@ class ResultConverter:
                     results.add_error(row, error)
         if len(results.failures) + len(results.exclusions) == len(indexes):
             results.outputs = dict.fromkeys(
-                self.config.outputs, ByteColumn(b"", _encode_sizes([0]) * len(indexes))
+                self.config.outputs, ByteColumn(b"", _SIZE.pack(0) * len(indexes))
             )
             return results
         if (name_error := self._find_name_error(returned.outputs)) is not None:
@@ -131,15 +134,15 @@ class ResultConverter:
         return OutputError(f"the function returned {actual}; expected a dict of {list(self.config.outputs)}")
 
     def _convert_outputs(self, results: Results, columns: Mapping[str, Any]) -> None:
-        tables = {}
+        tables, row_count, is_patch = {}, len(results.indexes), isinstance(self.batch, PatchBatch)
         for name in self.config.outputs:
-            _validate_column(name, columns[name], len(results.indexes))
-            if (name == CATALOG_OUTPUT or name in self.config.tables) and isinstance(self.batch, PatchBatch):
+            _validate_column(name, columns[name], row_count)
+            if is_patch and (name == CATALOG_OUTPUT or name in self.config.tables):
                 tables[name] = _convert_to_list(columns[name])
             else:
                 results.outputs[name] = _convert_column(results, name, columns[name])
         if tables:
-            leaves = [self._encode_leaves(results, row, tables) for row in range(len(results.indexes))]
+            leaves = [self._encode_leaves(results, row, tables) for row in range(row_count)]
             for name in tables:
                 results.outputs[name] = join_values([job_leaves.get(name, b"") for job_leaves in leaves])
 
@@ -175,7 +178,7 @@ def _convert_column(results: Results, name: str, column: Any) -> ByteColumn:
     row_count = len(results.indexes)
     if isinstance(column, np.ndarray) and not column.dtype.hasobject:
         if column.nbytes <= MAX_OUTPUT_BYTES * row_count:
-            return ByteColumn(column.tobytes(), _encode_sizes([column.nbytes // row_count]) * row_count)
+            return ByteColumn(column.tobytes(), _SIZE.pack(column.nbytes // row_count) * row_count)
     elif isinstance(column, pa.BinaryArray | pa.LargeBinaryArray | pa.FixedSizeBinaryArray):
         data, offsets = get_value_buffers(column.cast(pa.large_binary()))
         if len(data) <= MAX_OUTPUT_BYTES and not column.null_count:
@@ -194,7 +197,7 @@ def _convert_column(results: Results, name: str, column: Any) -> ByteColumn:
 
 
 def join_values(values: Sequence[bytes]) -> ByteColumn:
-    return ByteColumn(b"".join(values), _encode_sizes(list(map(len, values))))
+    return ByteColumn(b"".join(values), array("q", map(len, values)).tobytes())
 
 
 def parse_batch_result(returned: Any, is_pending: BoolArray) -> tuple[BatchResult, IntArray]:
@@ -227,10 +230,6 @@ def _validate_column(name: str, column: Any, row_count: int) -> None:
 
 def _convert_to_list(column: Any) -> list[Any]:
     return list(column.to_pylist() if isinstance(column, pa.Array | pa.ChunkedArray) else column)
-
-
-def _encode_sizes(sizes: list[int]) -> bytes:
-    return array("q", sizes).tobytes()
 
 
 def _encode_value(value: Any) -> bytes:
