@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING
 
 from benchmarks.policies.links import Download
 from benchmarks.policies.slots import Slots
-from skyledger.ledger.mobility import sort_sources
 from skyledger.protocol.files import FileKind, FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import AddHolder, Checkpoint, Command, Receipt
 from skyledger.protocol.sites import Capacity, Offer, SiteReport
@@ -113,7 +112,7 @@ class Site:
         holders = set(record.holders or [record.owner]) - {self.name}
         sources = [name for name, site in model.sites.items() if name in holders and site.is_connected]
         if download.link is None and download.received_bytes < size and sources and self.is_connected:
-            download.link = model.links[sort_sources(model.campaign, sources)[0], self.name]
+            download.link = model.links[sources[0], self.name]
             download.link.downloads.append(download)
         if download.link:
             download.callbacks.append(on_end)

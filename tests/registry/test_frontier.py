@@ -50,25 +50,15 @@ def test_congested_link_skips_a_border_whose_last_reader_is_almost_done_until_it
     site = build_site(graph, [NORTHMOOR] * 4)
     planner = CheckpointPlanner(site.campaign, dict.fromkeys(PEERS, 3))
     seal_shards(site, [0])
-    handoffs = planner.start_handoffs(PEERS, 0.0, range(4))
+    ranks = {shard: shard for shard in range(4)}
+    handoffs = planner.start_handoffs(PEERS, 0.0, ranks)
     for block in (*graph.inputs[1], *graph.inputs[2], 1):
         site.seal_block(block)
-    congested_handoffs = planner.start_handoffs(PEERS, now := WINDOW_S + 1, range(4))
+    congested_handoffs = planner.start_handoffs(PEERS, now := WINDOW_S + 1, ranks)
     assert list(describe_frontier(graph, congested_handoffs)) == [(2, 3)]
     finish_handoffs(planner, handoffs + congested_handoffs)
-    idle_handoffs = planner.start_handoffs(PEERS, now + CONGESTION_TIMEOUT_S, range(4))
+    idle_handoffs = planner.start_handoffs(PEERS, now + CONGESTION_TIMEOUT_S, ranks)
     assert list(describe_frontier(graph, idle_handoffs)) == [(1, 2)]
-
-
-def test_frontier_goes_to_the_site_that_would_take_over_behind_it():
-    graph = build_strip_graph(7)
-    site = build_site(graph, [WESTHAVEN, *[NORTHMOOR] * 5, LYRA])
-    planner = CheckpointPlanner(site.campaign, dict.fromkeys(PEERS, 3))
-    site.seal_block(graph.readers.index((5, 6)))
-    planner.start_handoffs(PEERS, 0.0)  # This handoff stays open, so the links count as congested.
-    seal_shards(site, [3])
-    handoffs = planner.start_handoffs(PEERS, WINDOW_S + 1)
-    assert describe_frontier(graph, handoffs) == {(2, 3): WESTHAVEN, (3, 4): LYRA}
 
 
 def test_sweep_of_a_grid_has_a_shorter_frontier_than_rings(monkeypatch):

@@ -7,7 +7,7 @@ One missing receipt can block the whole target, so an overdue offer is *hedged*:
 """
 
 import itertools
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from skyledger.ledger.rules import select_acceptable_blocks
@@ -15,11 +15,12 @@ from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import CheckpointBlock, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.frontier import TakeoverPredictor, find_frontier, select_target
+from skyledger.registry.frontier import find_frontier, select_closed_receipts, select_target
 from skyledger.registry.outbound import WINDOW_S, Handoff, OutboundLink
 
 FAILURE_BACKOFF_S = 1.0
 CONGESTION_TIMEOUT_S = 2 * WINDOW_S  # Long enough for the next handoff to prove slow too.
+REVIEW_INTERVAL_S = 0.4  # Between the scans of all open handoffs.
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,34 +35,39 @@ class CheckpointPlanner:
         self.campaign = campaign
         self._links = {site: OutboundLink(store_count) for site, store_count in store_counts.items()}
         self._handoffs: dict[Offer, list[Handoff]] = {}  # The oldest first, and at most one for each site.
-        self._receipts: dict[Seal, Receipt] = {}
-        self._failures: dict[Seal, _HandoffFailure] = {}
+        self._seals: dict[int, Seal] = {}  # `campaign.seals`, as of the last call.
+        self._accepted_blocks = campaign.ledger.accepted_blocks.copy()  # As of the last call.
+        self._ledger_version = (0, 0)  # The `ownership_sequence` and the action count at the last call.
+        self._receipts: dict[int, Receipt] = {}  # By block in `_seals`.
+        self._failures: dict[int, _HandoffFailure] = {}  # By block in `_seals`.
+        self._dirty_blocks: dict[int, None] = {}  # Only these blocks can need a new handoff.
+        self._sites: list[str] = []  # The sites that could take offers at the last call.
         self._target: dict[int, Seal | None] = {}
-        self._takeover = TakeoverPredictor(campaign, sorted(store_counts.keys() - {campaign.site}))
-        self._takeover_sites: dict[int, str] = {}  # By block of the target's frontier.
-        self._selected_at = self._congested_at = float("-inf")
+        self._frontier: set[int] = set()
+        self._selected_at = self._congested_at = self._reviewed_at = float("-inf")
 
     def start_handoffs(
-        self, live_sites: Sequence[str], now: float, schedule: Iterable[int] = ()
+        self, live_sites: Sequence[str], now: float, ranks: Mapping[int, int] | None = None
     ) -> list[Handoff]:
-        """`schedule` is the order in which the site runs its blocks."""
+        """`ranks` numbers the site's blocks, and lists them, in the order in which the site runs them."""
         sites = [site for site in live_sites if now - self._links[site].failed_at > FAILURE_BACKOFF_S]
-        seals, graph = self._list_seals(), self.campaign.graph
-        frontier = self._find_frontier(seals, schedule, now)
-        started = []
-        for block, seal in seals.items():
-            if reader_sites := [site for site in self.campaign.list_reader_sites(block) if site in sites]:
-                started += self._start_handoff(Offer(seal, True), sites, now, reader_sites)
-                continue
-            if graph.is_patch_block(block) or all(
-                reader in seals for reader in self.campaign.ledger.list_unaccepted_readers(block)
-            ):
-                started += self._start_handoff(Offer(seal, False), sites, now)
-            if block in frontier:
-                preferred = [site for site in sites if site == self._takeover_sites.get(block)]
-                started += self._start_handoff(Offer(seal, True), sites, now, preferred, is_windowed=True)
-        for handoff in itertools.chain.from_iterable(self._handoffs.values()):
-            self._links[handoff.site].mark_if_overdue(handoff, now)
+        self._follow_campaign()
+        if sites != self._sites:  # A block is exported only to a site that is live.
+            self._sites = sites
+            self._mark_dirty(self._seals)
+        if now - self._reviewed_at >= REVIEW_INTERVAL_S:
+            self._review_handoffs(now)
+        self._update_target(ranks or {}, now)
+        started: list[Handoff] = []
+        for block in list(self._dirty_blocks):
+            if not any(self._links[site].has_capacity(now, is_windowed=False) for site in sites):
+                break
+            offers = self._list_offers(block, sites)
+            for offer, reader_sites in offers:
+                if self._needs_handoff(offer):
+                    started += self._start_handoff(offer, sites, now, reader_sites)
+            if not any(self._needs_handoff(offer) for offer, _ in offers):
+                del self._dirty_blocks[block]
         return started
 
     def record_traffic(self, site: str, received_bytes: int, reported_at: float) -> None:
@@ -70,20 +76,23 @@ class CheckpointPlanner:
 
     def finish_handoff(self, handoff: Handoff, receipt: Receipt, now: float) -> None:
         self._remove_handoff(handoff)
-        self._failures.pop(handoff.offer.seal, None)
-        if receipt.has_inputs or handoff.offer.seal not in self._receipts:
-            self._receipts[handoff.offer.seal] = receipt
         self._links[handoff.site].record_delivery(handoff, now)
+        if self._seals.get(block := handoff.offer.seal.manifest.block) == handoff.offer.seal:
+            self._failures.pop(block, None)
+            if receipt.has_inputs or block not in self._receipts:
+                self._receipts[block] = receipt
 
     def fail_handoff(self, handoff: Handoff, cause: str, now: float) -> None:
         self._remove_handoff(handoff)
         self._links[handoff.site].failed_at = now
-        started_at = self._failures.get(handoff.offer.seal, handoff).started_at
-        self._failures[handoff.offer.seal] = _HandoffFailure(started_at, handoff.site, cause)
+        if self._seals.get(block := handoff.offer.seal.manifest.block) == handoff.offer.seal:
+            started_at = self._failures.get(block, handoff).started_at
+            self._failures[block] = _HandoffFailure(started_at, handoff.site, cause)
+            self._mark_dirty([block])
 
     def describe_handoff(self, seal: Seal, now: float) -> str | None:
         """Return for how long and why `seal` lacks a receipt, or None if no request for one is open."""
-        if failure := self._failures.get(seal):
+        if failure := self._failures.get(seal.manifest.block):
             age_s, cause = now - failure.started_at, failure.cause
             return f"has waited {age_s:.0f} s for a receipt; the offer to {failure.site} failed: {cause}"
         if handoffs := self._handoffs.get(Offer(seal, False)) or self._handoffs.get(Offer(seal, True)):
@@ -92,79 +101,120 @@ class CheckpointPlanner:
         return None
 
     def select_checkpoint(self) -> list[CheckpointBlock]:
-        seals = self._list_seals().values()
-        self._receipts = {seal: self._receipts[seal] for seal in seals if seal in self._receipts}
-        if self._failures:
-            self._failures = {seal: self._failures[seal] for seal in seals if seal in self._failures}
+        self._follow_campaign()
         get_schema_digest = self.campaign.state.schemas.get_digest
         candidates = {
-            seal.manifest.block: CheckpointBlock(seal, item, get_schema_digest(seal.manifest.block))
-            for seal, item in self._receipts.items()
+            block: CheckpointBlock(self._seals[block], receipt, get_schema_digest(block))
+            for block, receipt in select_closed_receipts(self.campaign, self._receipts).items()
         }
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)
 
-    def _list_seals(self) -> dict[int, Seal]:
-        return {block: progress.seal for block, progress in self.campaign.progress.items() if progress.seal}
+    def _mark_dirty(self, blocks: Iterable[int]) -> None:
+        self._dirty_blocks |= dict.fromkeys(filter(self._seals.__contains__, blocks))
 
-    def _find_frontier(self, seals: dict[int, Seal], schedule: Iterable[int], now: float) -> set[int]:
-        """Return the image blocks whose INPUT packs must be copied before the target can be accepted."""
-        campaign, is_congested = self.campaign, self._detect_congestion(now)
+    def _follow_campaign(self) -> None:
+        """Take in the seals, acceptances and reassignments since the last call."""
+        ledger, seals = self.campaign.ledger, self.campaign.seals
+        changed = list(ledger.accepted_blocks - self._accepted_blocks)
+        self._accepted_blocks.update(changed)
+        if self._ledger_version != (version := (ledger.ownership_sequence, len(ledger.actions))):
+            self._ledger_version = version
+            changed += self._seals | seals
+        else:
+            changed += reversed(
+                [*itertools.takewhile(lambda block: block not in self._seals, reversed(seals))]
+            )
+        for block in changed:
+            if self._seals.get(block) != seals.get(block):
+                for table in (self._seals, self._receipts, self._failures, self._dirty_blocks):
+                    table.pop(block, None)
+                if block in seals:
+                    self._seals[block] = seals[block]
+            self._mark_dirty((*ledger.graph.inputs[block], block))
+
+    def _review_handoffs(self, now: float) -> None:
+        """Detect overdue handoffs and congestion."""
+        self._reviewed_at = now
+        for handoffs in self._handoffs.values():
+            for handoff in handoffs:
+                self._links[handoff.site].mark_if_overdue(handoff, now)
+            if handoffs[0].is_overdue:
+                self._mark_dirty([handoffs[0].offer.seal.manifest.block])
+            elif now - handoffs[0].started_at > WINDOW_S:
+                self._congested_at = now
+
+    def _update_target(self, ranks: Mapping[int, int], now: float) -> None:
+        campaign, seals = self.campaign, self._seals
+        is_congested = now - self._congested_at < CONGESTION_TIMEOUT_S
+        target = self._target
+        if not is_congested:
+            target = {block: seal for block, seal in target.items() if seal and seals.get(block) == seal}
+        if now - self._selected_at >= campaign.policy.checkpoint_interval_s and (is_congested or not target):
+            shards = list(filter(campaign.graph.is_patch_block, seals))
+            if is_congested:
+                # Above the limit, the site starts no further shard.
+                shards = self._select_short_frontier(
+                    shards, {} if campaign.exceeds_unaccepted_limit() else ranks
+                )
+            if target := {block: seals.get(block) for block in shards}:
+                self._selected_at = now
+        if not target or target.keys() != self._target.keys() or campaign.ledger.awaits_supersession:
+            frontier = self._find_frontier(target)
+            if added := frontier - self._frontier:
+                self._mark_dirty(filter(added.__contains__, seals))
+            self._frontier = frontier
+        self._target = target
+
+    def _find_frontier(self, target: Collection[int]) -> set[int]:
+        """Return the image blocks whose INPUT packs must be copied before `target` can be accepted."""
+        campaign, seals = self.campaign, self._seals
         if campaign.ledger.awaits_supersession:  # The unfinished readers will never run.
             readers = campaign.ledger.list_unaccepted_readers
             return {block for block in seals if any(reader not in seals for reader in readers(block))}
-        self._target = {
-            block: seal
-            for block, seal in self._target.items()
-            if (campaign.is_assigned(block) if is_congested else seal and seals.get(block) == seal)
-        }
-        is_due = now - self._selected_at >= campaign.policy.checkpoint_interval_s
-        if is_due and (is_congested or not self._target):
-            shards = list(filter(campaign.graph.is_patch_block, seals))
-            if campaign.exceeds_unaccepted_limit():
-                schedule = ()  # The site starts no further shard.
-                if not shards:
-                    return set(filter(campaign.count_sealed_jobs, seals))
-            if is_congested:
-                shards = self._select_short_frontier(seals, itertools.chain(schedule, shards))
-            self._target = {block: seals.get(block) for block in shards}
-            if shards:
-                self._selected_at = now
-                self._takeover_sites = self._takeover.predict_sites(self._target) if is_congested else {}
-        return find_frontier(campaign, self._target)
+        if not target and campaign.exceeds_unaccepted_limit():
+            return set(filter(campaign.count_sealed_jobs, seals))
+        return find_frontier(campaign, target)
 
-    def _detect_congestion(self, now: float) -> bool:
-        for handoff, *_ in self._handoffs.values():
-            if not handoff.is_overdue and now - handoff.started_at > WINDOW_S:
-                self._congested_at = now
-        return now - self._congested_at < CONGESTION_TIMEOUT_S
-
-    def _select_short_frontier(self, seals: dict[int, Seal], blocks: Iterable[int]) -> list[int]:
+    def _select_short_frontier(self, sealed_shards: list[int], ranks: Mapping[int, int]) -> list[int]:
         campaign = self.campaign
-        shards = filter(campaign.is_assigned, dict.fromkeys(filter(campaign.graph.is_patch_block, blocks)))
-        offered = {offer.seal for offer in self._handoffs if offer.with_inputs}
-        offered.update(seal for seal, receipt in self._receipts.items() if receipt.has_inputs)
-        offered_blocks = {block for block, seal in seals.items() if seal in offered}
-        return select_target(campaign, sorted(shards, key=lambda shard: shard not in seals), offered_blocks)
+        blocks = filter(campaign.ledger.unaccepted_blocks[campaign.site].__contains__, ranks)
+        unsealed = itertools.filterfalse(self._seals.__contains__, blocks)
+        shards = itertools.chain(
+            sorted(sealed_shards, key=lambda shard: ranks.get(shard, len(ranks))),
+            filter(campaign.is_assigned, filter(campaign.graph.is_patch_block, unsealed)),
+        )
+        offered_blocks = {offer.seal.manifest.block for offer in self._handoffs if offer.with_inputs}
+        offered_blocks.update(block for block, receipt in self._receipts.items() if receipt.has_inputs)
+        return select_target(campaign, shards, offered_blocks)
+
+    def _list_offers(self, block: int, sites: Sequence[str]) -> list[tuple[Offer, list[str]]]:
+        """Return the offers that `block` requires, each with those of `sites` that will read it."""
+        seal = self._seals[block]
+        if reader_sites := [site for site in self.campaign.list_reader_sites(block) if site in sites]:
+            return [(Offer(seal, True), reader_sites)]
+        offers: list[tuple[Offer, list[str]]] = []
+        if all(reader in self._seals for reader in self.campaign.ledger.list_unaccepted_readers(block)):
+            offers.append((Offer(seal, False), []))
+        if block in self._frontier:
+            offers.append((Offer(seal, True), []))
+        return offers
+
+    def _needs_handoff(self, offer: Offer) -> bool:
+        receipt = self._receipts.get(offer.seal.manifest.block)
+        if receipt and (receipt.has_inputs or not offer.with_inputs):
+            return False
+        handoffs = self._handoffs.get(offer)
+        return not handoffs or (len(handoffs) == 1 and handoffs[0].is_overdue)
 
     def _start_handoff(
-        self,
-        offer: Offer,
-        sites: Sequence[str],
-        now: float,
-        preferred_sites: Sequence[str] = (),
-        *,
-        is_windowed: bool = False,
+        self, offer: Offer, sites: Sequence[str], now: float, reader_sites: Sequence[str]
     ) -> list[Handoff]:
-        """Return a handoff of `offer` to one of `sites`, if one is needed and may start."""
-        receipt = self._receipts.get(offer.seal)
-        if not sites or (receipt and (receipt.has_inputs or not offer.with_inputs)):
-            return []
+        """Return a handoff of `offer` to one of `sites`, if a link has capacity for it."""
+        is_windowed = offer.with_inputs and not reader_sites
         if handoffs := self._handoffs.get(offer):
-            if len(handoffs) > 1 or not handoffs[0].is_overdue:
-                return []
             site, is_windowed = _find_other_site(sites, handoffs[0].site), True
         else:
-            site = self._choose_first_site(offer, preferred_sites or sites)
+            site = self._choose_first_site(offer, reader_sites or sites)
             link = self._links[site]
             if link.overdue_bytes and not link.has_capacity(now, is_windowed=is_windowed):
                 # Overdue handoffs may never release their capacity.
@@ -179,7 +229,7 @@ class CheckpointPlanner:
     def _choose_first_site(self, offer: Offer, sites: Sequence[str]) -> str:
         """Prefer a site that has the manifest or is fetching it, and otherwise the least loaded."""
         handoffs = self._handoffs.get(Offer(offer.seal, not offer.with_inputs))
-        partner = self._receipts.get(offer.seal) or (handoffs[-1] if handoffs else None)
+        partner = self._receipts.get(offer.seal.manifest.block) or (handoffs[-1] if handoffs else None)
         if partner and partner.site in sites:
             return partner.site
         return min(sites, key=lambda site: self._links[site].offered_bytes)

@@ -1,14 +1,13 @@
 """The frontier of a set of shards: the image blocks that both they and other unaccepted shards read."""
 
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping
 
-from skyledger.plan.regions import order_by_affinity, sample_region
+from skyledger.protocol.ledger import Receipt
 from skyledger.registry.campaign import SiteCampaign
 
 # The jobs that a site finishes while its links carry one image. About one image in six lies on a border
 # between shards, so faster links are not congested. With slower ones, the backlog enlarges the target.
 JOBS_PER_FRONTIER_IMAGE = 6.0
-MAX_LAGGING_SHARDS = 2  # With more sealed and unaccepted ones, a frontier needs both links.
 
 
 def find_frontier(campaign: SiteCampaign, shards: Collection[int]) -> set[int]:
@@ -18,6 +17,20 @@ def find_frontier(campaign: SiteCampaign, shards: Collection[int]) -> set[int]:
         for block in campaign.graph.inputs[shard]
         if any(reader not in shards for reader in campaign.ledger.list_unaccepted_readers(block))
     }
+
+
+def select_closed_receipts(campaign: SiteCampaign, receipts: Mapping[int, Receipt]) -> dict[int, Receipt]:
+    """Omit the blocks that wait, directly or not, for a receipt. Checking R5 and R6 is far slower."""
+    graph, selected = campaign.graph, dict(receipts)
+    required: set[int] = set()
+    for block, receipt in receipts.items():
+        required.update(graph.inputs[block], () if receipt.has_inputs else graph.readers[block])
+    waiting = [block for block in required.difference(selected) if not campaign.ledger.records[block].seal]
+    while waiting:
+        block = waiting.pop()
+        sources = [item for item in graph.inputs[block] if item in selected and not selected[item].has_inputs]
+        waiting += [item for item in (*sources, *graph.readers[block]) if selected.pop(item, None)]
+    return selected
 
 
 def select_target(campaign: SiteCampaign, shards: Iterable[int], offered_blocks: Container[int]) -> list[int]:
@@ -51,34 +64,3 @@ def select_target(campaign: SiteCampaign, shards: Iterable[int], offered_blocks:
         elif job_count <= best_rate * unfinished_count:
             break  # Further shards only add unfinished jobs.
     return prefix[:best_length]
-
-
-class TakeoverPredictor:
-    """If this site failed, each of the two others would take the half of its shards that is nearer."""
-
-    def __init__(self, campaign: SiteCampaign, other_sites: Sequence[str]) -> None:
-        self._campaign = campaign
-        self._sites = other_sites
-        self._shards: list[int] = []  # From the first site's side to the second's.
-        self._ownership_sequence = -1
-
-    def predict_sites(self, target: Collection[int]) -> dict[int, str]:
-        """Return the site that would read each block of the target's frontier, unless checkpoints lag."""
-        campaign, ledger = self._campaign, self._campaign.ledger
-        if len(self._sites) != 2:
-            return {}
-        if self._ownership_sequence != ledger.ownership_sequence:
-            self._ownership_sequence = ledger.ownership_sequence
-            regions = (sample_region(ledger.list_shards(site)) for site in self._sites)
-            self._shards = order_by_affinity(campaign.graph, ledger.list_shards(campaign.site), *regions)
-        sealed_shards = filter(
-            campaign.get_local_seal, filter(campaign.graph.is_patch_block, campaign.progress)
-        )
-        if len(list(sealed_shards)) > MAX_LAGGING_SHARDS:
-            return {}
-        remaining = [shard for shard in self._shards if not (shard in target or ledger.records[shard].seal)]
-        first_half = set(remaining[: len(remaining) // 2])
-        return {
-            block: self._sites[first_half.isdisjoint(campaign.graph.readers[block])]
-            for block in find_frontier(campaign, target)
-        }

@@ -22,9 +22,8 @@ from skyledger.system.events import EventSource
 logger = logging.getLogger(__name__)
 
 MIN_PROPOSAL_INTERVAL_S = 0.35  # Three sites stay under ten ledger writes per second.
-MIN_PLANNING_INTERVAL_S = 0.02
-# A planning pass visits every block in progress. This keeps it to a constant share of the leader's time.
-PLANNING_INTERVAL_PER_BLOCK_S = 200e-6
+PLANNING_INTERVAL_S = 0.05
+SELECTION_INTERVAL_PER_SEAL_S = 500e-6  # Selecting a checkpoint takes about 1 us for each receipt.
 HOLDINGS_INTERVAL_S = 5.0
 
 
@@ -52,6 +51,7 @@ class Checkpointer:
             self._handoff_ended,
             ledger_changed,
             self._peers.reports_received,
+            min_interval_s=PLANNING_INTERVAL_S,
         )
         context.run_on_events(self._propose_checkpoint, self._handoff_ended, ledger_changed)
         context.run_on_events(
@@ -59,8 +59,7 @@ class Checkpointer:
         )
 
     def find_waiting_block(self, campaign: SiteCampaign) -> PendingBlock | None:
-        sealed_blocks = filter(campaign.get_local_seal, campaign.progress)
-        if (block := next(filter(campaign.awaits_checkpoint, sealed_blocks), None)) is None:
+        if (block := next(filter(campaign.awaits_checkpoint, campaign.seals), None)) is None:
             return None
         return PendingBlock(block, self.describe_sealed_block(campaign, block))
 
@@ -93,10 +92,9 @@ class Checkpointer:
                 received_bytes = aged.report.sum_received_bytes(self._context.site)
                 planner.record_traffic(site, received_bytes, get_time() - aged.age_s)
             scheduler = self._dispatcher.scheduler
-            schedule = scheduler.queue.ranks if scheduler and scheduler.campaign is planner.campaign else ()
-            for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time(), schedule):
+            ranks = scheduler.queue.ranks if scheduler and scheduler.campaign is planner.campaign else {}
+            for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time(), ranks):
                 self._context.start_task(self._run_handoff, planner, handoff)
-            await asyncio.sleep(_compute_planning_interval(planner))
 
     async def _run_handoff(self, planner: CheckpointPlanner, handoff: Handoff) -> None:
         try:
@@ -134,13 +132,9 @@ class Checkpointer:
                 )
             await asyncio.sleep(next_at - get_time())
         elif planner:
-            await asyncio.sleep(_compute_planning_interval(planner))
+            await asyncio.sleep(min(SELECTION_INTERVAL_PER_SEAL_S * len(planner.campaign.seals), 1.0))
 
     async def _declare_holdings(self) -> None:
         for campaign in list(self._context.machine.campaigns.values()):
             if self._link.is_fresh and (blocks := campaign.list_undeclared_holdings()):
                 await self._link.propose_command(AddHolder(campaign.name, blocks))
-
-
-def _compute_planning_interval(planner: CheckpointPlanner) -> float:
-    return max(MIN_PLANNING_INTERVAL_S, PLANNING_INTERVAL_PER_BLOCK_S * len(planner.campaign.progress))

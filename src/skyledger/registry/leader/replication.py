@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 
-from skyledger.ledger.mobility import sort_sources
 from skyledger.protocol.files import FileKind, FileRef, Seal
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
@@ -43,8 +42,7 @@ class BlockReplicator:
     ) -> Availability:
         record = campaign.ledger.records[seal.manifest.block]
         holders = set(record.holders or [record.owner]) - {campaign.site}
-        live_sites = sort_sources(campaign.ledger, self._peers.list_live_sites())
-        sites = tuple(sorted(live_sites, key=lambda site: site not in holders))
+        sites = tuple(sorted(self._peers.list_live_sites(), key=lambda site: site not in holders))
         files = describe_block_files(seal, FetchOptions(sites, purpose, priority), with_inputs=with_inputs)
         (availability,) = await self._context.stores.ensure_block_replicas([files])
         if availability != Availability.LOST:
