@@ -1,19 +1,25 @@
 """Follows the site's stores through their heartbeats, and tells them what they may delete (R8)."""
 
-from collections import Counter, defaultdict
+import bisect
+import itertools
+from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
+from operator import attrgetter
+from typing import Any
 
 import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.ledger.retention import build_retention_update, describe_retention
+from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import (
     MAX_REQUESTED_BLOCKS,
     SHARED_FILE_COPIES,
     BlockKey,
+    LinkCounters,
     Retention,
     RetentionUpdate,
     StoreHeartbeat,
@@ -28,7 +34,8 @@ from skyledger.system.events import EventSource
 MAX_HEARTBEAT_DELAY_S = 2.5
 # A store that restarts within this time costs no extra copies.
 REPLACE_COPIES_AFTER_S = 20.0
-MAX_CACHED_UPDATES = 16
+MAX_CACHED_UPDATES = 4
+MAX_LOGGED_UPDATES = 256  # About 25 s of ledger writes, which is many heartbeats.
 MAX_NAMED_STORES = 5
 
 
@@ -37,18 +44,44 @@ def format_stores(stores: Collection[str]) -> str:
     return f"{names} and {len(stores) - MAX_NAMED_STORES} more" if len(stores) > MAX_NAMED_STORES else names
 
 
+class RetentionLog:
+    """Builds and encodes each change of the ledger once, although every store asks for another range."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._sequences = [ledger.sequence]
+        # Item `i` has the encoded `Retention`s that changed between `_sequences[i]` and the next sequence.
+        self._changes: list[list[Any]] = []
+        self._build_update = lru_cache(MAX_CACHED_UPDATES)(
+            lambda base, _: build_retention_update(ledger, base)
+        )
+
+    def get_update(self, base_sequence: int) -> RetentionUpdate:
+        """A block may occur more than once in the result, with its current `Retention` last."""
+        if (sequence := self._ledger.sequence) > self._sequences[-1]:
+            update = self._build_update(self._sequences[-1], sequence)
+            self._sequences.append(sequence)
+            self._changes.append([msgspec.Raw(msgspec.msgpack.encode(item)) for item in update.blocks])
+            kept_count = 0 if update.superseded_campaigns else MAX_LOGGED_UPDATES
+            excess_count = max(0, len(self._changes) - kept_count)
+            del self._sequences[:excess_count], self._changes[:excess_count]
+        if (index := bisect.bisect_right(self._sequences, base_sequence) - 1) < 0:
+            return self._build_update(base_sequence, sequence)
+        return RetentionUpdate(sequence, list(itertools.chain.from_iterable(self._changes[index:])))
+
+
 class StoreMonitor:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
-        self._last_report_times = dict.fromkeys(
+        self._last_report_times = dict.fromkeys(  # The oldest first.
             context.cluster.list_nodes(context.site, Role.STORE), get_time()
         )
         self._timeout_s = compute_heartbeat_interval(len(self._last_report_times)) + MAX_HEARTBEAT_DELAY_S
         self._heartbeats: dict[str, StoreHeartbeat] = {}
+        self._degraded: dict[str, StoreHeartbeat] = {}  # The heartbeats with a problem or an overload.
         # The tokens of replaced machines that were still serving.
         self._predecessor_tokens: dict[str, int] = {}
-        # Most stores ask for the same few ranges of the ledger.
-        self._get_update = lru_cache(MAX_CACHED_UPDATES)(self._build_update)
+        self._retention_log = RetentionLog(context.machine.ledger)
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
         self._binding = StorageBinding(context)
         context.problem_sources.append(self._find_disk_problems)
@@ -70,9 +103,14 @@ class StoreMonitor:
         if was_expired or previous is heartbeat or previous.contents_token != heartbeat.contents_token:
             self.contents_changed.emit()
         if heartbeat.disk_failure is None:
+            del self._last_report_times[heartbeat.store]
             self._last_report_times[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
-        update = self._get_update(heartbeat.ledger_sequence, self._context.machine.ledger.sequence)
+        if _find_store_problem(heartbeat) or heartbeat.has_refused_callers or not heartbeat.is_writable:
+            self._degraded[heartbeat.store] = heartbeat
+        else:
+            self._degraded.pop(heartbeat.store, None)
+        update = self._retention_log.get_update(heartbeat.ledger_sequence)
         if may_create_marker:
             update = msgspec.structs.replace(update, may_create_marker=True)
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
@@ -86,27 +124,18 @@ class StoreMonitor:
             if campaign and block in campaign.records:
                 yield describe_retention(self._context.machine.ledger, campaign, block)
 
-    def _build_update(self, base_sequence: int, _sequence: int) -> RetentionUpdate:
-        return build_retention_update(self._context.machine.ledger, base_sequence)
-
     def list_down_stores(self) -> list[str]:
         """Return the stores that are silent, or whose disks have failed."""
-        oldest = get_time() - self._timeout_s
-        failed = {store for store, heartbeat in self._heartbeats.items() if heartbeat.disk_failure}
-        return [
-            store
-            for store, reported_at in self._last_report_times.items()
-            if reported_at < oldest or store in failed
-        ]
+        return self.list_silent_stores(get_time() - self._timeout_s) + self._list_failed_stores()
 
     def list_silent_stores(self, since: float) -> list[str]:
         """Omit the stores that have reported a disk failure, which is a problem of its own."""
-        failed = {store for store, heartbeat in self._heartbeats.items() if heartbeat.disk_failure}
-        return [
-            name
-            for name, reported_at in self._last_report_times.items()
-            if reported_at < since and name not in failed
-        ]
+        failed, times = set(self._list_failed_stores()), self._last_report_times
+        silent = itertools.takewhile(lambda store: times[store] < since, times)
+        return [store for store in silent if store not in failed]
+
+    def _list_failed_stores(self) -> list[str]:
+        return [store for store, heartbeat in self._degraded.items() if heartbeat.disk_failure]
 
     def may_lack_files(self) -> bool:
         """Return whether the stores that are down can be the only ones to serve a file."""
@@ -116,8 +145,8 @@ class StoreMonitor:
         return len(self.list_down_stores()) >= server_count
 
     def count_writable_stores(self) -> int:
-        down_stores = set(self.list_down_stores())
-        return sum(item.is_writable and store not in down_stores for store, item in self._heartbeats.items())
+        stores = {store for store, heartbeat in self._degraded.items() if not heartbeat.is_writable}
+        return len(self._heartbeats) - len(stores | (self._heartbeats.keys() & self.list_down_stores()))
 
     def can_store_packs(self) -> bool:
         return self.count_writable_stores() >= self._context.cluster.get_pack_copies(self._context.site)
@@ -135,14 +164,14 @@ class StoreMonitor:
 
     def find_refusals(self) -> Iterator[Problem]:
         """A job whose reads are refused looks like a long job, so no stall would be reported."""
-        stores = {store for store, heartbeat in self._heartbeats.items() if heartbeat.has_refused_callers}
+        stores = {store for store, heartbeat in self._degraded.items() if heartbeat.has_refused_callers}
         if stores := stores.difference(self.list_down_stores()):
             cause = f"the stores {format_stores(stores)} are overloaded: they refuse calls"
             yield Problem(ProblemKind.OVERLOAD, cause, "add stores, or run fewer workers")
 
     def _find_disk_problems(self) -> Iterator[Problem]:
         stores_by_problem: defaultdict[Problem, list[str]] = defaultdict(list)
-        for store, heartbeat in self._heartbeats.items():
+        for store, heartbeat in self._degraded.items():
             if problem := _find_store_problem(heartbeat):
                 stores_by_problem[problem].append(store)
         for problem, stores in stores_by_problem.items():
@@ -152,17 +181,18 @@ class StoreMonitor:
         return sum(heartbeat.refused_file_count for heartbeat in self._heartbeats.values())
 
     def sum_link_counters(self) -> dict[str, dict[str, int]]:
-        totals: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        rows: defaultdict[str, list[LinkCounters]] = defaultdict(list)
         for heartbeat in self._heartbeats.values():
             for site, counters in heartbeat.links.items():
-                totals[site].update(msgspec.structs.asdict(counters))
-        return {site: dict(counters) for site, counters in totals.items()}
+                rows[site].append(counters)
+        return {
+            site: {name: sum(map(attrgetter(name), counters)) for name in LinkCounters.__struct_fields__}
+            for site, counters in rows.items()
+        }
 
     def sum_relayed_bytes(self) -> dict[str, int]:
-        return {
-            site: sum(heartbeat.relayed_bytes.get(site, 0) for heartbeat in self._heartbeats.values())
-            for site in self._context.other_sites
-        }
+        counts = [heartbeat.relayed_bytes for heartbeat in self._heartbeats.values()]
+        return {site: sum(item.get(site, 0) for item in counts) for site in self._context.other_sites}
 
     def get_contents_tokens(self) -> dict[str, int]:
         """Return the token of each store whose copies still count."""
