@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import TypeVar, TypeVarTuple
@@ -51,6 +52,8 @@ class LeaderContext:
         self.report_arrival_times: list[float] = []  # For the unanswered reports that workers sent directly.
         self.errors = ErrorReporter(self.node)
         self.problem_sources.append(self.errors.find_problems)
+        self._entry_applied: defaultdict[type[Entry], EventSource[()]] = defaultdict(EventSource)
+        self.observe_entries(lambda entry: self._entry_applied[type(entry)].emit())
 
     @property
     def is_current(self) -> bool:
@@ -91,7 +94,8 @@ class LeaderContext:
     def watch_entries(self, *entry_types: type[Entry]) -> EventSource[()]:
         """Return a source that emits whenever an entry of one of these types has been applied."""
         source: EventSource[()] = EventSource()
-        self.observe_entries(lambda entry: source.emit() if isinstance(entry, entry_types) else None)
+        for entry_type in entry_types:
+            self._entry_applied[entry_type].add_callback(source.emit)
         return source
 
     def run_on_events(self, step: Step, *sources: EventSource[()], min_interval_s: float = 0.0) -> None:

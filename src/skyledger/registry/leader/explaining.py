@@ -175,7 +175,9 @@ class JobExplainer:
         sources = [site for site in record.holders if site != campaign.site]
         transfer = f"{record.seal.input_bytes:,} bytes are in transfer from {' or '.join(sources)}"
         if failure := self.receiver.get_failed_transfer(record.seal):
-            transfer += f", which has failed for {get_time() - failure.started_at:.0f} s: {failure.cause}"
+            transfer += (
+                f", which has failed for {get_time() - failure.attempt.started_at:.0f} s: {failure.cause}"
+            )
         return "; ".join([transfer, *filter(None, map(self._describe_silence, sources))])
 
 

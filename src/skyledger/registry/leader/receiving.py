@@ -29,8 +29,21 @@ SLOW_TRANSFER_S = 2.0
 MAX_SLOW_TRANSFERS = 3
 
 
+class _Attempt(NamedTuple):
+    rank: int  # The negated number of jobs that waited for the block at `started_at`.
+    started_at: float
+    block: int
+    source: str
+    size: int
+
+
+class _RunningTransfer(NamedTuple):
+    attempt: _Attempt
+    task: asyncio.Task[Availability | None]
+
+
 class FailedTransfer(NamedTuple):
-    started_at: float  # The start of the first attempt in this term.
+    attempt: _Attempt  # The first attempt in this term.
     cause: str  # The cause of the latest failure.
 
 
@@ -46,11 +59,8 @@ class Receiver:
         self._repairer = repairer
         self._replicator = replicator
         self._get_priority = get_priority
-        self._transfers: dict[Purpose, dict[Offer, asyncio.Task[Availability | None]]] = {
-            purpose: {} for purpose in Purpose
-        }
+        self._transfers: dict[Purpose, dict[Offer, _RunningTransfer]] = {purpose: {} for purpose in Purpose}
         self._missing: dict[Purpose, dict[tuple[str, int], Offer]] = {purpose: {} for purpose in MAX_FETCHES}
-        self._started_at: dict[tuple[Purpose, Offer], float] = {}
         self._failed_inputs: dict[Offer, FailedTransfer] = {}  # A subset of the missing inputs.
         self._scanned_sequence = 0
         self._underreplicated = defaultdict[str, BitMap](BitMap)  # By campaign, at the last scan.
@@ -71,19 +81,18 @@ class Receiver:
 
     def list_slow_transfers(self) -> tuple[Transfer, ...]:
         """A block may have several offers and purposes in transit. Report the oldest."""
-        transfers: dict[tuple[str, int], Transfer] = {}
-        retried = {(Purpose.INPUT, offer): item.started_at for offer, item in self._failed_inputs.items()}
-        for (purpose, offer), started_at in itertools.chain(retried.items(), self._started_at.items()):
-            if purpose != Purpose.REPAIR and (age_s := get_time() - started_at) > SLOW_TRANSFER_S:
-                manifest = offer.seal.manifest
-                campaign, block = self._context.get_campaign(manifest.campaign), manifest.block
-                waiting_blocks = filter(campaign.is_assigned, campaign.graph.readers[block])
-                job_count = campaign.ledger.count_jobs((block, *waiting_blocks))
-                source = campaign.ledger.records[block].owner
-                transfer = Transfer(job_count, round(age_s, 1), block, source, campaign.site, offer.size)
-                key = campaign.name, block
-                transfers[key] = max(transfer, transfers.get(key, transfer))
-        return tuple(heapq.nlargest(MAX_SLOW_TRANSFERS, transfers.values()))
+        now, slowest = get_time(), dict[int, Transfer]()
+        running = *self._transfers[Purpose.INPUT].values(), *self._transfers[Purpose.CHECKPOINT].values()
+        attempts = [item.attempt for item in running] + [
+            item.attempt for item in self._failed_inputs.values()
+        ]
+        heap = [attempt for attempt in attempts if now - attempt.started_at > SLOW_TRANSFER_S]
+        heapq.heapify(heap)
+        while heap and len(slowest) < MAX_SLOW_TRANSFERS:
+            rank, started_at, block, source, size = heapq.heappop(heap)
+            transfer = Transfer(-rank, round(now - started_at, 1), block, source, self._context.site, size)
+            slowest.setdefault(block, transfer)
+        return tuple(slowest.values())
 
     async def receive_offer(self, caller: Identity, offer: Offer) -> OfferReply:
         manifest = offer.seal.manifest
@@ -113,13 +122,19 @@ class Receiver:
     ) -> asyncio.Task[Availability | None]:
         transfers = self._transfers[purpose]
         if offer not in transfers:
-            transfers[offer] = self._context.start_task(self._transfer_block, campaign, offer, purpose)
-        return transfers[offer]
+            block, ledger = offer.seal.manifest.block, campaign.ledger
+            job_count = ledger.count_jobs(
+                (block, *filter(campaign.is_assigned, campaign.graph.readers[block]))
+            )
+            transfers[offer] = _RunningTransfer(
+                _Attempt(-job_count, get_time(), block, ledger.records[block].owner, offer.size),
+                self._context.start_task(self._transfer_block, campaign, offer, purpose),
+            )
+        return transfers[offer].task
 
     async def _transfer_block(self, campaign: SiteCampaign, offer: Offer, purpose: Purpose) -> Availability:
         seal, block = offer.seal, offer.seal.manifest.block
         priority = self._get_priority(block) if purpose == Purpose.INPUT else rank_offer(offer)
-        self._started_at[purpose, offer] = get_time()
         try:
             result = await self._replicator.replicate_block(
                 campaign, seal, purpose, priority, with_inputs=offer.with_inputs
@@ -133,15 +148,14 @@ class Receiver:
             self._record_failure(purpose, offer, str(error))
             raise
         finally:
-            del self._transfers[purpose][offer], self._started_at[purpose, offer]
+            del self._transfers[purpose][offer]
             self._classify_block(campaign, campaign.ledger.records[block])
 
     def _record_failure(self, purpose: Purpose, offer: Offer, cause: str) -> None:
         manifest = offer.seal.manifest
         if self._missing[Purpose.INPUT].get((manifest.campaign, manifest.block)) == offer:
-            previous = self._failed_inputs.get(offer)
-            started_at = previous.started_at if previous else self._started_at[purpose, offer]
-            self._failed_inputs[offer] = FailedTransfer(started_at, cause)
+            first = self._failed_inputs.get(offer) or self._transfers[purpose][offer]
+            self._failed_inputs[offer] = FailedTransfer(first.attempt, cause)
 
     async def _fetch_missing_blocks(self) -> float | None:
         self._scan_ledger()
