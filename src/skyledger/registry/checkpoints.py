@@ -20,6 +20,7 @@ from skyledger.registry.outbound import WINDOW_S, Handoff, OutboundLink
 
 FAILURE_BACKOFF_S = 1.0
 CONGESTION_TIMEOUT_S = 2 * WINDOW_S  # Long enough for the next handoff to prove slow too.
+MAX_TARGET_AGE_S = 10.0
 REVIEW_INTERVAL_S = 0.4  # Between the scans of all open handoffs.
 
 
@@ -41,6 +42,8 @@ class CheckpointPlanner:
         self._receipts: dict[int, Receipt] = {}  # By block in `_seals`.
         self._failures: dict[int, _HandoffFailure] = {}  # By block in `_seals`.
         self._dirty_blocks: dict[int, None] = {}  # Only these blocks can need a new handoff.
+        # The total sealed bytes that must cross a link, and those that can lie on a frontier.
+        self._required_bytes = self._border_bytes = 0
         self._sites: list[str] = []  # The sites that could take offers at the last call.
         self._target: dict[int, Seal | None] = {}
         self._frontier: set[int] = set()
@@ -129,7 +132,9 @@ class CheckpointPlanner:
                 for table in (self._seals, self._receipts, self._failures, self._dirty_blocks):
                     table.pop(block, None)
                 if block in seals:
-                    self._seals[block] = seals[block]
+                    self._seals[block] = seal = seals[block]
+                    self._required_bytes += Offer(seal, with_inputs=False).size
+                    self._border_bytes += seal.input_bytes * (len(ledger.graph.readers[block]) > 1)
             self._mark_dirty((*ledger.graph.inputs[block], block))
 
     def _review_handoffs(self, now: float) -> None:
@@ -145,11 +150,15 @@ class CheckpointPlanner:
 
     def _update_target(self, ranks: Mapping[int, int], now: float) -> None:
         campaign, seals = self.campaign, self._seals
-        is_congested = now - self._congested_at < CONGESTION_TIMEOUT_S
-        target = self._target
+        # A short frontier delays acceptance, and relieves only a link whose load is mostly INPUT packs.
+        is_costly = self._border_bytes > self._required_bytes
+        is_congested = is_costly and now - self._congested_at < CONGESTION_TIMEOUT_S
+        target, age_s = self._target, now - self._selected_at
         if not is_congested:
             target = {block: seal for block, seal in target.items() if seal and seals.get(block) == seal}
-        if now - self._selected_at >= campaign.policy.checkpoint_interval_s and (is_congested or not target):
+        # Once its frontier is offered, a target's slow transfers cannot delay the next target.
+        is_late = age_s >= MAX_TARGET_AGE_S and self._frontier.isdisjoint(self._dirty_blocks)
+        if age_s >= campaign.policy.checkpoint_interval_s and (is_congested or is_late or not target):
             shards = list(filter(campaign.graph.is_patch_block, seals))
             if is_congested:
                 # Above the limit, the site starts no further shard.
