@@ -1,11 +1,17 @@
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
-from skyledger.protocol.ledger import Checkpoint, Receipt
-from skyledger.registry.checkpoints import CheckpointPlanner
+from skyledger.ledger.rules import select_acceptable_blocks
+from skyledger.protocol.ledger import Checkpoint, CheckpointBlock, Reassign, Receipt
+from skyledger.protocol.records import MoveReason
+from skyledger.registry.checkpoints import MAX_TARGET_AGE_S, CheckpointPlanner
+from skyledger.registry.frontier import select_closed_receipts
 from skyledger.registry.outbound import IDLE_TIMEOUT_S, MIN_OVERDUE_AGE_S, Handoff, OutboundLink
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1, WESTHAVEN, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph
+from tests.registry.test_known_faults_cost import count_executed_lines
 
 PEERS = [LYRA, WESTHAVEN]
 
@@ -140,3 +146,71 @@ def test_frontier_behind_a_stuck_sites_full_window_goes_to_the_third_site():
     planner._links[WESTHAVEN].offered_bytes = 100 << 20  # Keeps the stuck site the least loaded.
     handoffs = run_with_idle_links(planner)
     assert [each.site for each in handoffs if each.offer.with_inputs] == [LYRA, WESTHAVEN, WESTHAVEN]
+
+
+def build_strip(shard_count):
+    graph = build_strip_graph(shard_count)
+    return build_planner([], LedgerHarness([NORTHMOOR] * graph.block_count, graph))
+
+
+def seal_shards(site, shards, **arguments):
+    for shard in shards:
+        for block in (*site.campaign.graph.inputs[shard], shard):
+            if block not in site.campaign.seals:
+                site.seal_block(block, **arguments)
+
+
+def test_last_handoff_on_a_fast_link_is_hedged_before_the_idle_timeout():
+    site, planner = build_strip(20)
+    seal_shards(site, range(20))
+    stuck, *others = planner.start_handoffs(PEERS, 0.0)
+    finish_handoffs(planner, others)
+    (hedge,) = run_with_idle_links(planner)
+    assert (hedge.offer, hedge.started_at) == (stuck.offer, MIN_OVERDUE_AGE_S)
+
+
+def test_slow_transfer_does_not_delay_later_shards():
+    site, planner = build_strip(4)
+    seal_shards(site, [0], input_bytes=1)
+    handoffs = planner.start_handoffs([LYRA], 0.0)
+    finish_handoffs(planner, [each for each in handoffs if each.offer.seal.manifest.block != 0])
+    seal_shards(site, [1, 2], input_bytes=1)
+    finish_handoffs(planner, planner.start_handoffs([LYRA], MAX_TARGET_AGE_S))
+    assert {item.seal.manifest.block for item in planner.select_checkpoint()} & {0, 1, 2, 3} == {1, 2}
+
+
+def test_redone_block_needs_a_new_receipt():
+    site, planner = build_planner([I0, BORDER, P0])
+    finish_handoffs(planner, handoffs := planner.start_handoffs(PEERS, 0.0)[:2])
+    assert I0 in describe_handoffs(handoffs)
+    move = site.campaign.describe_move(I0, NORTHMOOR)
+    site.ledger.apply_command(NORTHMOOR, Reassign(CAMPAIGN, MoveReason.LOSS, NORTHMOOR, [move]))
+    site.copy_ledger()
+    for block in (I0, P0):
+        site.complete_jobs(block, range(site.campaign.graph.job_counts[block]), epoch=2)
+        site.seal_block(block, epoch=2)
+    assert describe_handoffs(planner.start_handoffs(PEERS, 1.0)) == {I0: False, P0: False}
+
+
+def test_closed_receipts_agree_with_the_rules():
+    site, random = build_strip(12)[0], Random(0)
+    seal_shards(site, range(11))
+    for _ in range(50):
+        seals = [(block, seal) for block, seal in site.campaign.seals.items() if random.random() < 0.9]
+        receipts = {block: Receipt(seal, LYRA, random.random() < 0.5) for block, seal in seals}
+        candidates = {block: CheckpointBlock(item.seal, item, None) for block, item in receipts.items()}
+        expected = select_acceptable_blocks(site.campaign.ledger, NORTHMOOR, candidates)
+        assert [*select_closed_receipts(site.campaign, receipts).values()] == [
+            item.receipt for item in expected
+        ]
+
+
+def test_planning_cost_is_independent_of_the_sealed_block_count():
+    def measure_cost(shard_count):
+        site, planner = build_strip(shard_count + 2)
+        seal_shards(site, range(shard_count))
+        planner.start_handoffs(PEERS, 0.0)
+        seal_shards(site, [shard_count])
+        return count_executed_lines(lambda: planner.start_handoffs(PEERS, 0.1))
+
+    assert measure_cost(100) < 1.5 * measure_cost(10)

@@ -10,19 +10,12 @@ from skyledger.registry.outbound import WINDOW_S
 from skyledger.registry.scheduling.borders import BorderModel
 from tests.ledger.fixtures import LYRA, NORTHMOOR, SITES, WESTHAVEN, LedgerHarness, build_seal
 from tests.registry.fixtures import SiteHarness, build_strip_graph
-from tests.registry.test_checkpoints import PEERS, finish_handoffs
+from tests.registry.test_checkpoints import PEERS, finish_handoffs, seal_shards
 
 
 def build_site(graph, shard_owners):
     owners = shard_owners + [shard_owners[readers[0]] for readers in graph.readers[graph.shard_count :]]
     return SiteHarness(LedgerHarness(owners, graph))
-
-
-def seal_shards(site, shards):
-    for block in dict.fromkeys(
-        block for shard in shards for block in (*site.campaign.graph.inputs[shard], shard)
-    ):
-        site.seal_block(block)
 
 
 def describe_frontier(graph, handoffs):

@@ -37,6 +37,7 @@ class OutboundLink:
         self._windowed_bytes = 0
         self._window = self._min_window = MIN_WINDOW_BYTES_PER_STORE * store_count
         self._recent_deliveries = (-math.inf, 0.0)  # Time, and a decaying sum of bytes.
+        self._peak_recent_bytes = 0.0  # The largest such sum, without the delivery that ended it.
         self._delivered_bytes = 0  # The total size of the offers that got a receipt.
         self._received_bytes = 0  # As reported by the site's stores, so it also rises during a transfer.
         self._active_at = self._reported_at = -math.inf
@@ -62,7 +63,9 @@ class OutboundLink:
         size = handoff.offer.size
         self._delivered_bytes += size
         if not handoff.offer.with_inputs:  # INPUT packs may have been pushed long before their offer.
-            self._recent_deliveries = (now, self._sum_recent_bytes(now) + size)
+            recent_bytes = self._sum_recent_bytes(now)
+            self._peak_recent_bytes = max(self._peak_recent_bytes, recent_bytes)
+            self._recent_deliveries = (now, recent_bytes + size)
         if handoff.is_windowed:
             change = size if now - handoff.started_at < WINDOW_S else -size // 2
             self._window = max(self._window + change, self._min_window)
@@ -70,14 +73,16 @@ class OutboundLink:
     def mark_if_overdue(self, handoff: Handoff, now: float) -> None:
         """A handoff is overdue if the link's queue does not explain its age.
 
-        That is so if the link is idle, or has delivered its whole backlog more than once in the meantime.
+        That is so if the link is idle, or has delivered its whole backlog more than once in the meantime,
+        or once delivered a multiple of its remaining backlog within `WINDOW_S`.
         """
         handoff.peak_backlog_bytes = max(handoff.peak_backlog_bytes, self.offered_bytes - self.overdue_bytes)
         if handoff.is_overdue or now - handoff.started_at < MIN_OVERDUE_AGE_S:
             return
         delivered_bytes = self._delivered_bytes - handoff.initial_delivered_bytes
         is_idle = self._reported_at > self._active_at + IDLE_TIMEOUT_S  # A full link delays reports.
-        if is_idle or delivered_bytes > OVERDUE_BACKLOG_RATIO * handoff.peak_backlog_bytes:
+        is_underused = self._peak_recent_bytes > OVERDUE_BACKLOG_RATIO * self.offered_bytes
+        if is_idle or is_underused or delivered_bytes > OVERDUE_BACKLOG_RATIO * handoff.peak_backlog_bytes:
             handoff.is_overdue = True
             self.overdue_bytes += handoff.offer.size
 
