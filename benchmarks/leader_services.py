@@ -7,6 +7,7 @@ completes its blocks in its queue's order, one entry for each.
 
 import argparse
 import asyncio
+import gc
 import hashlib
 import time
 from collections import Counter
@@ -17,6 +18,7 @@ from typing import Any
 from pyroaring import BitMap
 
 from benchmarks.harness import REPOSITORY, load_scaled_scenario
+from skyledger.cli.node import REGISTRY_GC_THRESHOLDS
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.config.scenario import Scenario
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
@@ -226,6 +228,8 @@ def main() -> None:
     add("--store-loss-at-s", type=float, default=float("inf"), help="when each site loses a store")
     options = parser.parse_args()
     model = Model(load_scaled_scenario(options.scenario, options.scale), options)
+    gc.freeze()
+    gc.set_threshold(*REGISTRY_GC_THRESHOLDS)
     for name, value in run_simulation(model.run_campaign()).items():
         print(f"{name}: {value:.1f}")
     for name, count in sorted(model.call_counts.items()):

@@ -171,10 +171,10 @@ def test_last_handoff_on_a_fast_link_is_hedged_before_the_idle_timeout():
 
 def test_slow_transfer_does_not_delay_later_shards():
     site, planner = build_strip(4)
-    seal_shards(site, [0], input_bytes=1)
+    seal_shards(site, [0], input_bytes=100)
     handoffs = planner.start_handoffs([LYRA], 0.0)
     finish_handoffs(planner, [each for each in handoffs if each.offer.seal.manifest.block != 0])
-    seal_shards(site, [1, 2], input_bytes=1)
+    seal_shards(site, [1, 2], input_bytes=100)
     finish_handoffs(planner, planner.start_handoffs([LYRA], MAX_TARGET_AGE_S))
     assert {item.seal.manifest.block for item in planner.select_checkpoint()} & {0, 1, 2, 3} == {1, 2}
 
@@ -214,3 +214,12 @@ def test_planning_cost_is_independent_of_the_sealed_block_count():
         return count_executed_lines(lambda: planner.start_handoffs(PEERS, 0.1))
 
     assert measure_cost(100) < 1.5 * measure_cost(10)
+
+
+def test_negligible_borders_make_each_shard_acceptable_by_itself():
+    site, planner = build_strip(3)
+    seal_shards(site, range(3), input_bytes=0)
+    handoffs = planner.start_handoffs(PEERS, 0.0)
+    assert len(handoffs) == site.campaign.graph.block_count
+    finish_handoffs(planner, [each for each in handoffs if each.offer.seal.manifest.block != 1])
+    assert {item.seal.manifest.block for item in planner.select_checkpoint()} & {0, 1, 2} == {0, 2}

@@ -8,7 +8,7 @@ from skyledger.registry.checkpoints import CONGESTION_TIMEOUT_S, CheckpointPlann
 from skyledger.registry.frontier import find_frontier, select_target
 from skyledger.registry.outbound import WINDOW_S
 from skyledger.registry.scheduling.borders import BorderModel
-from tests.ledger.fixtures import LYRA, NORTHMOOR, SITES, WESTHAVEN, LedgerHarness, build_seal
+from tests.ledger.fixtures import LYRA, NORTHMOOR, SITES, LedgerHarness, build_seal
 from tests.registry.fixtures import SiteHarness, build_strip_graph
 from tests.registry.test_checkpoints import PEERS, finish_handoffs, seal_shards
 

@@ -13,7 +13,7 @@ from skyledger.protocol.ledger import CampaignHeader
 from skyledger.protocol.operator import CampaignListing, CampaignState, SiteStatus, SlotUsage, Status
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.sites import AgedReport, SiteReport
+from skyledger.protocol.sites import AgedReport
 
 STALE_AFTER_S = 2.0  # An older report is displayed as stale.
 
@@ -31,7 +31,13 @@ def build_status(
     ledger: Ledger, campaign: Campaign | None, reports: Mapping[str, AgedReport], observer: str, time: float
 ) -> Status:
     """Return the view of a site that has a ledger quorum. `reports` has every site."""
-    sites = {site: _describe_site(ledger, campaign, aged) for site, aged in reports.items()}
+    done_counts = {
+        site: dict(campaign.iterate_done_blocks(aged.report)) if campaign else {}
+        for site, aged in reports.items()
+    }
+    sites = {
+        site: _describe_site(ledger, campaign, aged, done_counts[site]) for site, aged in reports.items()
+    }
     header = campaign.header if campaign else CampaignHeader()
     results = campaign.results if campaign else ResultTotals()
     site_reports = [aged.report for aged in reports.values()]
@@ -57,7 +63,7 @@ def build_status(
         excluded_job_count=campaign.count_excluded_jobs(site_reports) if campaign else 0,
         reused_job_count=results.reused_job_count,
         dropped_row_count=results.dropped_row_count,
-        remaining_job_counts=_count_remaining_jobs(campaign, site_reports) if campaign else {},
+        remaining_job_counts=_count_remaining_jobs(campaign, done_counts) if campaign else {},
         underreplicated_block_count=sum(
             len(
                 replicas.find_underreplicated_blocks(
@@ -111,14 +117,15 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
         site.done_job_count = done_job_counts[name]
 
 
-def _count_remaining_jobs(campaign: Campaign, reports: list[SiteReport]) -> dict[str, int]:
-    counts = {"image": 0, "patch": 0}
-    for report in reports:
-        totals = campaign.totals[report.site]
-        counts["image"] += totals.image_job_count - totals.accepted_image_job_count
-        counts["patch"] += totals.patch_job_count - totals.accepted_patch_job_count
-        for block, job_count in campaign.iterate_done_blocks(report):
-            counts[campaign.graph.get_stage_name(block)] -= job_count
+def _count_remaining_jobs(campaign: Campaign, done_counts: Mapping[str, Mapping[int, int]]) -> dict[str, int]:
+    """`done_counts` is by site and block."""
+    counts, shard_count = {"image": 0, "patch": 0}, campaign.graph.shard_count
+    for site, blocks in done_counts.items():
+        totals = campaign.totals[site]
+        patch_count = sum(count for block, count in blocks.items() if block < shard_count)
+        image_count = sum(blocks.values()) - patch_count
+        counts["image"] += totals.image_job_count - totals.accepted_image_job_count - image_count
+        counts["patch"] += totals.patch_job_count - totals.accepted_patch_job_count - patch_count
     return counts
 
 
@@ -148,10 +155,11 @@ def _list_release_problems(campaign: Campaign, reports: Mapping[str, AgedReport]
     return [*conflicts[:1], *find_release_problems(campaign)]
 
 
-def _describe_site(ledger: Ledger, campaign: Campaign | None, aged: AgedReport) -> SiteStatus:
+def _describe_site(
+    ledger: Ledger, campaign: Campaign | None, aged: AgedReport, done_counts: Mapping[int, int]
+) -> SiteStatus:
     report = aged.report
     totals = campaign.totals[report.site] if campaign else SiteTotals()
-    done_counts = dict(campaign.iterate_done_blocks(report)) if campaign else {}
     job_counts = campaign.graph.job_counts if campaign else []
     accepted_count = totals.accepted_job_count
     if campaign and campaign.is_discarded:  # R9: the count does not fall when the blocks are revoked.

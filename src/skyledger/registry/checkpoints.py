@@ -21,6 +21,7 @@ from skyledger.registry.outbound import WINDOW_S, Handoff, OutboundLink
 FAILURE_BACKOFF_S = 1.0
 CONGESTION_TIMEOUT_S = 2 * WINDOW_S  # Long enough for the next handoff to prove slow too.
 MAX_TARGET_AGE_S = 10.0
+NEGLIGIBLE_BORDER_RATIO = 0.05  # To the bytes that must cross a link.
 REVIEW_INTERVAL_S = 0.4  # Between the scans of all open handoffs.
 
 
@@ -66,9 +67,9 @@ class CheckpointPlanner:
             if not any(self._links[site].has_capacity(now, is_windowed=False) for site in sites):
                 break
             offers = self._list_offers(block, sites)
-            for offer, reader_sites in offers:
+            for offer, receivers in offers:
                 if self._needs_handoff(offer):
-                    started += self._start_handoff(offer, sites, now, reader_sites)
+                    started += self._start_handoff(offer, sites, now, receivers)
             if not any(self._needs_handoff(offer) for offer, _ in offers):
                 del self._dirty_blocks[block]
         return started
@@ -157,7 +158,10 @@ class CheckpointPlanner:
         if not is_congested:
             target = {block: seal for block, seal in target.items() if seal and seals.get(block) == seal}
         # Once its frontier is offered, a target's slow transfers cannot delay the next target.
-        is_late = age_s >= MAX_TARGET_AGE_S and self._frontier.isdisjoint(self._dirty_blocks)
+        is_late = age_s >= MAX_TARGET_AGE_S and not any(
+            self._needs_handoff(Offer(seals[block], True))
+            for block in self._frontier & self._dirty_blocks.keys()
+        )
         if age_s >= campaign.policy.checkpoint_interval_s and (is_congested or is_late or not target):
             shards = list(filter(campaign.graph.is_patch_block, seals))
             if is_congested:
@@ -197,10 +201,13 @@ class CheckpointPlanner:
         return select_target(campaign, shards, offered_blocks)
 
     def _list_offers(self, block: int, sites: Sequence[str]) -> list[tuple[Offer, list[str]]]:
-        """Return the offers that `block` requires, each with those of `sites` that will read it."""
+        """Return the offers that `block` requires, each with its receivers unless it is for the frontier."""
         seal = self._seals[block]
         if reader_sites := [site for site in self.campaign.list_reader_sites(block) if site in sites]:
             return [(Offer(seal, True), reader_sites)]
+        is_border = len(self.campaign.graph.readers[block]) > 1
+        if is_border and self._border_bytes < NEGLIGIBLE_BORDER_RATIO * self._required_bytes:
+            return [(Offer(seal, True), list(sites))]  # No shard then waits for a neighbour's transfer.
         offers: list[tuple[Offer, list[str]]] = []
         if all(reader in self._seals for reader in self.campaign.ledger.list_unaccepted_readers(block)):
             offers.append((Offer(seal, False), []))
@@ -216,14 +223,14 @@ class CheckpointPlanner:
         return not handoffs or (len(handoffs) == 1 and handoffs[0].is_overdue)
 
     def _start_handoff(
-        self, offer: Offer, sites: Sequence[str], now: float, reader_sites: Sequence[str]
+        self, offer: Offer, sites: Sequence[str], now: float, receivers: Sequence[str]
     ) -> list[Handoff]:
         """Return a handoff of `offer` to one of `sites`, if a link has capacity for it."""
-        is_windowed = offer.with_inputs and not reader_sites
+        is_windowed = offer.with_inputs and not receivers
         if handoffs := self._handoffs.get(offer):
             site, is_windowed = _find_other_site(sites, handoffs[0].site), True
         else:
-            site = self._choose_first_site(offer, reader_sites or sites)
+            site = self._choose_first_site(offer, receivers or sites)
             link = self._links[site]
             if link.overdue_bytes and not link.has_capacity(now, is_windowed=is_windowed):
                 # Overdue handoffs may never release their capacity.
