@@ -1,6 +1,5 @@
 """A front end's record of its workers: each one's latest poll, its reply, and whether it is alive."""
 
-import heapq
 import itertools
 from dataclasses import dataclass
 
@@ -54,7 +53,6 @@ class WorkerTable:
         self.changed_at: dict[str, float] = {}  # The workers to send to the leader, oldest first.
         # The workers that were known when the session started, and have not been sent in it yet.
         self.unsent_workers: set[str] = set()
-        self._deadlines: list[tuple[float, str]] = []  # A heap, with entries that have been superseded.
 
     @property
     def hold_s(self) -> float:
@@ -78,9 +76,7 @@ class WorkerTable:
         elif record.is_silent:
             self.changed_at.setdefault(name, now)
         record.is_connected, record.is_silent = not request.is_final, request.is_final
-        self._set_deadline(
-            record, now + compute_worker_timeout(min(max(request.hold_s, self.hold_s), MAX_HOLD_S))
-        )
+        record.deadline = now + compute_worker_timeout(min(max(request.hold_s, self.hold_s), MAX_HOLD_S))
         return record
 
     def record_disconnection(self, record: WorkerRecord, now: float) -> None:
@@ -102,9 +98,8 @@ class WorkerTable:
         return is_current
 
     def expire_workers(self, now: float) -> None:
-        while self._deadlines and self._deadlines[0][0] <= now:
-            deadline, name = heapq.heappop(self._deadlines)
-            if (record := self.records.get(name)) and record.deadline == deadline:
+        for name, record in self.records.items():
+            if record.deadline <= now and not record.is_silent:
                 record.is_silent = True
                 self.changed_at.setdefault(name, now)
 
@@ -121,7 +116,3 @@ class WorkerTable:
             del self.changed_at[name]
             self.unsent_workers.discard(name)
         return polls
-
-    def _set_deadline(self, record: WorkerRecord, deadline: float) -> None:
-        record.deadline = deadline
-        heapq.heappush(self._deadlines, (deadline, record.request.worker))

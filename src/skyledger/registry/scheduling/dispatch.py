@@ -6,6 +6,7 @@ an event touches only the workers that it names, and a tick reviews a fixed numb
 
 import heapq
 import math
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -49,9 +50,7 @@ class DispatchMachine:
         self._idle_workers: dict[Resources, list[tuple[tuple[float, int], WorkerState]]] = {}
         self._unreviewed_workers: list[WorkerState] = []
         self._occupied_front_ends: set[str] = set()  # Had workers when the review round started.
-        self._due_workers: list[WorkerState] = []  # The last tick left their reviews to `offer_work`.
-        # The workers that have not been told of a new campaign or pipeline version.
-        self._uninformed_workers: list[WorkerState] = []
+        self._due_workers: deque[WorkerState] = deque()  # `offer_work` continues with their reviews.
         self._pipeline_version: str | None = None
 
     @property
@@ -66,7 +65,7 @@ class DispatchMachine:
     def has_offers(self) -> bool:
         """Whether `offer_work` has something to do."""
         is_rebuilding = self.scheduler is not None and self.scheduler.queue.is_rebuilding
-        return is_rebuilding or bool(self._due_workers or self._uninformed_workers or self._find_idle_size())
+        return is_rebuilding or bool(self._due_workers or self._find_idle_size())
 
     def list_departed_front_ends(self) -> list[str]:
         """A silent front end stays registered while its workers keep their leases."""
@@ -107,7 +106,7 @@ class DispatchMachine:
             self.scheduler.attributor.handle_tick(now)
             # A job is not late while the news of its end may wait at a front end.
             self.scheduler.detect_stragglers(workers, now - self.sessions.max_queue_delay_s)
-        self._due_workers = workers
+        self._due_workers.extend(workers)
         self._review_due_workers(now)
 
     def offer_work(self, now: float) -> None:
@@ -118,17 +117,12 @@ class DispatchMachine:
             self.scheduler.queue.advance_rebuild()
             return
         offer_count = 0
-        while offer_count < OFFERS_PER_STEP:
-            if self._uninformed_workers:
-                worker = self._uninformed_workers.pop()
-            elif size := self._find_idle_size():
-                workers = self._idle_workers.pop(size)
-                _, worker = heapq.heappop(workers)
-                worker.is_idle = False
-                if workers:
-                    self._idle_workers[size] = workers  # Last, so that the sizes take turns.
-            else:
-                return
+        while offer_count < OFFERS_PER_STEP and (size := self._find_idle_size()):
+            workers = self._idle_workers.pop(size)
+            _, worker = heapq.heappop(workers)
+            worker.is_idle = False
+            if workers:
+                self._idle_workers[size] = workers  # Last, so that the sizes take turns.
             offer_count += max(1, len(self._answer_poll(worker, now)))
 
     def answer_worker(self, name: str, now: float) -> None:
@@ -143,7 +137,7 @@ class DispatchMachine:
             self._send_reply(worker.session, worker.name, worker.sequence, "the worker has timed out")
 
     def _review_due_workers(self, now: float) -> None:
-        workers, self._due_workers = self._due_workers[:OFFERS_PER_STEP], self._due_workers[OFFERS_PER_STEP:]
+        workers = [self._due_workers.popleft() for _ in range(min(OFFERS_PER_STEP, len(self._due_workers)))]
         for worker in filter(self._is_known, workers):
             if worker.session and worker.session.front_end not in self.sessions.sessions:
                 self._record_silence(worker, now)
@@ -314,4 +308,4 @@ class DispatchMachine:
         elif version == self._pipeline_version:
             return
         self._pipeline_version = version
-        self._uninformed_workers = list(self.leases.workers.values())
+        self._due_workers = deque(reversed(self.leases.workers.values()))  # A review announces `version`.

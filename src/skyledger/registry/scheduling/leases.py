@@ -8,11 +8,7 @@ from operator import attrgetter
 from msgspec import Struct, field
 from pyroaring import BitMap
 
-from skyledger.protocol.resources import (
-    NO_RESOURCES,
-    Resources,
-    count_concurrent_jobs,
-)
+from skyledger.protocol.resources import NO_RESOURCES, Resources, count_concurrent_jobs
 from skyledger.protocol.work import Backlog, PollRequest
 from skyledger.registry.scheduling.evidence import EvidenceTable
 from skyledger.registry.scheduling.sessions import Session
