@@ -5,11 +5,14 @@ import os
 from unittest import mock
 
 import pytest
+import uvloop
 
 from skyledger.pipeline.environment.digests import ImportTracker
+from skyledger.pipeline.versions import InstalledCode
 from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.processes.in_worker import LoopGuard
+from tests.worker.site import IMAGE_BLOCK
 from tests.worker.test_isolation import assert_jobs_succeed, run_jobs
 
 SOURCE = """
@@ -107,3 +110,16 @@ def test_campaign_with_an_equal_plan_loads_the_pipeline_again(install_statement)
     with mock.patch("skyledger.worker.loading.decode_plan", return_value=site.plan):
         first, repeated, successor = (asyncio.run(load_campaign(name)) for name in "aab")
     assert first is repeated and first is not successor
+
+
+def test_jobs_that_end_together_share_a_check_of_the_code(install_statement):
+    site = install_statement("await asyncio.sleep(0.4)", is_in_worker=True)
+
+    async def run_block():
+        async with site.start_worker(189):
+            await site.run_block(IMAGE_BLOCK)
+
+    is_unchanged = InstalledCode.is_unchanged
+    with mock.patch.object(InstalledCode, "is_unchanged", autospec=True, side_effect=is_unchanged) as check:
+        uvloop.run(run_block())
+    assert len(site.list_done_jobs()) == 189 and 3 < check.call_count < 60

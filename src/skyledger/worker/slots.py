@@ -5,7 +5,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing, nullcontext
+from contextlib import AsyncExitStack, asynccontextmanager, closing, nullcontext
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
@@ -99,7 +99,7 @@ class SlotPool:
         self._unchecked: list[_UncheckedResults] = []
         self._has_results = asyncio.Event()
         self._checked_at = -math.inf
-        self._next_check = asyncio.Event()  # Set once the items that are now in `_unchecked` are handled.
+        self._reservations = AsyncExitStack()  # The outbox capacity for the outputs in `_unchecked`.
         self._last_job_seconds = {"image": 0.0, "patch": 0.0}
 
     @property
@@ -134,7 +134,7 @@ class SlotPool:
 
     async def run(self) -> None:
         with nullcontext() if self._context.shared_runner else closing(self.runner):
-            async with self._tasks:
+            async with self._reservations, self._tasks:
                 self._tasks.create_task(self._check_results())
                 while True:
                     await self._has_changed.wait()
@@ -150,22 +150,24 @@ class SlotPool:
     @asynccontextmanager
     async def _reserve_capacity(self, byte_count: int) -> AsyncIterator[None]:
         """The reservation lasts until the outbox itself counts the outputs."""
-        async with self._outbox.reserve_capacity(byte_count):
+        async with AsyncExitStack() as stack:
+            await stack.enter_async_context(self._outbox.reserve_capacity(byte_count))
             yield
             if self._unchecked:
-                await self._next_check.wait()
+                self._reservations.push_async_exit(stack.pop_all())
 
     async def _check_results(self) -> None:
         while True:
             await self._has_results.wait()
             self._has_results.clear()
-            if delay_s := await self._accept_unchecked_results():
+            async with self._reservations.pop_all():
+                delay_s = await self._accept_unchecked_results()
+            if delay_s:
                 await asyncio.sleep(delay_s)
 
     async def _accept_unchecked_results(self) -> float:
         """Check each pipeline's files once for all jobs that have ended. Return the next check's delay."""
-        items, check = self._unchecked, self._next_check
-        self._unchecked, self._next_check = [], asyncio.Event()
+        items, self._unchecked = self._unchecked, []
         pipelines = dict.fromkeys(item.group.pipeline for item in items)
         intact_pipelines = [pipeline for pipeline in pipelines if await self._verify_code(pipeline)]
         for group, results, slot_count, job_seconds in items:
@@ -175,7 +177,6 @@ class SlotPool:
             else:
                 self._outbox.add_cancelled_seconds(job_seconds * len(results.indexes))
                 self._listener.return_jobs(group.select_jobs(results.indexes))
-        check.set()
         return group.stage.config.in_worker * min(CHECK_INTERVAL_SHARE * job_seconds, MAX_CHECK_INTERVAL_S)
 
     async def _verify_code(self, pipeline: Pipeline) -> bool:

@@ -36,9 +36,7 @@ class CommandCall(IsolatedCall):
                 return self._isolate_error(error)
             check_free_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
-            async with self._context.reserve_capacity(
-                await asyncio.to_thread(_measure_outputs, config, child)
-            ):
+            async with self._context.reserve_capacity(_measure_outputs(config, child)):
                 results = await asyncio.to_thread(_read_results, config, batch, child.scratch_directory, log)
                 if results.failures:
                     await self._check_failure(f"{results.failures[0]}\n{log}")

@@ -32,6 +32,7 @@ MAX_TMPDIR_BYTES = 64  # A socket's path has at most 107 bytes, and `multiproces
 # A batch system signals every process of a pilot, and this one must still clean up.
 IGNORED_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
+_prctl = ctypes.CDLL(None).prctl
 
 # Runs in the new process, with the arguments and the further descriptors from the worker.
 Program = Callable[[list[str], list[int]], None]
@@ -69,7 +70,7 @@ def fork_process(run: Callable[[], object]) -> int:
 
 def adopt_orphans() -> None:
     """Make orphaned descendants children of this process."""
-    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
 
 
 def has_children() -> bool:
@@ -100,7 +101,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
         os.mkdir(scratch_directory := os.path.join(directory, SCRATCH_NAME))
         os.chdir(scratch_directory)
         send_message((os.getpid(), directory))
-        with connection.makefile() as reader:
+        with connection.makefile("rb") as reader:
             if not (line := reader.readline()):
                 return
         launch = Launch(*json.loads(line))
@@ -116,7 +117,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
 def _prepare_process(launch: Launch) -> None:
     # The program's signals to its own process group must not reach the supervisor.
     (os.setsid if launch.starts_session else os.setpgrp)()
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
         signal.signal(signal_number, signal.SIG_DFL)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would be deleted with the directory.
