@@ -45,7 +45,7 @@ class FrontEnd:
         self._held_calls: dict[str, asyncio.Future[str | None]] = {}  # By worker. A result is a refusal.
         self._has_changes = asyncio.Event()
         self._has_stores = False
-        self._loop_delay_s = self._next_batch_at = 0.0
+        self._loop_delay_s = 0.0
         self._leader_lost_at: float | None = -math.inf  # A store of another cluster never finds one (R13).
         network.register_handler(POLL_WORK, self._poll_work)
         network.register_handler(REPORT_WORK, self._reports.report_work)
@@ -121,7 +121,7 @@ class FrontEnd:
             await self._reports.is_backlog_short.wait()  # More leases would lengthen the backlog.
             await self._send_changes(session)
             if len(self._workers.changed_at) < MAX_BATCH_SIZE:
-                await asyncio.sleep(self._next_batch_at - get_time())
+                await asyncio.sleep(self._reports.batch_interval_s)
 
     async def _send_changes(self, session: int, *, is_first: bool = False) -> None:
         polls = self._workers.take_changes(get_time())
@@ -149,7 +149,7 @@ class FrontEnd:
         )
         response = await self._leader.call_once(RELAY_POLLS, batch, timeout_s=REPORT_TIMEOUT_S)
         self._leader_lost_at, self._reports.batch_interval_s = None, response.batch_interval_s
-        self._has_stores, self._next_batch_at = response.has_stores, get_time() + response.batch_delay_s
+        self._has_stores = response.has_stores
         self._backoff.reset_delay()
         for relayed in filter(workers.record_reply, response.replies):
             self._release_call(relayed.worker, relayed.reply if isinstance(relayed.reply, str) else None)

@@ -50,7 +50,6 @@ class ReplyBatch(Message, frozen=True):
     replies: list[RelayedReply]
     batch_interval_s: float  # Between batches that are not full.
     has_stores: bool = True  # Enough stores are writable for an upload.
-    batch_delay_s: float = 0.0  # Until all front ends' next batches. Together they find warm CPU caches.
 
 
 class ReportResult(Message, frozen=True):

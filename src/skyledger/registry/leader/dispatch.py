@@ -116,9 +116,7 @@ class Dispatcher:
             await wait_for_event(has_replies, EMPTY_BATCH_HOLD_S)
             if self._held_batches.get(batch.front_end) is has_replies:
                 del self._held_batches[batch.front_end]
-        interval_s = self.get_batch_interval()
-        delay_s = interval_s and -get_time() % interval_s
-        return ReplyBatch(session.take_replies(), interval_s, self._has_stores, delay_s)
+        return ReplyBatch(session.take_replies(), self.get_batch_interval(), self._has_stores)
 
     def _handle_batch(self, batch: PollBatch) -> Session:
         if self._restart_at is None:  # Without a scheduler, a reply would end the workers' campaign.
