@@ -50,7 +50,8 @@ timeout_s = 1500
 
 @pytest.mark.slow
 @runs_cluster
-def test_no_job_runs_twice_after_failovers_and_a_cut(tmp_path):
+def test_no_job_runs_twice_after_failovers_and_a_cut(tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.end_to_end.commands.COMMAND_TIMEOUT_S", JOB_S + 300)
     (tmp_path / "pipeline.py").write_text(PIPELINE)
     log_path, output_directory = tmp_path / "starts.log", tmp_path / "output"
     scenario = SCENARIO.format(log_path=log_path, job_s=JOB_S, cut_s=CUT_S)
