@@ -86,6 +86,16 @@ and it named the leader from 4,000 jobs/s.
 
 The last four minutes average 90% of the peak of done jobs, and the worst has 81%. Acceptance in the first two rows includes a backlog.
 
+## `fleet.toml` on eight cores
+
+| Variant | Published after, s | From 15% to 80% done, s | Elections without a fault |
+| --- | --- | --- | --- |
+| Unchanged | 1,052; 1,118; stopped at 1,162 with 99.4% accepted | 407; 407; 464 | 0; 0; 0 |
+| Two stores per site | 1,082 | 427 | 1 |
+| Jobs a third as long | 1,022 | 470, a utilization of 0.29 | 3 |
+
+Full utilization needs about 410 s for that phase with 40 s jobs. All runs were stopped before verification. The last variant took 637 to 878 s on other machines and earlier builds.
+
 ## Not changed
 
 Raft's clock counts ticks, so a late event loop lengthens an election. Counting real time would depose more leaders on a saturated machine,
