@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from skyledger.config.campaign import SkyConfig
-from skyledger.plan import expansion, ranks
+from skyledger.plan import ranks
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import build_lsstcam, build_single_detector_camera
 from skyledger.plan.estimates import BoxEstimator
 from skyledger.plan.expansion import PlanExpander
-from skyledger.plan.footprints import compute_image_footprints
+from skyledger.plan.footprints import Footprints
 from skyledger.plan.projection import project_images
 from skyledger.plan.ranks import find_job_numbers
 from skyledger.plan.sphere import compute_camera_axes, compute_dot_products, quantize_angles
@@ -81,9 +81,9 @@ def test_few_images_are_projected(monkeypatch):
     blocks = expander.find_image_blocks(exposure_index, detector)
 
     def count_images(*arguments):
-        image_counts.append(len(arguments[-1]))
-        return compute_image_footprints(*arguments)
+        image_counts.append(len(arguments[3]))
+        return Footprints(*arguments)
 
-    monkeypatch.setattr(expansion, "compute_image_footprints", count_images)
+    monkeypatch.setattr("skyledger.plan.footprints.Footprints", count_images)
     find_job_numbers(expander, blocks, exposure_index, detector)
     assert 189 < sum(image_counts) < 0.05 * expander.plan.graph.image_job_count

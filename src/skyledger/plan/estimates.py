@@ -13,9 +13,12 @@ import numpy as np
 
 from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
 from skyledger.plan.camera import Camera
-from skyledger.plan.healpix import POLAR_CAP_Z
+from skyledger.plan.footprints import pack_boxes
+from skyledger.plan.healpix import FACE_COUNT, POLAR_CAP_Z
 from skyledger.plan.projection import MAX_PADDING, bound_smooth_padding, find_candidate_faces
 from skyledger.plan.sphere import ARCSECOND
+
+UNKNOWN_BOX_KEY = 0
 
 _CHUNK_IMAGES = 32_000
 _NODES = np.cos(np.arange(1, 8, 2) * math.pi / 8)  # Chebyshev nodes in [-1, 1].
@@ -35,6 +38,19 @@ class BoxEstimates(NamedTuple):
     bounds: FloatArray  # The first and last (x, y) in face coordinates; shape (2, 2, image).
     tolerance: float
     is_valid: BoolArray  # The image lies inside the zone. An image has at most one valid estimate.
+
+    def find_small_boxes(self, order: int) -> tuple[IntArray, BoolArray]:
+        """Return each image's slot at `order`, and a mask of the images for which it is certain.
+
+        A box of at most 2 x 2 cells is identified by the sums of its first and last coordinates. Its *slot*
+        packs the sums for y and x in `order + 1` bits each. A larger box is never certain.
+        """
+        scaled, tolerance = self.bounds * (1 << order), self.tolerance * (1 << order)
+        first, last = boxes = (scaled - tolerance).astype(np.int32)
+        is_certain = self.is_valid & (boxes == (scaled + tolerance).astype(np.int32)).all(axis=(0, 1))
+        is_certain &= (last - first <= 1).all(axis=0)
+        x, y = first + last
+        return y << (order + 1) | x, is_certain
 
 
 class BoxEstimator:
@@ -68,6 +84,15 @@ class BoxEstimator:
                 tolerance = float(tolerances[rows[chunk]].max())
                 yield BoxEstimates(rows[chunk], face, bounds, tolerance, _is_in_zone(bounds, face, is_polar))
 
+    def find_box_keys(self, axes: FloatArray, order: int) -> IntArray:
+        """Return each image's face and slot plus 1, or UNKNOWN_BOX_KEY. The shape is (exposure, detector)."""
+        keys = np.full((axes.shape[-1], self._camera.detector_count), UNKNOWN_BOX_KEY, np.uint32)
+        for estimates in self.estimate_boxes(axes):
+            slots, is_certain = estimates.find_small_boxes(order)
+            face_keys = slots.view(np.uint32) + ((estimates.face << 2 * (order + 1)) + 1)
+            keys[estimates.rows] |= (face_keys * is_certain).reshape(len(estimates.rows), -1)
+        return keys
+
     def _compute_tolerances(self, axis_distance: FloatArray) -> FloatArray:
         """Up to a tolerance of MAX_PADDING no image is subdivided, so its box is that of its corners."""
         clearance = np.maximum(axis_distance - math.sqrt(2) * self._half_side, 1e-9)
@@ -81,6 +106,13 @@ class BoxEstimator:
         corners.min(axis=0, out=bounds[0])
         corners.max(axis=0, out=bounds[1])
         return bounds
+
+
+def unpack_box_keys(keys: IntArray, order: int) -> IntArray:
+    """Convert known keys of `find_box_keys` to the boxes of `footprints.pack_boxes`."""
+    face, y, x = np.unravel_index(keys - 1, (FACE_COUNT, 2 << order, 2 << order))
+    sums = np.array([x, y])
+    return pack_boxes(face, np.array([sums >> 1, (sums + 1) >> 1]))
 
 
 def _project_in_zone(vectors: FloatArray, face: int, is_polar: bool) -> FloatArray:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique
 from skyledger.plan.candidates import CandidateFinder
 from skyledger.plan.classification import ImageClassifier
-from skyledger.plan.footprints import Footprints, compute_image_footprints, project_in_chunks
+from skyledger.plan.footprints import Footprints, project_in_chunks
 from skyledger.plan.images import ImageColumns, describe_images
 from skyledger.plan.plan import Plan
 from skyledger.plan.raster import rasterize_quads
@@ -118,11 +118,7 @@ class PlanExpander:
         self, exposure_index: IntArray, detector: IntArray
     ) -> Iterator[tuple[slice, Footprints]]:
         exposures, camera = self.plan.exposures, self.plan.camera
-        return project_in_chunks(
-            len(detector),
-            _CHUNK_IMAGES,
-            lambda chunk: compute_image_footprints(exposures, camera, exposure_index[chunk], detector[chunk]),
-        )
+        return project_in_chunks(exposures, camera, exposure_index, detector, _CHUNK_IMAGES)
 
     def _expand_blocks_read_by(self, readers: tuple[int, ...]) -> dict[int, ImageJobs]:
         """Expand every block that all of `readers` read, since the same candidates contain them all."""

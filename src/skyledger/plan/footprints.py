@@ -5,14 +5,14 @@ boxes, one for each face that it may touch. Many images share an extent, so read
 """
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 
 import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
 from skyledger.plan import limits
-from skyledger.plan.arrays import FloatArray, IntArray, expand_ranges, factorize_values
+from skyledger.plan.arrays import IntArray, expand_ranges, factorize_values
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.healpix import encode_cells
@@ -31,10 +31,19 @@ class Footprints:
     """`quads` holds the projection of the images onto each face that they may touch."""
 
     def __init__(
-        self, camera: Camera, corner_vectors: FloatArray, boresights: FloatArray, exposure: IntArray
+        self,
+        exposures: Exposures,
+        camera: Camera,
+        exposure_index: IntArray,
+        detector: IntArray,
+        box_order: int | None = None,
     ) -> None:
-        """`corner_vectors` has the shape (3, 4, image). `exposure` is each image's index in `boresights`."""
-        candidate_faces = find_candidate_faces(boresights, camera.field_radius)
+        """With `box_order`, the only valid use is `group_by_extent` at that order."""
+        indexes, exposure = factorize_values(exposure_index)
+        axes = exposures.compute_axes(indexes).astype(np.float32)
+        corners = camera.corner_vectors.astype(np.float32).take(detector, axis=-1)
+        corner_vectors = compute_dot_products(axes.take(exposure, axis=-1)[:, :, None], corners)
+        candidate_faces = find_candidate_faces(axes[2], camera.field_radius)
         self.image_count = len(exposure)
         self.quads: dict[int, Quads] = {}
         for face in np.flatnonzero(candidate_faces.any(axis=1)).tolist():
@@ -43,7 +52,7 @@ class Footprints:
                 corner_vectors if len(image) == self.image_count else corner_vectors.take(image, axis=-1)
             )
             self.quads[face] = project_images(
-                image, vectors, camera.max_edge_length, face, camera.max_aspect_ratio
+                image, vectors, camera.max_edge_length, face, camera.max_aspect_ratio, box_order
             )
 
     def group_by_extent(self, order: int) -> tuple[list[Extent], IntArray]:
@@ -74,35 +83,20 @@ class Footprints:
         return {face: _compute_bounds(quads, self.image_count) for face, quads in self.quads.items()}
 
 
-def compute_exposure_footprints(exposures: Exposures, camera: Camera, indexes: IntArray) -> Footprints:
-    """Project every detector of the exposures at `indexes`, in (exposure, detector) order."""
-    axes = exposures.compute_axes(indexes).astype(np.float32)
-    corners = np.tile(camera.corner_vectors.astype(np.float32), len(indexes))
-    vectors = compute_dot_products(axes.repeat(camera.detector_count, axis=-1)[:, :, None], corners)
-    exposure = np.repeat(np.arange(len(indexes)), camera.detector_count)
-    return Footprints(camera, vectors, axes[2], exposure)
-
-
-def compute_image_footprints(
-    exposures: Exposures, camera: Camera, exposure_index: IntArray, detector: IntArray
-) -> Footprints:
-    """Project single images, with results bit-identical to those of `compute_exposure_footprints`."""
-    indexes, exposure = factorize_values(exposure_index)
-    axes = exposures.compute_axes(indexes).astype(np.float32)
-    corners = camera.corner_vectors.astype(np.float32).take(detector, axis=-1)
-    vectors = compute_dot_products(axes.take(exposure, axis=-1)[:, :, None], corners)
-    return Footprints(camera, vectors, axes[2], exposure)
-
-
 def project_in_chunks(
-    item_count: int, max_chunk_size: int, project_chunk: Callable[[slice], Footprints]
+    exposures: Exposures,
+    camera: Camera,
+    exposure_index: IntArray,
+    detector: IntArray,
+    max_chunk_size: int,
+    box_order: int | None = None,
 ) -> Iterator[tuple[slice, Footprints]]:
     """Yield consecutive chunks. They shrink where images need many quadrilaterals, such as on a pole."""
     start, chunk_size = 0, max_chunk_size
-    while start < item_count:
-        chunk = slice(start, min(start + chunk_size, item_count))
+    while start < len(detector):
+        chunk = slice(start, min(start + chunk_size, len(detector)))
         try:
-            footprints = project_chunk(chunk)
+            footprints = Footprints(exposures, camera, exposure_index[chunk], detector[chunk], box_order)
         except QuadLimitError:
             if chunk.stop - start == 1:
                 raise
@@ -145,7 +139,7 @@ def _compute_bounds(quads: Quads, image_count: int) -> IntArray:
     return bounds
 
 
-def pack_boxes(face: int, bounds: IntArray) -> IntArray:
+def pack_boxes(face: int | IntArray, bounds: IntArray) -> IntArray:
     """Pack (face, first x, first y, last x, last y). A last y of -1 sets every bit, giving `_NO_BOX`."""
     first, last = (bounds[:, 0] << _COORDINATE_BITS) | bounds[:, 1]
     first |= face << (2 * _COORDINATE_BITS)

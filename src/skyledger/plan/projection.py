@@ -91,8 +91,12 @@ def project_images(
     max_edge_length: float,
     face: int,
     max_aspect_ratio: float = math.inf,
+    box_order: int | None = None,
 ) -> Quads:
-    """Cover the parts of the images that lie in `face`. `corner_vectors` has the shape (3, 4, image)."""
+    """Cover the parts of the images that lie in `face`. `corner_vectors` has the shape (3, 4, image).
+
+    With `box_order`, the result cannot be rasterised, but has the same bounding cells of that order.
+    """
     vectors = _rotate_to_face(corner_vectors, face)
     edge_length: FloatArray = np.array([max_edge_length], np.float32)
     levels = []
@@ -101,6 +105,8 @@ def project_images(
         quads = _project_quads(image, vectors, edge_length, face)
         is_near = _overlaps_lune(vectors) & ((quads.upper >= 0) & (quads.lower < 1)).all(axis=0)
         is_accurate = quads.padding <= MAX_PADDING
+        if box_order is not None and not is_accurate.all():
+            is_accurate |= _has_final_box(quads, box_order)
         levels.append(quads.select_rows(is_near & is_accurate))
         inaccurate = np.flatnonzero(is_near & ~is_accurate)
         if not len(inaccurate):
@@ -121,6 +127,18 @@ def bound_smooth_padding(max_edge_length: float, min_axis_distance: FloatArray) 
     """Bound the padding of an image that does not cross the boundary of a polar cap."""
     curvature_error = _bound_curvature_error(np.array([max_edge_length]), min_axis_distance[None])
     return curvature_error + 2 * _ROUNDING_ERROR  # Inside a cap, `_bound_cap_boundary_error` adds the second.
+
+
+def _has_final_box(quads: Quads, order: int) -> BoolArray:
+    """Return a mask of the quadrilaterals whose subdivision would have the same bounding cells of `order`.
+
+    The parts of a quadrilateral include its corners, and exceed its padded box by at most their own padding.
+    """
+    margin = MAX_PADDING + _ROUNDING_ERROR
+    outer = np.array([quads.lower - margin, quads.upper + margin])
+    inner = np.array([quads.corners.min(axis=1), quads.corners.max(axis=1)])
+    is_same_cell = np.floor(outer * (1 << order)) == np.floor(inner * (1 << order))
+    return np.asarray((is_same_cell & (outer > 0) & (outer < 1)).all(axis=(0, 1)))
 
 
 def _rotate_to_face(vectors: FloatArray, face: int | IntArray) -> FloatArray:
