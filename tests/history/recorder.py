@@ -10,12 +10,14 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 from pyroaring import BitMap
+from xxhash import xxh3_128_hexdigest
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import Method, Network, RpcError
 from skyledger.net.transport import open_network
-from skyledger.protocol import control, operator, work
+from skyledger.protocol import control, operator, spool, work
 from skyledger.protocol.jobs import LIST_FAILURES, SitePause
 from skyledger.protocol.records import BlockRecord, Release
 from tests.history.checker.events import FILE_SUFFIX, FORMAT, GZIP_WINDOW_BITS
@@ -76,16 +78,20 @@ class RecordingNetwork:
         self._recorder = recorder
         self._block_records: dict[str, list[BlockRecord]] = {}  # By campaign.
         self._worker = None
+        self._spooled_rows: dict[str, memoryview] = {}  # By digest.
         self._poll_ticks: dict[int, int] = {}  # By revision of the open poll.
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._network, name)
 
     async def call(self, target: str, method: Method[Any, Any], request: Any, **options: Any) -> Any:
+        if method is spool.SPOOL_ROWS:
+            self._spooled_rows[xxh3_128_hexdigest(request.rows)] = request.rows
         if not method.name.startswith(RECORDED_METHOD_PREFIXES):
             return await self._network.call(target, method, request, **options)
         append_event = self._recorder.append_event
-        tick = append_event("request", method=method.name, target=target, **_describe_request(request))
+        fields = _describe_request(self._add_spooled_rows(request) if method is work.REPORT_WORK else request)
+        tick = append_event("request", method=method.name, target=target, **fields)
         if method is work.POLL_WORK:
             if request.first_sequence not in self._poll_ticks or request.worker != self._worker:
                 self._poll_ticks, self._worker = {}, request.worker
@@ -95,7 +101,9 @@ class RecordingNetwork:
         except RpcError as error:
             append_event("error", request=tick, code=error.code, message=str(error))
             raise
-        if method is not work.POLL_WORK:
+        if method is work.REPORT_WORK and reply.stale_holders:
+            append_event("error", request=tick, code="unavailable", message=f"stale: {reply.stale_holders}")
+        elif method is not work.POLL_WORK:
             append_event("reply", request=tick, **self._describe_reply(reply))
         elif reply.reply:  # The leader decided it after the first transmission of the revision that it names.
             append_event(
@@ -104,6 +112,13 @@ class RecordingNetwork:
         elif not request.is_final:
             append_event("reply", request=tick, leases=[], cancelled_lease_ids=[])
         return reply
+
+    def _add_spooled_rows(self, request: work.ReportRequest) -> work.ReportRequest:
+        completions = [
+            replace(item, rows=self._spooled_rows[item.spooled.digest]) if item.spooled else item
+            for item in request.completions
+        ]
+        return replace(request, completions=completions)
 
     def _describe_reply(self, reply: object) -> dict[str, Any]:
         match reply:

@@ -1,6 +1,7 @@
 """`python -m tests.history.worker HISTORY_DIRECTORY node worker ...`: the real command, with a recorder."""
 
 import contextlib
+import os
 import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -9,6 +10,7 @@ from unittest import mock
 from skyledger.cli.main import main
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import Identity
+from skyledger.worker import row_replication
 from tests.history.recorder import RecordingNetwork, create_site_recorder
 
 
@@ -22,6 +24,8 @@ def run_recorded_command(history_directory: Path, arguments: list[str]) -> None:
             async with recorder.open_network(cluster, directory, identity, *options) as network:
                 yield network
 
+    if os.getpid() % 2:  # A history's reports are small, so about half of the workers spool all of theirs.
+        row_replication.MAX_LOGGED_ROW_BYTES = 0
     with mock.patch("skyledger.cli.node.open_network", open_recording_network):
         main(arguments)
 

@@ -294,6 +294,7 @@ def run_cluster(
             Environment([cluster.pipeline.describe_environment(get_current_process().name, name)])
             for name in spec.stages
         ],
+        "skyledger.worker.row_replication.MAX_LOGGED_ROW_BYTES": settings.max_logged_row_bytes,
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.worker.loading.PlanExpander": lambda plan: (
             build_shared_expander(cluster.plan) if cluster.has_one_plan else PlanExpander(plan)

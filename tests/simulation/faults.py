@@ -11,7 +11,7 @@ from random import Random
 from skyledger.config.cluster import Role
 from skyledger.net.limiter import MAX_ADMITTED_BYTES
 from skyledger.net.rpc import TrafficClass
-from skyledger.protocol import ledger, sites, store, work
+from skyledger.protocol import ledger, sites, spool, store, work
 from skyledger.testbed.foreign import write_foreign_directory
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.disk import SimulatedDisk
@@ -42,6 +42,7 @@ TRIGGER_METHODS = (
     sites.CONFIRM_FILES,
     ledger.PROPOSE_COMMAND,
 )
+SPOOL_METHODS = (spool.SPOOL_ROWS, spool.SPOOL_ROWS, spool.READ_SPOOL)
 
 
 class DamageBudget:
@@ -60,7 +61,11 @@ class DamageBudget:
         if host in self.replaced_hosts or self.replaced_hosts.intersection(peers):
             return False
         if host.role == Role.REGISTRY:
-            unrepaired = [peer for peer in damaged if peer in self.undetected_hosts or not peer.is_voter]
+            unrepaired = [
+                peer
+                for peer in damaged
+                if peer in self.undetected_hosts or not peer.is_voter or peer.disk.has_corrupt_spool()
+            ]
             if len(unrepaired) >= len(peers) // 2:
                 return False
         elif host.role == Role.STORE and damaged:
@@ -435,7 +440,8 @@ class FaultInjector:
     async def _choose_target(self) -> Host:
         cluster, random = self._cluster, self._random
         if random.random() < 0.4:
-            method, kind = random.choice(TRIGGER_METHODS), random.choice(("request", "reply"))
+            methods = TRIGGER_METHODS + SPOOL_METHODS * (cluster.settings.max_logged_row_bytes == 0)
+            method, kind = random.choice(methods), random.choice(("request", "reply"))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(TRIGGER_TIMEOUT_S):
                     event = await cluster.wait_for_event(

@@ -17,6 +17,7 @@ from skyledger.node.registry import LEDGER_GROUP, RegistryNode, initialize_regis
 from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.node.store import run_store
 from skyledger.protocol.resources import NO_RESOURCES
+from skyledger.raft.quorum import Status
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import find_first_error
 from skyledger.testbed.foreign import FOREIGN_TERM
@@ -229,6 +230,8 @@ class RegistryHost(Host):
             is_isolated = self.has_foreign_disk or message.term < FOREIGN_TERM
             check_rule("R13", is_isolated, "%s has adopted the term of another cluster", self.name)
             group.check_message(message, self.boot_count)
+            if group is not monitor.ledger_group and message.status is Status.VOTER:
+                monitor.spool.check_voter(self.name, message.nonce)
 
         network.send = send_message
         return run_registry(self.name, self._fabric.cluster, network, self.disk, self.runtime_disk, random)

@@ -145,6 +145,8 @@ MUTATIONS = {
             [], is_permanent=False
         )
     },
+    "no_spool_restore": {"skyledger.registry.spool.RowSpool.restore_files": None},
+    "stale_spool_receipts": {"skyledger.raft.leader.Leader.is_current_nonce": lambda *_: True},
     "no_r13": {"skyledger.net.validation.PeerValidator.find_mismatch": lambda *_: None},
     "no_r14": {"skyledger.protocol.codec.check_cluster_version": lambda *_: None},
     "no_r15_backpressure": {"skyledger.worker.outbox.Outbox.find_backlog": lambda _: None},

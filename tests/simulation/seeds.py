@@ -30,6 +30,7 @@ SCHEMA_CONFLICT_SEEDS = (2, 5, 7, 15)
 SUCCESSOR_SEEDS = (16, 17, 18, 19, 20, 22, 26, 27, 28, 31)  # By `seed % 32`.
 EXCLUDING_SEED_INTERVAL = 5  # Coprime with 16, so that permanent failures meet every other variant.
 FINITE_CAPACITY_INTERVAL = 3
+MAX_LOGGED_ROW_BYTES = (0, 0, 300, 64 << 10)  # All, some or no rows go to the spools.
 OVERLOAD_INTERVAL = 61  # A fleet's overload takes as much CPU time as 20 other seeds.
 
 
@@ -91,6 +92,7 @@ def draw_settings(seed: int) -> Settings:
             **({"build_columns": build_conflicting_columns} if seed % 16 in SCHEMA_CONFLICT_SEEDS else {}),
         },
         has_finite_capacity=seed % FINITE_CAPACITY_INTERVAL == 1,
+        max_logged_row_bytes=Random(f"spool-{seed}").choice(MAX_LOGGED_ROW_BYTES),
         storage_sites=tuple(Random(f"storage-{seed}").sample(SITES, STORAGE_SITE_COUNTS[seed % 7])),
     )
 

@@ -16,6 +16,7 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.plan.synthetic import generate_exposures
 from skyledger.raft.group import Limits, RaftGroup
+from skyledger.worker.row_replication import MAX_LOGGED_ROW_BYTES
 from tests.simulation import pipeline
 from tests.simulation.mount import LOOKUP_CACHE_S
 
@@ -44,6 +45,7 @@ SMALL_CONSTANTS = {
     "skyledger.registry.scheduling.reassignment.MIN_STALL_S": 5.0,
     "skyledger.registry.leader.stores.REPLACE_COPIES_AFTER_S": 4.0,
     "skyledger.registry.scheduling.queue.BLOCKS_PER_REBUILD_STEP": 4,
+    "skyledger.registry.spool.SWEEP_INTERVAL_S": 2.0,
     "skyledger.registry.stalls.OUTAGE_TIMEOUT_S": 2.0,
     "skyledger.registry.stalls.STALL_TIMEOUT_S": 7.0,
     "skyledger.registry.stalls.MIN_LONG_JOB_S": 6.0,
@@ -74,6 +76,7 @@ class Settings:
     site_sets: tuple[tuple[str, ...], ...] = ()  # Image blocks take turns at being readable only there.
     storage_sites: tuple[str, ...] = ()  # Those with a shared filesystem.
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
+    max_logged_row_bytes: int = MAX_LOGGED_ROW_BYTES  # Workers write larger rows to the spools.
     has_finite_capacity: bool = False  # Processes run the production transport, and all work takes time.
     has_small_constants: bool = True  # Otherwise only those that the invariants assume are replaced.
 

@@ -66,9 +66,9 @@ def test_slow_uploads_withhold_leases(monkeypatch, has_store_queue, expected_cau
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("max_relayed_bytes", [0, 1 << 20], ids=["direct", "relayed"])
-def test_a_slow_leader_withholds_leases(monkeypatch, max_relayed_bytes) -> None:
-    @simulate_cluster(**SETTINGS)
+@pytest.mark.parametrize("max_logged_row_bytes", [0, 1 << 20], ids=["spooled", "logged"])
+def test_a_slow_leader_withholds_leases(monkeypatch, max_logged_row_bytes) -> None:
+    @simulate_cluster(max_logged_row_bytes=max_logged_row_bytes, **SETTINGS)
     async def run_script(cluster: SimulatedCluster) -> None:
         await start_jobs(cluster)
         may_commit = asyncio.Event()
@@ -79,7 +79,6 @@ def test_a_slow_leader_withholds_leases(monkeypatch, max_relayed_bytes) -> None:
         may_commit.set()
         await check_recovery(cluster)
 
-    monkeypatch.setattr("skyledger.worker.outbox.MAX_RELAYED_ROW_BYTES", max_relayed_bytes)
     run_script()
 
 

@@ -66,7 +66,7 @@ class FakeRegistry:
     def __init__(self, network) -> None:
         self.heartbeats = {}
         self.retentions: list[Retention] = []
-        self.log: list[bytes] = []
+        self.log = []
         network.register_handler(SEND_HEARTBEAT, self._receive_heartbeat)
         network.register_handler(READ_ROWS, self._read_rows)
 
@@ -145,7 +145,7 @@ class StoreCluster:
         log = self.registries["lyra"].log
         for completion, packs in completions:
             await self.connect_client().put_files(packs)
-            log.append(msgspec.msgpack.encode(completion))
+            log.append(completion)
         request = msgspec.structs.replace(
             make_seal_request(job_count),
             log_indexes=list(range(len(log))),

@@ -12,6 +12,7 @@ from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.config.campaign import CampaignConfig, ExposuresConfig, SkyConfig, SyntheticExposures
@@ -27,6 +28,7 @@ from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, encode_plan
 from skyledger.protocol.files import FileRef, describe_document
+from skyledger.protocol.spool import SPOOL_ROWS, SpoolReceipt
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.store import (
     CHECK_FILES,
@@ -39,10 +41,8 @@ from skyledger.protocol.store import (
     Piece,
 )
 from skyledger.protocol.work import (
-    MAX_RELAYED_ROW_BYTES,
     MIN_HOLD_S,
     POLL_WORK,
-    PROBE_LEADER,
     REPORT_WORK,
     Completion,
     CompletionResult,
@@ -103,6 +103,7 @@ class FakeSite:
         self.manifests: dict[int, FileRef] = {}
         self.errors: dict[str, ErrorCode] = {}
         self.put_state = FileState.HELD
+        self._spooled_rows = []
         self.call_counts = Counter[str]()  # By method name.
         self.polls: list[PollRequest] = []
         self.reads: list[FileRanges] = []
@@ -215,17 +216,23 @@ class FakeSite:
         ]
 
     async def call(self, target, method, request, *, timeout_s, lane=CONTROL_LANE):
-        assert method is not REPORT_WORK or lane != CONTROL_LANE or request.row_bytes <= MAX_RELAYED_ROW_BYTES
         self.call_counts[method.name] += 1
         await asyncio.sleep(0.001)
         if method.name in self.errors:
             raise RpcError(self.errors[method.name], f"{target}: injected error")
         if method is POLL_WORK:
             return FrontEndReply(MIN_HOLD_S, await self.answer_poll(request))
-        if method is PROBE_LEADER:
-            return None
+        if method is SPOOL_ROWS:
+            self._spooled_rows.append(request.rows)
+            return SpoolReceipt(str(len(self._spooled_rows) - 1), 1, None)
         if method is REPORT_WORK:
-            return self._answer_report(request)
+            completions = [
+                replace(item, rows=self._spooled_rows[int(item.spooled.digest)], spooled=None)
+                if item.spooled
+                else item
+                for item in request.completions
+            ]
+            return self._answer_report(replace(request, completions=completions))
         if method is CHECK_FILES:
             return CheckReply(
                 [FileState.HELD if file in self.files else FileState.ABSENT for file in request], 1

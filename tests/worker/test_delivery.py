@@ -6,8 +6,9 @@ import pytest
 from pyroaring import BitMap
 
 from skyledger.net.rpc import ErrorCode
+from skyledger.protocol.spool import SPOOL_ROWS
 from skyledger.protocol.store import PUT_PIECES, FileState
-from skyledger.protocol.work import MAX_COMPLETION_JOBS, POLL_WORK, PROBE_LEADER, REPORT_WORK
+from skyledger.protocol.work import MAX_COMPLETION_JOBS, POLL_WORK, REPORT_WORK
 from skyledger.system.clock import get_time
 from skyledger.worker import outbox
 from tests.simulation.loop import run_simulation
@@ -101,16 +102,14 @@ def test_jobs_continue_through_a_registry_outage_and_stay_listed_until_reported(
     assert len(started_jobs) == 3
 
 
-def test_large_report_is_not_repeated_until_a_leader_answers(create_site, monkeypatch):
-    monkeypatch.setattr(outbox, "MAX_RELAYED_ROW_BYTES", 0)
+def test_large_rows_are_sent_once_although_their_report_is_repeated(create_site, monkeypatch):
+    monkeypatch.setattr("skyledger.worker.row_replication.MAX_LOGGED_ROW_BYTES", 0)
 
     async def run_lease():
         async with site.start_worker(1):
             site.grant_lease(IMAGE_BLOCK, [0])
             await asyncio.sleep(1)
-            site.errors = {
-                method.name: ErrorCode.NOT_LEADER for method in (POLL_WORK, PROBE_LEADER, REPORT_WORK)
-            }
+            site.errors = {method.name: ErrorCode.NOT_LEADER for method in (POLL_WORK, REPORT_WORK)}
             await asyncio.sleep(10)
             site.errors.clear()
             await site.wait_until_idle()
@@ -118,7 +117,7 @@ def test_large_report_is_not_repeated_until_a_leader_answers(create_site, monkey
     site = create_site(create_sleeping_function(5, []))
     run_simulation(run_lease())
     assert site.list_done_jobs() == [0]
-    assert site.call_counts[REPORT_WORK.name] == 1
+    assert site.call_counts[REPORT_WORK.name] > 2 == site.call_counts[SPOOL_ROWS.name]
 
 
 def test_full_stores_pause_the_worker_and_lose_nothing(create_site, monkeypatch):

@@ -102,6 +102,10 @@ def validate_completion(
     if completion.reused is not None:
         raise ValueError("reused is set, but only a store may reuse results")
     jobs = _decode_jobs(completion.jobs, job_count)
+    if completion.spooled is not None:  # The holders have validated the rows.
+        if not all(0 <= job < job_count and job in jobs for job in completion.excluded_jobs):
+            raise ValueError("excluded_jobs names a job that is not in the completion")
+        return jobs
     rows = decode_rows(completion.rows)
     kinds = get_output_kinds(pipeline, is_patch_block)
     dtype = get_record_dtype(len(kinds), is_patch_block)

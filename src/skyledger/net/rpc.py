@@ -87,6 +87,7 @@ class ErrorCode(enum.StrEnum):
     FORBIDDEN = "forbidden"
     INVALID = "invalid"
     NOT_FOUND = "not_found"
+    DATA_LOSS = "data_loss"  # Every node that should have the data has answered, and none has it.
     REVOKED = "revoked"
     INTERNAL = "internal"
 

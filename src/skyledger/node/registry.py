@@ -16,6 +16,7 @@ from skyledger.raft.group import RaftGroup, RestartRequiredError, Timing, initia
 from skyledger.registry.compaction import run_compaction
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.server import RegistryServer
+from skyledger.registry.spool import RowSpool
 from skyledger.system.concurrency import preserve_cancellation
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor
@@ -87,8 +88,9 @@ class RegistryNode:
             timing=LEDGER_TIMING,
             **host,
         )
+        self._spool = RowSpool(name, network, self._disk_monitor.disk, self.registry_group, self.registry)
         self._registry_server = RegistryServer(
-            name, cluster, network, self.registry_group, self.registry, self.ledger
+            name, cluster, network, self.registry_group, self.registry, self.ledger, self._spool
         )
         self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
         network.register_handler(GET_NODE_STATUS, self._get_status)
@@ -104,7 +106,8 @@ class RegistryNode:
         self._disk_monitor.listeners.append(propagate_failure)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._disk_monitor.run())
-            for part in (self.registry_group, self.ledger_group, self._registry_server, self._ledger_server):
+            tasks.create_task(self.registry_group.run(self._spool.restore_files))
+            for part in (self.ledger_group, self._spool, self._registry_server, self._ledger_server):
                 tasks.create_task(part.run())
             tasks.create_task(run_compaction(self.registry_group, self.registry))
 

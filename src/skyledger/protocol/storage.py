@@ -7,6 +7,7 @@ import msgspec
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileKind, FileRef, Message
+from skyledger.protocol.work import Completion
 from skyledger.specs.pipeline import PipelineSpec
 
 BlockKey = tuple[str, int]  # Campaign and block.
@@ -74,7 +75,7 @@ class RowsRequest(Message, frozen=True):
 
 
 class RowsReply(Message, frozen=True):
-    completions: list[bytes]  # MessagePack `Completion`s for a non-empty prefix of the indexes.
+    completions: list[Completion]  # With their rows, for a non-empty prefix of the indexes.
 
 
 class LinkCounters(Message, frozen=True):

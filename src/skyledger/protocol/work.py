@@ -24,8 +24,6 @@ MAX_FAILURE_MESSAGE_LENGTH = 2000
 MAX_MERGED_EVENTS = 256
 MIN_HOLD_S = 1.0
 MIN_WORKER_TIMEOUT_S = 5.0
-# A larger report goes to the leader itself. It covers so many jobs that few workers send one.
-MAX_RELAYED_ROW_BYTES = 32 << 10
 # Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
 REPORT_TIMEOUT_S = 300.0
 
@@ -181,6 +179,13 @@ class ReusedRows(Message, frozen=True):
     copies: dict[int, PackCopy]  # The copies of partly reused packs, by pack index in the manifest.
 
 
+class SpooledRows(Message, frozen=True):
+    """Rows that a majority of the site's registry nodes have fsynced outside their logs (P1)."""
+
+    digest: str  # 128-bit XXH3, in hexadecimal.
+    holders: dict[str, int]  # Each node's nonce at the time of its fsync.
+
+
 class Completion(Message, frozen=True, tag="completion"):
     """Outcomes of jobs of one block. It is also the registry's log entry for them."""
 
@@ -196,6 +201,7 @@ class Completion(Message, frozen=True, tag="completion"):
     candidate_schema: CatalogSchema | None = None  # One leaf's schema, in case the block has none yet.
     excluded_jobs: Annotated[tuple[int, ...], AddedIn(2)] = ()  # Saves the registry from decoding `rows`.
     reused: Annotated[ReusedRows | None, AddedIn(2)] = None  # If set, `rows` has no records.
+    spooled: Annotated[SpooledRows | None, AddedIn(3)] = None  # If set, `rows` is empty.
 
 
 class Failure(Message, frozen=True, tag="failure"):
@@ -257,6 +263,8 @@ class CompletionResult(Message, frozen=True):
 
 class ReportReply(Message, frozen=True):
     verdicts: list[CompletionResult]  # One for each completion.
+    # If not empty, nothing was committed, because these nodes may have lost their spooled rows.
+    stale_holders: list[str] = []
 
 
 def compute_worker_timeout(hold_s: float) -> float:

@@ -38,6 +38,7 @@ class RaftCore:
         self.state = state
         self.leader: Leader | None = None  # Set while this node leads.
         self.follower: Follower | None = None  # Set while this node hears from a leader.
+        self.may_promote = True  # False while the application restores its data outside the log.
         self._election = Election(state, random)
         self._last_contacts: dict[str, tuple[float, Status]] = {}
         self._write_start_s = 0.0
@@ -152,6 +153,13 @@ class RaftCore:
         }
         return state.membership.list_awaited_nodes(replies | {state.node: state.status})
 
+    def has_own_nonce(self, committed_index: int) -> bool:
+        """R12.4: an entry with this nonce was committed after the start, so it follows all earlier ones."""
+        state = self.state
+        if committed_index < state.log.snapshot.index:
+            return False
+        return state.log.collect_nonces(committed_index).get(state.node) == state.nonce
+
     def _has_slow_write(self) -> bool:
         duration_s = self.state.clock_s - self._write_start_s
         return self._is_writing and duration_s > self.state.timing.election_timeout_s
@@ -166,14 +174,8 @@ class RaftCore:
         return message.nonce != known_nonce and get_incarnation(message.nonce) < get_incarnation(known_nonce)
 
     def _can_promote(self) -> bool:
-        """R12.4: an entry with this nonce was committed after the start, so it follows all earlier ones."""
-        state = self.state
-        if state.status is Status.VOTER:
-            return False
-        index = min(state.commit_index, state.log.durable_index)
-        if index < state.log.snapshot.index:
-            return False
-        return state.log.collect_nonces(index).get(state.node) == state.nonce
+        is_eligible = self.may_promote and self.state.status is not Status.VOTER
+        return is_eligible and self.has_own_nonce(min(self.state.commit_index, self.state.log.durable_index))
 
     def _enter_term(self, term: int) -> None:
         self.state.hard_state = HardState(term)

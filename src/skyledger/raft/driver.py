@@ -131,6 +131,7 @@ class Driver:
             nonce = build_nonce(self._incarnation, self._random.getrandbits(63))
             recovered = await self._call_storage(partial(self._storage.recover_state, nonce))
             self.core = RaftCore(self._create_state(recovered), self._random)
+            self.core.may_promote = False
             logger.info(
                 "%s: started as %s in term %d", self._name, recovered.status.name, self.core.state.term
             )

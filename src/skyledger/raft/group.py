@@ -4,11 +4,12 @@ import asyncio
 import logging
 import time
 from collections.abc import Mapping, Sequence
+from functools import partial
 from random import Random
 from typing import Generic, Protocol, TypeVar
 
 from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Network, RpcError
-from skyledger.raft.driver import Driver
+from skyledger.raft.driver import Driver, Service
 from skyledger.raft.errors import RestartRequiredError
 from skyledger.raft.leader import Leader
 from skyledger.raft.log import Entry, Log, Payload
@@ -69,10 +70,16 @@ class RaftGroup(Generic[ResultT]):
         )
         self._proposals: dict[tuple[int, int], asyncio.Future[ResultT]] = {}  # By term and index.
 
-    async def run(self) -> None:
-        """Take part in the group until cancelled. Raise `RestartRequiredError` on finding corruption."""
+    async def run(self, restore_data: Service | None = None) -> None:
+        """Take part in the group until cancelled. Raise `RestartRequiredError` on finding corruption.
+
+        `restore_data` runs between applying the entry with a new nonce of this node and voting (R12.8).
+        """
+        allow_promotion = partial(self._allow_promotion, restore_data)
         try:
-            await self._driver.run(self._run_state_machine, self._run_proposal_cleanup, self._log_leadership)
+            await self._driver.run(
+                self._run_state_machine, self._run_proposal_cleanup, self._log_leadership, allow_promotion
+            )
         finally:
             self._fail_orphaned_proposals()
 
@@ -94,6 +101,10 @@ class RaftGroup(Generic[ResultT]):
         return self._driver.core.state.term
 
     @property
+    def nonce(self) -> int:
+        return self._driver.core.state.nonce
+
+    @property
     def is_voter(self) -> bool:
         return self._driver.core.state.status is Status.VOTER
 
@@ -110,6 +121,11 @@ class RaftGroup(Generic[ResultT]):
         """Return the committed entries that each follower has not acknowledged, if this node leads."""
         role = self._driver.core.leader
         return role.compute_follower_lags() if role else {}
+
+    def list_stale_nodes(self, nonces: Mapping[str, int]) -> list[str]:
+        """R12.8: any other node's next nonce will enter the log after an entry that is proposed now."""
+        role = self._require_leadership()
+        return [node for node, nonce in nonces.items() if not role.is_current_nonce(node, nonce)]
 
     def get_known_incarnation(self, node: str) -> int:
         return self._driver.core.state.get_known_incarnation(node)
@@ -207,6 +223,13 @@ class RaftGroup(Generic[ResultT]):
                 break
             payloads.append(payload)
         return payloads
+
+    async def _allow_promotion(self, restore_data: Service | None) -> None:
+        if restore_data and not self.is_voter:
+            await self._driver.wait_until(lambda: self._driver.core.has_own_nonce(self.applied_index))
+            await restore_data()
+        self._driver.core.may_promote = True
+        self._driver.notify_change()
 
     async def _log_leadership(self) -> None:
         while True:

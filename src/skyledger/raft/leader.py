@@ -23,13 +23,16 @@ class Peer:
     status: Status = Status.BLANK
     read_sequence: int = 0
 
+    @property
+    def has_joined(self) -> bool:
+        return self.join_index <= self.stream.match_index
+
     def has_acknowledged_index(self, index: int) -> bool:
         """R12.3: without the lower bound, a deposed leader could collect acks from successive rollbacks."""
         return self.join_index <= index <= self.stream.match_index
 
     def has_acknowledged_read(self, sequence: int) -> bool:
-        has_joined = self.join_index <= self.stream.match_index
-        return has_joined and self.join_read_sequence < sequence <= self.read_sequence
+        return self.has_joined and self.join_read_sequence < sequence <= self.read_sequence
 
 
 class Leader:
@@ -59,6 +62,12 @@ class Leader:
     def has_recent_quorum(self) -> bool:
         cutoff_s = self._state.clock_s - CHECK_QUORUM_TIMEOUTS * self._state.timing.election_timeout_s
         return self._start_time_s > cutoff_s or self._has_quorum(lambda peer: peer.reply_time_s > cutoff_s)
+
+    def is_current_nonce(self, node: str, nonce: int) -> bool:
+        """A new leader may know an outdated nonce, but that nonce acknowledges no entry of its term."""
+        if node == self._state.node:
+            return nonce == self._state.nonce
+        return self._state.known_nonces.get(node) == nonce and self._peers[node].has_joined
 
     def compute_follower_lags(self) -> dict[str, int]:
         commit_index = self._state.commit_index

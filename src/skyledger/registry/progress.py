@@ -6,7 +6,7 @@ import msgspec
 from pyroaring import BitMap
 
 from skyledger.protocol.files import Seal
-from skyledger.protocol.work import Completion
+from skyledger.protocol.work import Completion, SpooledRows
 from skyledger.registry.block_states import BlockState
 from skyledger.specs.stored import AddedIn, StoredArray
 
@@ -29,6 +29,7 @@ class BlockProgress(StoredArray):
     failure_levels: list[BitMap] = []
     exhausted: BitMap = msgspec.field(default_factory=BitMap)  # Out of attempts, and not done.
     excluded: Annotated[BitMap, AddedIn(2)] = msgspec.field(default_factory=BitMap)  # A subset of `done`.
+    spooled_rows: Annotated[list[SpooledRows], AddedIn(3)] = []  # The files that the entries in `rows` name.
 
     def get_state(self, job_count: int) -> BlockState:
         if self.pending_owner is not None:
@@ -49,6 +50,8 @@ class BlockProgress(StoredArray):
             if completion.excluded_jobs:
                 self.excluded |= BitMap(completion.excluded_jobs) - duplicates
             self.rows.append(location)
+            if completion.spooled:
+                self.spooled_rows.append(completion.spooled)
             self.slot_seconds += completion.slot_seconds * (1 - len(duplicates) / len(jobs))
         return duplicates
 

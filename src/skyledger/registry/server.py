@@ -4,8 +4,6 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 
-import msgspec
-
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, ReplyT, RequestT, RpcError
@@ -26,6 +24,7 @@ from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.services import LeaderServices
 from skyledger.registry.machine import RegistryMachine
+from skyledger.registry.spool import RowSpool
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import preserve_cancellation
 
@@ -48,6 +47,7 @@ class RegistryServer:
         group: RaftGroup[work.CompletionResult | None],
         machine: RegistryMachine,
         ledger_replica: LedgerMachine,
+        spool: RowSpool,
     ) -> None:
         self._node = node
         self._cluster = cluster
@@ -55,6 +55,7 @@ class RegistryServer:
         self._group = group
         self._machine = machine
         self._ledger_replica = ledger_replica
+        self._spool = spool
         self._services: LeaderServices | None = None
         network.register_handler(storage.READ_ROWS, self._read_rows)
         self._route_to_leader(storage.SEND_HEARTBEAT, lambda services: services.monitor.receive_heartbeat)
@@ -135,5 +136,9 @@ class RegistryServer:
                 await self._group.wait_until_applied(max(request.log_indexes))
         except TimeoutError:
             raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} has not applied these entries") from None
-        entries = await self._group.read_entries(request.log_indexes, MAX_ROWS_REPLY_BYTES)
-        return storage.RowsReply([msgspec.msgpack.encode(decode_completion(data)) for data in entries])
+        completions, row_bytes = [], 0
+        for data in await self._group.read_entries(request.log_indexes, MAX_ROWS_REPLY_BYTES):
+            completions.append(await self._spool.load_rows(decode_completion(data)))
+            if (row_bytes := row_bytes + len(completions[-1].rows)) >= MAX_ROWS_REPLY_BYTES:
+                break
+        return storage.RowsReply(completions)

@@ -30,6 +30,7 @@ def validate_submission(request: SubmitRequest) -> None:
 def validate_outcome(outcome: Completion | Failure, spec: CampaignSpec) -> None:
     graph, block = spec.graph, outcome.block
     try:
+        check_block(graph, block)
         _check_seconds(outcome.slot_seconds)
         if isinstance(outcome, Completion):
             validate_completion(outcome, graph.job_counts[block], spec.pipeline, graph.is_patch_block(block))

@@ -35,9 +35,8 @@ class BlockSealer:
 
     async def _store_manifest(self, request: SealRequest) -> Seal:
         async with self._seal_slots:
-            entries = await self._read_entries(request)
+            completions = await self._read_entries(request)
             try:
-                completions = await asyncio.to_thread(_decode_completions, entries)
                 sources = await read_sources(self._client, completions)
                 async with self._build_slots:
                     seal, contents = await asyncio.to_thread(build_manifest, request, completions, sources)
@@ -46,8 +45,8 @@ class BlockSealer:
             await self._client.put_files([(seal.manifest, contents)])
         return seal
 
-    async def _read_entries(self, request: SealRequest) -> list[bytes]:
-        entries: list[bytes] = []
+    async def _read_entries(self, request: SealRequest) -> list[Completion]:
+        entries: list[Completion] = []
         failures = []
         for node in request.registry_nodes:
             try:
@@ -60,6 +59,8 @@ class BlockSealer:
                     entries += reply.completions
                 return entries
             except RpcError as error:
+                if error.code is ErrorCode.DATA_LOSS:
+                    raise
                 failures.append(f"; {node}: {error}")
         raise RpcError(
             ErrorCode.UNAVAILABLE, f"cannot read the rows of block {request.block}{''.join(failures)}"
@@ -73,7 +74,3 @@ async def read_sources(client: StoreClient, completions: list[Completion]) -> di
         file: await asyncio.to_thread(read_source_rows, await client.read_file(file, sites))
         for file in dict.fromkeys(item.reused.manifest for item in completions if item.reused)
     }
-
-
-def _decode_completions(entries: list[bytes]) -> list[Completion]:
-    return [msgspec.msgpack.decode(entry, type=Completion) for entry in entries]

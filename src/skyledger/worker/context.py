@@ -15,6 +15,7 @@ from skyledger.worker.faults import LocalFaults
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.polling import Poller
 from skyledger.worker.processes.runner import AttemptRunner
+from skyledger.worker.row_replication import RowReplicator
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,7 +27,7 @@ class WorkerContext:
     allowed_pipelines: tuple[AllowedPipeline, ...]
     pipeline_path: Path | None
     front_end: LeaderClient
-    leader: LeaderClient  # Only for large reports.
+    row_replicator: RowReplicator
     stores: StoreClient
     home_store: str | None
     store_names: list[str]  # In this worker's own order of preference.

@@ -11,11 +11,8 @@ from functools import partial
 
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import FRONT_END_LANE, ErrorCode, RpcError
-from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.work import (
     MAX_COMPLETION_JOBS,
-    MAX_RELAYED_ROW_BYTES,
-    PROBE_LEADER,
     REPORT_TIMEOUT_S,
     REPORT_WORK,
     Backlog,
@@ -33,6 +30,7 @@ from skyledger.worker.leases import LeaseState, LeaseTable
 from skyledger.worker.metering import FetchMeter
 from skyledger.worker.polling import Poller
 from skyledger.worker.results import Results
+from skyledger.worker.row_replication import Receipts
 
 logger = logging.getLogger(__name__)
 
@@ -227,21 +225,13 @@ class Outbox:
     ) -> list[CompletionResult]:
         """Return no verdicts if the report is refused permanently."""
         verdicts: list[CompletionResult] = []
+        receipts: Receipts = {}
+        call_front_end = partial(
+            self._context.front_end.call_once, REPORT_WORK, timeout_s=REPORT_TIMEOUT_S, lane=FRONT_END_LANE
+        )
 
         async def call_leader() -> None:
-            if request.row_bytes <= MAX_RELAYED_ROW_BYTES:
-                reply = await self._context.front_end.call_once(
-                    REPORT_WORK, request, timeout_s=REPORT_TIMEOUT_S, lane=FRONT_END_LANE
-                )
-            else:
-                reply = await self._context.leader.call(
-                    REPORT_WORK,
-                    request,
-                    timeout_s=LEADER_TIMEOUT_S,
-                    call_timeout_s=REPORT_TIMEOUT_S,
-                    lane=FIRST_BULK_LANE,
-                    probe=PROBE_LEADER,
-                )
+            reply = await self._context.row_replicator.send_report(request, receipts, call_front_end)
             verdicts.extend(reply.verdicts)
 
         await self._retry_call(_Delivery(Backlog.REPORTS, f"reporting {subject}", flushed_at), call_leader)

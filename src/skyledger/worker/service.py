@@ -30,6 +30,7 @@ from skyledger.worker.faults import LocalFaults
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.polling import Poller
 from skyledger.worker.processes.runner import AttemptRunner
+from skyledger.worker.row_replication import RowReplicator
 from skyledger.worker.versions import VersionTracker
 
 logger = logging.getLogger(__name__)
@@ -78,7 +79,7 @@ async def run_worker(
         allowed_pipelines=cluster.sites[site].allowed_pipelines,
         pipeline_path=pipeline_path,
         front_end=front_end,
-        leader=LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)),
+        row_replicator=RowReplicator(network, cluster.list_nodes(site, Role.REGISTRY)),
         stores=stores,
         home_store=home_store,
         store_names=store_names,

@@ -26,9 +26,24 @@ class RegistryDisk(SimulatedDisk):
     def __init__(self) -> None:
         super().__init__()
         self.synced_bytes: defaultdict[str, bytearray] = defaultdict(bytearray)  # By Raft group.
+        self.synced_rows: dict[str, bytes] = {}  # By path: every spool file that was ever durable here.
+        self._synced_contents: dict[str, bytes] = {}
+        self._renamed_rows: dict[str, bytes] = {}
+
+    def has_corrupt_spool(self) -> bool:
+        return any(self.read_file(path) not in (None, rows) for path, rows in self.synced_rows.items())
+
+    def rename_file(self, source: str, target: str) -> None:
+        super().rename_file(source, target)
+        if source.startswith("spool/"):
+            self._renamed_rows[target] = self._synced_contents.pop(source, b"")
 
     def observe_sync(self, path: str, data: list[bytes]) -> None:
         self.synced_bytes[path.partition("/")[0]] += b"".join(data)
+        if path.startswith("spool/"):
+            self._synced_contents[path] = b"".join(data)
+        for target in list(filter(self.is_durable, self._renamed_rows)):
+            self.synced_rows[target] = self._renamed_rows.pop(target)
 
 
 class StoreDisk(SimulatedDisk):

@@ -4,6 +4,8 @@ import math
 import time
 from collections import Counter
 
+from pyroaring import BitMap
+
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.node.registry import LEDGER_GROUP, REGISTRY_GROUP
@@ -11,7 +13,7 @@ from skyledger.protocol.control import COMMIT_ACTION, CommitAction
 from skyledger.protocol.ledger import Decision, Reassign
 from skyledger.protocol.operator import GET_STATUS, PUBLISH_RELEASE
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.work import REPORT_WORK, CompletionResult, Lease
+from skyledger.protocol.work import REPORT_WORK, Completion, CompletionResult, Lease
 from skyledger.registry.entries import ENTRY_CODEC
 from skyledger.registry.machine import RegistryMachine
 from skyledger.system import version
@@ -20,6 +22,7 @@ from tests.simulation.invariants.control import ControlChecker
 from tests.simulation.invariants.files import FileIndex, RegistryDisk, get_site
 from tests.simulation.invariants.ledger import LedgerChecker, LedgerFacts, copy_facts
 from tests.simulation.invariants.registry import RegistryChecker, summarize_registry
+from tests.simulation.invariants.spool import SpoolChecker
 from tests.simulation.invariants.view import ViewChecker
 from tests.simulation.invariants.violations import check_rule
 from tests.simulation.loop import START_TIMESTAMP
@@ -45,6 +48,7 @@ class Monitor:
         self.files = FileIndex()
         self.ledger = LedgerChecker(self.files)
         self.registry = RegistryChecker(self.files, self.ledger, pack_copies=3 if store_count >= 5 else 2)
+        self.spool = SpoolChecker(self.registry_disks, self.ledger)
         self.view = ViewChecker(self.ledger, self.registry)
         self.control = ControlChecker(self.files, self.ledger, self.registry)
         # LOSS is legitimate only after a fault beyond the budget.
@@ -84,7 +88,14 @@ class Monitor:
         machine = self.machines[node]
         _check_version(node, machine.cluster_version)
         if self.registry_groups[machine.site].check_entry(node, index, data, summarize_registry(machine)):
-            self.registry.check_entry(machine, ENTRY_CODEC.decode(data), verdict)
+            entry = ENTRY_CODEC.decode(data)
+            if isinstance(entry, Completion) and entry.spooled:
+                self.event_counts["spooled completion"] += 1
+                entry = self.spool.load_rows(machine.site, entry)
+                new_jobs = BitMap.deserialize(entry.jobs) - BitMap.deserialize(verdict.duplicate_jobs)
+                if new_jobs and not verdict.is_revoked:
+                    self.spool.needed_completions.append(entry)
+            self.registry.check_entry(machine, entry, verdict)
 
     def observe_lease(self, machine: RegistryMachine, campaign: str, lease: Lease) -> None:
         """A lease is judged when it is granted, since its reply may then wait for the front end."""
@@ -99,7 +110,7 @@ class Monitor:
             self.control.check_acknowledgement(event.request)
         elif event.reply is None:
             return
-        elif event.method is REPORT_WORK:
+        elif event.method is REPORT_WORK and not event.reply.stale_holders:
             for completion, verdict in zip(event.request.completions, event.reply.verdicts, strict=True):
                 self.registry.check_acknowledgement(completion, verdict)
         elif event.method is GET_STATUS:

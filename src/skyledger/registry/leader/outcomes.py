@@ -5,9 +5,9 @@ import itertools
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext
 
-from skyledger.net.rpc import Identity, RpcError
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, ReportResult
-from skyledger.protocol.work import CompletionResult, ReportReply, ReportRequest
+from skyledger.protocol.work import Completion, CompletionResult, ReportReply, ReportRequest
 from skyledger.registry.entries import Entry, SlotsUsed
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.validation import validate_outcome
@@ -24,6 +24,7 @@ class OutcomeRecorder:
     def __init__(self, context: LeaderContext, get_batch_interval: Callable[[], float]) -> None:
         self._get_batch_interval = get_batch_interval
         self._context = context
+        self._majority = len(context.cluster.sites[context.site].registry) // 2 + 1
         self._large_reports = asyncio.Semaphore(MAX_LARGE_REPORTS)
 
     async def answer_probe(self, _caller: Identity, _request: None) -> None:
@@ -58,13 +59,25 @@ class OutcomeRecorder:
     async def _commit_reports(self, reports: list[list[Entry]], size: int) -> list[ReportReply]:
         async with self._large_reports if size > LARGE_REPORT_BYTES else nullcontext():
             commits: list[Awaitable[CompletionResult | None]] = []
+            stale_holders = []
             for entries in reports:
                 await self._context.group.wait_for_short_backlog()  # Seals and checkpoints come first.
+                stale_holders.append(self._list_stale_holders(entries))  # No `await` until the proposal.
+                if stale_holders[-1]:
+                    entries.clear()
                 commits += map(self._context.commit_entry, entries)
             results = iter(await asyncio.gather(*commits))
         return [
-            ReportReply(list(filter(None, itertools.islice(results, len(entries))))) for entries in reports
+            ReportReply(list(filter(None, itertools.islice(results, len(entries)))), nodes)
+            for entries, nodes in zip(reports, stale_holders, strict=True)
         ]
+
+    def _list_stale_holders(self, entries: list[Entry]) -> list[str]:
+        for entry in entries:
+            spooled = entry.spooled if isinstance(entry, Completion) else None
+            if spooled and (nodes := self._context.group.list_stale_nodes(spooled.holders)):
+                return nodes
+        return []
 
     def _build_entries(self, request: ReportRequest) -> list[Entry]:
         context = self._context
@@ -75,6 +88,8 @@ class OutcomeRecorder:
                     outcome, context.get_campaign_of_block(outcome.campaign, outcome.block).ledger.spec
                 )
                 entries.append(outcome)
+        if any(item.spooled and len(item.spooled.holders) < self._majority for item in request.completions):
+            raise RpcError(ErrorCode.INVALID, f"spooled rows have fewer than {self._majority} holders")
         if request.cancelled_slot_seconds > 0:
             entries.append(
                 SlotsUsed(context.get_campaign(None).name, speculative=request.cancelled_slot_seconds)

@@ -1,9 +1,13 @@
 """Has a store build the manifest of each block whose jobs are all done, and commits its digest."""
 
 import asyncio
+import logging
+from collections import Counter
 
 from skyledger.config.cluster import Role
-from skyledger.net.rpc import RpcError
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.ledger import Reassign
+from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import PendingBlock
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
@@ -11,13 +15,17 @@ from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
+from skyledger.registry.leader.ledger_link import LedgerLink
+
+logger = logging.getLogger(__name__)
 
 SEALS_PER_STORE = 16
 
 
 class Sealer:
-    def __init__(self, context: LeaderContext) -> None:
+    def __init__(self, context: LeaderContext, link: LedgerLink) -> None:
         self._context = context
+        self._link = link
         self._pending: dict[tuple[str, int, int], PendingBlock] = {}  # By campaign, block and epoch.
         self._limit = asyncio.Semaphore(SEALS_PER_STORE * len(context.cluster.sites[context.site].stores))
         nodes = context.cluster.list_nodes(context.site, Role.REGISTRY)
@@ -64,13 +72,27 @@ class Sealer:
         async with self._limit:
             if not campaign.is_assigned(block, epoch):
                 return
-            seal = await self._context.stores.seal_block(self._build_request(campaign, block, ring_position))
+            request = self._build_request(campaign, block, ring_position)
+            try:
+                seal = await self._context.stores.seal_block(request)
+            except RpcError as error:
+                if error.code is ErrorCode.DATA_LOSS:
+                    logger.warning("block %d lost every copy of some rows: %s", block, error)
+                    await self._redo_block(campaign, block, epoch)
+                raise
         await self._context.commit_entry(BlockSealed(seal))
 
+    async def _redo_block(self, campaign: SiteCampaign, block: int, epoch: int) -> None:
+        await self._context.group.confirm_leadership()  # A later leader may have had the block accepted.
+        if campaign.is_assigned(block, epoch):
+            move = campaign.describe_move(block, campaign.site)
+            await self._link.propose_command(Reassign(campaign.name, MoveReason.LOSS, campaign.site, [move]))
+
     def _build_request(self, campaign: SiteCampaign, block: int, ring_position: int | None) -> SealRequest:
-        # Followers take turns to serve rows, because the leader's network already carries them three times.
+        # Followers take turns to serve rows. A node must first fetch the spooled rows that it does not hold.
         self._followers = self._followers[1:] + self._followers[:1]
-        nodes = [*self._followers, self._context.node]
+        file_counts = Counter(node for rows in campaign.progress[block].spooled_rows for node in rows.holders)
+        nodes = [*sorted(self._followers, key=lambda node: -file_counts[node]), self._context.node]
         return build_seal_request(campaign, block, nodes, ring_position)
 
 

@@ -41,7 +41,7 @@ class LeaderServices:
         self.dispatcher = Dispatcher(context, link, self.monitor)
         self.recorder = OutcomeRecorder(context, self.dispatcher.get_batch_interval)
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
-        sealer = Sealer(context)
+        sealer = Sealer(context, link)
         self.reuser = Reuser(context, self.dispatcher)
         checkpointer = Checkpointer(context, link, peers, self.dispatcher)
         node_health = NodeHealthMonitor(context, self.monitor, self.dispatcher)

@@ -4,7 +4,6 @@ import asyncio
 import mmap
 from collections.abc import Sequence
 
-import msgspec
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -77,8 +76,7 @@ class RowExtractor:
                 READ_ROWS, RowsRequest(indexes), timeout_s=QUERY_TIMEOUT_S, lane=FIRST_BULK_LANE
             )
             indexes = indexes[len(reply.completions) :]
-            for entry in reply.completions:
-                completion = msgspec.msgpack.decode(entry, type=Completion)
+            for completion in reply.completions:
                 if job in BitMap.deserialize(completion.jobs):
                     sources = await read_sources(self._stores, [completion])
                     return await asyncio.to_thread(_read_completion_row, request, completion, sources, job)

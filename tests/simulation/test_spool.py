@@ -1,0 +1,125 @@
+"""Rows that workers write to the registry nodes' spools survive what rows in the log survive (P1)."""
+
+import asyncio
+from contextlib import nullcontext
+
+import pytest
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode
+from skyledger.protocol.records import MoveReason
+from skyledger.protocol.spool import SPOOL_ROWS
+from skyledger.protocol.store import SEAL_BLOCK
+from skyledger.protocol.work import REPORT_WORK
+from tests.simulation.cluster import run_cluster
+from tests.simulation.invariants.violations import ViolationError
+from tests.simulation.mutations import apply_mutations
+from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign
+from tests.simulation.settings import LYRA, ONLY_LYRA, Settings
+
+OPTIONS = {"max_logged_row_bytes": 0, "shares": ONLY_LYRA}
+
+
+def list_spool(host):
+    return {path for path in host.disk.list_files() if path.startswith("spool/")}
+
+
+def list_followers(cluster):
+    return [host for host in cluster.list_hosts(LYRA, Role.REGISTRY) if host is not cluster.find_leader(LYRA)]
+
+
+def refuse_method(cluster, method):
+    cluster.fabric.refusals.append((lambda event: event.method is method, ErrorCode.OVERLOADED))
+
+
+async def spool_without_sealing(cluster):
+    refuse_method(cluster, SEAL_BLOCK)
+    await start_campaign(cluster, 30)
+
+
+async def wipe_until_voter(cluster, host):
+    host.wipe_disk()
+    host.start()
+    await cluster.wait_until(lambda: host.is_voter, f"{host.name} votes")
+
+
+async def finish_without_loss(cluster):
+    cluster.fabric.refusals.clear()
+    await cluster.finish_campaign()
+    assert MoveReason.LOSS not in list_move_reasons(cluster)
+
+
+@simulate_cluster(**OPTIONS)
+async def test_followers_hold_the_rows_until_their_block_is_accepted(cluster):
+    await spool_without_sealing(cluster)
+    leader_file_count = len(list_spool(cluster.find_leader(LYRA)))  # Workers' first reports may go there.
+    assert all(len(list_spool(host)) > leader_file_count for host in list_followers(cluster))
+    await finish_without_loss(cluster)
+    hosts = cluster.list_hosts(LYRA, Role.REGISTRY)
+    await cluster.wait_until(lambda: not any(map(list_spool, hosts)), "the spools are empty")
+
+
+async def wipe_each_node_in_turn(cluster):
+    await spool_without_sealing(cluster)
+    for host in cluster.list_hosts(LYRA, Role.REGISTRY):
+        await wipe_until_voter(cluster, host)
+    await finish_without_loss(cluster)
+
+
+async def wipe_a_holder_before_the_report(cluster):
+    refuse_method(cluster, REPORT_WORK)
+    await cluster.submit_campaign()
+    event = await cluster.wait_for_event(lambda event: event.method is SPOOL_ROWS and event.reply)
+    await asyncio.sleep(0.5)  # The receipt reaches its worker.
+    await wipe_until_voter(cluster, cluster.hosts[event.target])
+    await finish_without_loss(cluster)
+
+
+@pytest.mark.parametrize("is_mutated", [False, True])
+@pytest.mark.parametrize(
+    ("script", "mutation"),
+    [(wipe_each_node_in_turn, "no_spool_restore"), (wipe_a_holder_before_the_report, "stale_spool_receipts")],
+)
+def test_wiped_holder_loses_no_done_job(script, mutation, is_mutated):
+    with (
+        apply_mutations(*[mutation] * is_mutated),
+        pytest.raises(ViolationError, match=r"R12\.8") if is_mutated else nullcontext(),
+    ):
+        run_cluster(script, Settings(liveness_timeout_s=30.0, **OPTIONS))
+
+
+@simulate_cluster(**OPTIONS)
+async def test_running_node_repairs_corrupt_and_deleted_files(cluster):
+    await spool_without_sealing(cluster)
+    host, other = list_followers(cluster)
+    await asyncio.sleep(1)
+    contents = {path: host.disk.read_file(path) for path in sorted(list_spool(host))}
+    deleted_path, *corrupt_paths = contents
+    host.disk.remove_file(deleted_path)
+    for path in corrupt_paths:
+        host.disk.flip_bytes(path, 10)
+    await cluster.wait_until(
+        lambda: all(host.disk.read_file(path) == rows for path, rows in contents.items()), "files are intact"
+    )
+    other.destroy()
+    await finish_without_loss(cluster)
+
+
+@simulate_cluster(**OPTIONS)
+async def test_leader_stands_in_for_a_follower_with_a_hung_disk(cluster):
+    await start_campaign(cluster, 2)
+    with list_followers(cluster)[0].hang_disk():
+        await cluster.wait_for_acceptance()
+    await finish_without_loss(cluster)
+
+
+@simulate_cluster(**OPTIONS)
+async def test_block_is_redone_if_every_copy_of_its_rows_is_corrupt(cluster):
+    await spool_without_sealing(cluster)
+    cluster.monitor.allowed_moves.add(MoveReason.LOSS)
+    for host in cluster.list_hosts(LYRA, Role.REGISTRY):
+        for path in list_spool(host):
+            host.disk.flip_bytes(path, 10)
+    cluster.fabric.refusals.clear()
+    await cluster.finish_campaign()
+    assert MoveReason.LOSS in list_move_reasons(cluster)
