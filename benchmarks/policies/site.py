@@ -53,7 +53,7 @@ class Site:
             self._apply_entry(Completion(campaign.name, block, epoch, jobs.serialize(), digest, 0, [], b""))
             if campaign.get_block_state(block) is BlockState.DONE:
                 model.schedule_call(SEAL_S, partial(self._seal_block, block, epoch, digest))
-        self.slots.scheduler.queue.update_throttle(can_checkpoint=self.is_connected)
+        self.slots.scheduler.handle_tick(model.now, can_checkpoint=self.is_connected)
         self.slots.start_jobs(model.now)
 
     def run_services(self) -> None:
@@ -159,6 +159,7 @@ class Site:
                 has_runnable_jobs=scheduler.queue.has_jobs,
                 image_seconds=scheduler.durations.image_seconds,
                 patch_seconds=scheduler.durations.patch_seconds,
+                speed_factor=scheduler.throughput.speed_factor,
             ),
             inbound_links={
                 source: {

@@ -44,6 +44,7 @@ class Slots:
                 self._freed_at += end_times[:count].tolist()
                 sample = DurationSample(lease.block, float(durations[:count].sum()) / count, count)
                 self.scheduler.durations.add_sample(sample)
+                self.scheduler.throughput.add_sample(sample)
                 if remaining := lease.jobs - done:
                     self.leases.update_lease(lease, remaining, remaining)
                     self._running[lease] = jobs[count:], durations[count:], end_times[count:]

@@ -133,7 +133,7 @@ def test_queue_position_counts_open_and_unopened_blocks():
 
 
 def test_no_block_is_opened_while_workers_hold_too_many_jobs(monkeypatch):
-    monkeypatch.setattr("skyledger.registry.scheduling.queue.MAX_SURPLUS_JOBS", 50)
+    monkeypatch.setattr("skyledger.registry.scheduling.queue.MIN_SURPLUS_JOBS", 50)
     site = SiteHarness()
     site.observe_duration(I0, 20e-6)
     (lease,) = site.poll_work("a", 1)

@@ -102,7 +102,7 @@ class DispatchMachine:
         # Late workers come last, so that `offer_work` gives their jobs to the best of all idle workers.
         workers.sort(key=lambda worker: (worker.late_since is not None, worker.offer_rank))
         if self.scheduler:
-            self.scheduler.queue.update_throttle(can_checkpoint=can_checkpoint)
+            self.scheduler.handle_tick(now, can_checkpoint=can_checkpoint)
             self.scheduler.attributor.handle_tick(now)
             # A job is not late while the news of its end may wait at a front end.
             self.scheduler.detect_stragglers(workers, now - self.sessions.max_queue_delay_s)

@@ -15,10 +15,12 @@ from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.scheduling.demands import JobDemands
 from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.ordering import order_blocks
+from skyledger.registry.scheduling.throughput import ThroughputMeter
 
 BLOCKS_PER_REBUILD_STEP = 4096
 # When workers outrun the registry, more leased jobs would only wait in the leader's memory, as rows.
-MAX_SURPLUS_JOBS = 2_000_000
+MAX_SURPLUS_S = 8.0  # Above the lifetime of a lease that does not wait, so that the rate can grow.
+MIN_SURPLUS_JOBS = 2_000_000
 JOBS_PER_SLOT = 3  # One is queued, one is running and one is being reported.
 
 DemandFilter = Callable[[Resources], bool]
@@ -34,10 +36,11 @@ class RunQueue:
     Released jobs keep their block's rank, so retries first serve the blocks that are nearest to sealing.
     """
 
-    def __init__(self, campaign: SiteCampaign, leases: LeaseTable) -> None:
+    def __init__(self, campaign: SiteCampaign, leases: LeaseTable, throughput: ThroughputMeter) -> None:
         self._campaign = campaign
         self._graph = campaign.graph
         self._leases = leases
+        self._throughput = throughput
         self._job_bytes: dict[int, float] = {}  # Has only the patch blocks that have been runnable.
         self.max_job_bytes = 0.0
         self.demands = JobDemands(campaign)
@@ -295,8 +298,11 @@ class RunQueue:
             self.image_job_count += job_count
 
     def _should_open_block(self, first_open_block: int | None) -> bool:
-        leases = self._leases
-        if not self._unopened or leases.job_count > JOBS_PER_SLOT * leases.slot_count + MAX_SURPLUS_JOBS:
+        leases, surplus_count = (
+            self._leases,
+            max(MIN_SURPLUS_JOBS, MAX_SURPLUS_S * self._throughput.jobs_per_s),
+        )
+        if not self._unopened or leases.job_count > JOBS_PER_SLOT * leases.slot_count + surplus_count:
             return False
         block = self._unopened[0]
         if self.is_throttled and not self._campaign.list_reader_sites(block):

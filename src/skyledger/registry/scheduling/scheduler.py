@@ -38,6 +38,7 @@ from skyledger.registry.scheduling.stragglers import (
     find_overdue_leases,
     select_stragglers,
 )
+from skyledger.registry.scheduling.throughput import ThroughputMeter
 
 MAX_LISTED_PROBLEMS = 8
 MAX_LISTED_WORKERS = 8
@@ -53,8 +54,9 @@ DEADLINE_TOLERANCE_SHARE = 0.1  # A batch system may end a worker this share of 
 class Scheduler:
     def __init__(self, campaign: SiteCampaign, leases: LeaseTable, lease_ids: Iterator[int]) -> None:
         self.campaign = campaign
-        self.queue = RunQueue(campaign, leases)
         self.durations = DurationModel(campaign.graph)
+        self.throughput = ThroughputMeter(self.durations)
+        self.queue = RunQueue(campaign, leases, self.throughput)
         self.losses = LossCounter(campaign)
         self.leases = leases
         self._lease_ids = lease_ids
@@ -93,7 +95,13 @@ class Scheduler:
     def record_samples(self, worker: WorkerState, samples: Sequence[DurationSample]) -> None:
         for sample in samples:
             self.durations.add_sample(sample)
+            self.throughput.add_sample(sample)
             self.attributor.record_success(worker, sample)
+
+    def handle_tick(self, now: float, *, can_checkpoint: bool) -> None:
+        self.queue.update_throttle(can_checkpoint=can_checkpoint)
+        is_backlogged = self.leases.job_count > 0 and self.queue.has_jobs  # A pause ends all leases.
+        self.throughput.advance_time(now, self.leases.slot_count, is_backlogged=is_backlogged)
 
     def record_memory_requests(self, requests: Sequence[MemoryRequest]) -> None:
         for request in requests:
@@ -278,7 +286,7 @@ class Scheduler:
             worker,
             self.durations,
             self.queue.get_job_bytes,
-            slot_seconds / max(1, self.leases.slot_count),
+            slot_seconds / max(1, self.leases.slot_count) / self.throughput.speed_factor,
             now,
         )
 
