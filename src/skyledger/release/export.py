@@ -19,7 +19,7 @@ from skyledger.release.accepted import (
     list_accepted_blocks,
 )
 from skyledger.release.candidate import load_release_root
-from skyledger.release.collection.directory import DerivationResult, finish_derivation, list_derivation_tasks
+from skyledger.release.collection.directory import finish_derivation, list_derivation_tasks
 from skyledger.release.collection.model import load_collection
 from skyledger.release.copying import BatchLines, ClientOpener, Exporter, get_block_bytes
 from skyledger.release.exclusions import ExclusionEncoder
@@ -28,13 +28,13 @@ from skyledger.release.operations import Operations
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
 from skyledger.store.client import StoreClient
-from skyledger.system.concurrency import gather_pair, gather_results, run_pipelined
+from skyledger.system.concurrency import gather_pair, gather_results
 from skyledger.system.errors import InputError, SkyledgerError
 from skyledger.system.process import count_cores
 from skyledger.system.process_pool import ProcessPool
 
-MAX_PROCESS_COUNT = 8
-MAX_COPYING_PROCESSES = 4  # Each holds up to 200 MB.
+MAX_PROCESS_COUNT = 24
+MAX_COPYING_PROCESSES = 4  # The limit is per stage. Each process holds up to 200 MB.
 MIN_BYTES_PER_SHARE = 256 << 20  # A process that copies must also connect to the stores.
 MIN_COST_PER_PROCESS = 64 << 20  # In bytes. Less takes less time than starting a process.
 
@@ -99,34 +99,38 @@ def _is_exported(output_directory: Path, root_digest: str) -> bool:
 async def _write_files(
     exporter: Exporter, stores: StoreClient, documents: dict[str, bytes], blocks: list[AcceptedBlock]
 ) -> None:
-    collection, total_bytes = exporter.collection, sum(map(get_block_bytes, blocks))
-    cost = total_bytes + sum(table.scan_cost for table in collection.tables.values())
+    """The stages are copied separately, so that the collection is derived while image manifests arrive."""
+    collection = exporter.collection
+    leaf_cost = sum(table.scan_cost for table in collection.tables.values())
+    cost = sum(map(get_block_bytes, blocks)) + leaf_cost
     process_count = min(count_cores(), MAX_PROCESS_COUNT, cost // MIN_COST_PER_PROCESS)
-    share_count = min(process_count, MAX_COPYING_PROCESSES, total_bytes // MIN_BYTES_PER_SHARE)
-    shares = _divide_blocks(blocks, share_count if share_count and exporter.open_client else 1)
 
-    async def copy_share(share: list[AcceptedBlock]) -> list[BatchLines]:
-        if share is shares[0]:  # The first share uses this process's open connections.
-            return await exporter.copy_blocks(stores, share)
-        return await pool.run_task(Exporter.connect_and_copy, share)
+    async def copy_stage(*, is_patch_stage: bool) -> list[BatchLines]:
+        stage = [accepted for accepted in blocks if (accepted.block < exporter.shard_count) == is_patch_stage]
+        stage_cost = max(sum(map(get_block_bytes, stage)), leaf_cost if is_patch_stage else 0)
+        share_count = min(process_count, MAX_COPYING_PROCESSES, stage_cost // MIN_BYTES_PER_SHARE)
+        if share_count < 2 or not exporter.open_client:
+            return await exporter.copy_blocks(stores, stage)
+        calls = (
+            pool.run_task(Exporter.connect_and_copy, share) for share in _divide_blocks(stage, share_count)
+        )
+        return list(chain(*await gather_results(calls)))
 
-    async def write_collection() -> tuple[list[list[BatchLines]], dict[str, bytes]]:
-        lines = await gather_results(map(copy_share, shares[:patch_share_count]))
+    async def write_collection() -> tuple[list[BatchLines], dict[str, bytes]]:
+        lines = await copy_stage(is_patch_stage=True)
         tasks = await asyncio.to_thread(list_derivation_tasks, collection, process_count or 1)
-        results: list[DerivationResult] = []
-        await run_pipelined((pool.run_task(Exporter.derive_files, task) for task in tasks), results.append)
+        results = await gather_results(pool.run_task(Exporter.derive_files, task) for task in tasks)
         return lines, await asyncio.to_thread(
             finish_derivation, collection, exporter.write_derived_file, results
         )
 
-    # Patch blocks come first, so the collection is derived while the image manifests arrive.
-    patch_share_count = sum(share[0].block < exporter.shard_count for share in shares)
     with contextlib.closing(ProcessPool(exporter, process_count)) as pool:
         (patch_lines, checksums), image_lines = await gather_pair(
-            write_collection(), gather_results(map(copy_share, shares[patch_share_count:]))
+            write_collection(), copy_stage(is_patch_stage=False)
         )
-    batches = list(chain(*patch_lines, *image_lines))
-    await asyncio.to_thread(_write_documents, exporter.staging, documents, batches, checksums)
+    await asyncio.to_thread(
+        _write_documents, exporter.staging, documents, patch_lines + image_lines, checksums
+    )
 
 
 def _divide_blocks(blocks: list[AcceptedBlock], share_count: int) -> list[list[AcceptedBlock]]:
