@@ -69,3 +69,27 @@ Planned counts for the edge scenario; these are not timed runs. They predate the
 
 Smaller shards were expected to load the links more. Input traffic shows no such trend, because it depends on where
 the boundary between sites runs. Checkpoint traffic is not included here.
+
+## The year: estimates in place of projections
+
+Planning was 21 to 24 s of the 35 s before the year's first job. A block's count needs only each image's bounding cells, so two
+filters now avoid the exact projection. Both give the same extents, and the plans of the year and of flood kept their SHA-256.
+
+1. The [bounded estimates](job-numbers.md) decide an image whose whole tolerance lies in one box of cells.
+2. A quadrilateral is not subdivided once its bounding cells are final.
+
+I expected the first to suffice. A profile in one process then had half of the scan in the remaining projections: an image on a polar
+cap's boundary or near the pole is subdivided for several levels. The two were timed on an idle machine only together.
+
+Seconds to import, plan, encode, decode and assign blocks, alternating on an 8-core virtual machine:
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `year.toml` | 21.5, 22.6, 24.5 | 13.9, 11.1, 14.0 |
+| Its scan | 19.0, 19.4, 21.9 | 10.8, 8.9, 10.9 |
+| `flood.toml` | 1.33, 1.31, 1.37 | 1.15, 1.12, 1.13 |
+
+Encoding takes 0.1 s and decoding 0.05 s, so neither matters. The graph, the first split and sorting the exposures take up to 1 s each, on
+one core. Estimating all images is about 11 CPU-seconds in the profile, so this design's floor on 8 cores is about 1.5 s, plus 3 s of serial steps.
+Not tried: extents as arrays instead of a `Counter` of tuples, smaller tasks near the pole, and estimates within 16 degrees of it.
+Jobs cannot start before the scan ends, because the shards, and so all block numbers, depend on every count.

@@ -47,3 +47,17 @@ Verification spends 30% expanding the plan, 29% on the leaves' footers and 15% o
 
 On real processes with 150 ms round trips (296,163 image jobs, 5,760 leaves, one run on the same busy machine),
 publication took 1.27 s, the export 2.5 s and verification 2.9 s.
+
+## A store that fails during publication
+
+The year took 105 s to publish when a store's machine was lost, against 27 s in an earlier run. That run was not repeated, so the cause
+comes from reading: after rereading a file, the check also asked for its second copy at that site, and restored it if its store was silent.
+Publication thus included the repair of the whole store, about 4 GB. R10 needs one copy per site, so a store that has read its own copy
+now answers at once, and the ordinary repair restores the other. Blocks are also checked while the documents are built, and
+documents wait for two sites instead of three. These three changes were not timed separately.
+
+Rereading during the campaign was rejected: R10 wants each file found "during this attempt". The floor is then 2 x 0.9 TB over 1,000 stores,
+or 1.8 GB each: 20 s needs 90 MB/s from every store.
+
+`tests/end_to_end/test_publication.py` kills, stops or hangs one of two stores at each of two sites, and allows 20 s. Calls are not hedged. A caller
+still waits 2 s or more to find a store silent, successive callers add up, and a hung disk is detected after 10 s.
