@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 MIN_PROPOSAL_INTERVAL_S = 0.35  # Three sites stay under ten ledger writes per second.
 PLANNING_INTERVAL_S = 0.05
-SELECTION_INTERVAL_PER_SEAL_S = 500e-6  # Selecting a checkpoint takes about 1 us for each receipt.
+SELECTION_INTERVAL_PER_SEAL_S = 500e-6  # Selecting a checkpoint visits every receipt.
 HOLDINGS_INTERVAL_S = 5.0
 
 
