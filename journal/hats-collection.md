@@ -57,4 +57,8 @@ Seconds for `flood-tenth.toml`, alternating, on 32 shared cores:
 
 The second was a wrong guess: an argument larger than the pipe's buffer makes each start wait for the child's imports.
 At this size the export is still slower than before, because it merges up to 4,096 leaves per partition after the copy, at 0.4 ms each.
-Copying in several processes starts at 512 MiB, and has not been timed.
+
+`flood.toml` exports 2.1 GiB, and its links allow about 3 s. On an 8-core virtual machine that also ran the whole cluster, it took 14.5, 13.6 and 13.7 s:
+7.6 to 8.0 s to copy the leaves, and then 5.8 s to derive. Eight copying processes instead of four gave 12.9, 12.5 and 12.7 s. Shares were cut by bytes, so
+the leaves, which cost most per byte, went to the first process, and derivation also waited for that share's image manifests.
+Each stage now has up to four processes of its own, and up to 24 derive, instead of 8.
