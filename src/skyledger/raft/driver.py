@@ -7,8 +7,6 @@ from functools import partial
 from random import Random
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, RpcError
 from skyledger.raft.core import RaftCore
@@ -66,7 +64,6 @@ class Driver:
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
         self._sending_peers: set[str] = set()
         self._keepalives: dict[str, Message] = {}  # The latest heartbeat or acknowledgement to each peer.
-        self._relay_progress = (0, 0.0)  # The second follower's match index, and when it was last current.
         roles = (Role.REGISTRY,)
         self._method = Method(f"raft.{name}.v{WIRE_VERSION}", Message, type(None), roles, roles)
         network.register_receiver(self._method, self._receive_message)
@@ -128,19 +125,6 @@ class Driver:
             except (InvariantError, NodeReplacedError) as error:
                 self._failure = error
             self.notify_change()
-            if message.relay_target:
-                relayed = replace(message, target=message.relay_target, relay_target=None)
-                self._network.send(relayed.target, self._method, relayed, lane=BULK_LANE)
-
-    def _is_relaying(self) -> bool:
-        """The first of two followers forwards entries, unless the second has made no progress for 1 s."""
-        state, now = self.core.state, asyncio.get_running_loop().time()
-        if len(state.peers) != 2 or self.core.leader is None:
-            return False
-        match_index = self.core.leader._peers[state.peers[1]].stream.match_index
-        if match_index != self._relay_progress[0] or match_index + 1 >= state.log.last_index:
-            self._relay_progress = match_index, now
-        return now - self._relay_progress[1] < 1.0
 
     async def _run_tasks(self, services: Sequence[Service]) -> None:
         try:
@@ -263,10 +247,7 @@ class Driver:
             payloads = await self.load_payloads(transfer.payloads, transfer.snapshot_index)
             if payloads is not None:
                 transfer.message.payloads = payloads
-                is_relaying, peers = self._is_relaying(), self.core.state.peers
-                transfer.message.relay_target = peers[1] if is_relaying else None
-                if transfer.message.relay_target != peer:
-                    self._network.send(peer, self._method, transfer.message, lane=BULK_LANE)
+                self._network.send(peer, self._method, transfer.message, lane=BULK_LANE)
             if transfer := self._take_transfer(peer):
                 await asyncio.sleep(0)  # Encrypting a whole window at once would delay heartbeats.
         self._sending_peers.remove(peer)

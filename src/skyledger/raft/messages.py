@@ -97,4 +97,3 @@ class Message(msgspec.Struct, array_like=True):
     echo: int | None  # In a reply, the requester's nonce (R12.1).
     body: Body
     payloads: list[bytes] = []
-    relay_target: str | None = None
