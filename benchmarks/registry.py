@@ -13,40 +13,31 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 import psutil
 import uvloop
-from pyroaring import BitMap
 
 from benchmarks import postgres
 from benchmarks.campaigns import open_ready_testbed, restrict_to_first_site
 from benchmarks.harness import Metrics, compare_contenders, create_parser, load_scaled_scenario
+from benchmarks.reports import DETECTOR_COUNT, OUTPUT_COUNT, Batch, draw_completion, draw_records
 from skyledger.config.cluster import Role, load_cluster
 from skyledger.config.scenario import Scenario
-from skyledger.formats.rows_header import DIGEST_BYTES, USAGE_DTYPE, Rows, encode_rows, get_record_dtype
+from skyledger.frontend.reports import ReportRelay
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Identity
 from skyledger.net.transport import open_network
 from skyledger.plan.builder import build_plan
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
-from skyledger.protocol.files import FileKind, FileRef, hash_manifests
-from skyledger.protocol.work import REPORT_WORK, Completion, ReportRequest
+from skyledger.protocol.work import ReportRequest
+from skyledger.system.concurrency import open_background_tasks
 from skyledger.testbed.disks import measure_disk_usage
 
-OUTPUT_COUNT = 5
-DETECTOR_COUNT = 189
 REPORT_TIMEOUT_S = 60
 SPAWN_CONTEXT = multiprocessing.get_context("spawn")
 RATE_WINDOWS = {"at 1%": (0, 0.02), "at 99%": (0.98, 1), "first 10%": (0, 0.1), "last 10%": (0.9, 1)}
-
-
-class Batch(NamedTuple):
-    block: int
-    jobs: range  # Within the block.
-    first_job_id: int  # Within the campaign.
 
 
 class Workload:
@@ -109,47 +100,24 @@ def run_generators(generator: Generator, workload: Workload) -> None:
         list(pool.map(_run_generator, [generator] * workload.process_count))
 
 
-def draw_records(batch: Batch, random: np.random.Generator) -> np.ndarray:
-    records = np.empty(len(batch.jobs), get_record_dtype(OUTPUT_COUNT, False))
-    words = random.bit_generator.random_raw((len(records), OUTPUT_COUNT * DIGEST_BYTES // 8))
-    records["sha256"] = words.view(f"V{DIGEST_BYTES}")
-    records["size"] = random.integers(1, 512, records["size"].shape)
-    job_ids = batch.first_job_id + np.arange(len(records))
-    records["exposure_id"], records["detector"] = np.divmod(job_ids, DETECTOR_COUNT)
-    records["finished_at"], records["attempt"] = time.time(), 1
-    return records
-
-
-def draw_completion(scenario: Scenario, epoch: int, batch: Batch, random: np.random.Generator) -> Completion:
-    """The packs that the completion names are never written: only rows are measured."""
-    records, campaign = draw_records(batch, random), scenario.campaign
-    input_bytes, *other_bytes = records["size"].sum(axis=0).tolist()
-    packs = [
-        FileRef(campaign.name, batch.block, epoch, kind, random.bytes(DIGEST_BYTES), size)
-        for kind, size in ((FileKind.INPUT, input_bytes), (FileKind.INTERMEDIATE, sum(other_bytes)))
-    ]
-    usage = np.ones(len(records), USAGE_DTYPE).tobytes()
-    rows = encode_rows(
-        Rows("generator", campaign.pipeline.version, [], {}, records.view(np.uint8).data, [], usage)
-    )
-    jobs = BitMap(batch.jobs).serialize()
-    return Completion(campaign.name, batch.block, epoch, jobs, hash_manifests([]), 0.0, packs, rows)
-
-
 def send_reports(scenario: Scenario, cluster_file: Path, epoch: int, window: int, workload: Workload) -> None:
     cluster, site, random = load_cluster(cluster_file), scenario.sites[0], np.random.default_rng()
 
-    async def report_batches(registry: LeaderClient) -> None:
+    async def report_batches(relay: ReportRelay) -> None:
         for batch in workload.iterate_batches():
             request = ReportRequest([draw_completion(scenario, epoch, batch, random)], [], 0.0)
-            await registry.call(REPORT_WORK, request, timeout_s=REPORT_TIMEOUT_S)
+            await relay.report_work(Identity(site, Role.WORKER), request)
 
     async def run_window() -> None:
-        identity = Identity(site, Role.WORKER)
-        async with open_network(cluster, cluster_file.parent, identity, f"{site}-worker") as network:
-            registry = LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY))
+        identity = Identity(site, Role.STORE)
+        async with (
+            open_network(cluster, cluster_file.parent, identity, f"{site}-front-end") as network,
+            open_background_tasks() as start_task,
+        ):
+            relay = ReportRelay(LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)))
+            start_task(relay.run())
             workload.start_barrier.wait()
-            await asyncio.gather(*(report_batches(registry) for _ in range(window)))
+            await asyncio.gather(*(report_batches(relay) for _ in range(window)))
 
     uvloop.run(run_window())
 
@@ -227,7 +195,7 @@ def main() -> None:
     add("--rows", type=float, default=200e6, help="rows to commit; each takes about 200 bytes of disk")
     add("--postgres-rows", type=float, default=40e6, help="limit for PostgreSQL, at about 900 bytes each")
     add("--batch-size", type=int, default=DETECTOR_COUNT, help="jobs per report and per COPY")
-    add("--generators", type=int, default=4, help="processes that send reports")
+    add("--generators", type=int, default=4, help="emulated front ends, whose rows go through the log")
     add("--window", type=int, default=128, help="concurrent reports of each generator")
     add("--postgres-clients", type=int, default=16, help="processes that send COPY")
     add("--no-sealing", action="store_true", help="stop the site's stores, to measure the log alone")

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
-from benchmarks.registry import Batch, draw_completion
+from benchmarks.reports import Batch, draw_completion
 from skyledger.config.cluster import Role, load_cluster
 from skyledger.config.scenario import load_scenario
 from skyledger.net.leader import RETRYABLE_CODES

@@ -30,8 +30,6 @@ class LeaderClient:
         self._nodes = list(nodes)
         self._fallback = fallback
         self.target = fallback or self._nodes[0]
-        self._is_searching = True  # No node has answered as leader since the start or the last failure.
-        self._is_probing = False
 
     async def call_once(
         self,
@@ -44,11 +42,10 @@ class LeaderClient:
         """Make one attempt. After a failure, the next attempt goes to a more likely node."""
         target = self.target
         try:
-            reply = await self._network.call(target, method, request, timeout_s=timeout_s, lane=lane)
+            return await self._network.call(target, method, request, timeout_s=timeout_s, lane=lane)
         except RpcError as error:
             # A concurrent call may already have found the new leader.
             if self.target == target and error.code in (ErrorCode.NOT_LEADER, ErrorCode.UNREACHABLE):
-                self._is_searching = True
                 if error.leader is not None and error.leader != target and error.leader in self._nodes:
                     self.target = error.leader
                 else:
@@ -56,9 +53,6 @@ class LeaderClient:
                         self._fallback or self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
                     )
             raise
-        if self.target == target:
-            self._is_searching = False
-        return reply
 
     async def call(
         self,
@@ -68,20 +62,15 @@ class LeaderClient:
         timeout_s: float,
         call_timeout_s: float | None = None,
         lane: int = CONTROL_LANE,
-        probe: Method[None, None] | None = None,
     ) -> ReplyT:
         """Retry transient failures for `timeout_s` in all. The request must be safe to repeat.
 
         `call_timeout_s` lets an attempt that a leader is working on outlast `timeout_s`.
-        `probe`, which only a leader answers, finds the next one. Large requests need it, because
-        repeating them would saturate the nodes that must elect that leader and catch up.
         """
         deadline = get_time() + timeout_s
         delay_s, backoff = 0.0, Backoff(RETRY_DELAY_S, MAX_RETRY_DELAY_S)
         while True:
             try:
-                if probe and self._is_searching:
-                    await self._find_leader(probe, deadline - get_time(), lane)
                 return await self.call_once(
                     method, request, timeout_s=call_timeout_s or deadline - get_time(), lane=lane
                 )
@@ -116,13 +105,3 @@ class LeaderClient:
         finally:
             for task in tasks:
                 task.cancel()
-
-    async def _find_leader(self, probe: Method[None, None], timeout_s: float, lane: int) -> None:
-        """Only one call probes at a time, so the load on the candidates does not grow with the backlog."""
-        if self._is_probing:
-            raise RpcError(ErrorCode.NOT_LEADER, f"none of {', '.join(self._nodes)} has answered as leader")
-        self._is_probing = True
-        try:
-            await self.call(probe, None, timeout_s=timeout_s, lane=lane)
-        finally:
-            self._is_probing = False

@@ -62,7 +62,6 @@ class RegistryServer:
         self._route_to_leader(frontend.RELAY_POLLS, lambda services: services.dispatcher.relay_polls)
         self._route_to_leader(frontend.RELAY_REPORTS, lambda services: services.recorder.relay_reports)
         self._route_to_leader(work.PROBE_LEADER, lambda services: services.recorder.answer_probe)
-        self._route_to_leader(work.REPORT_WORK, lambda services: services.recorder.report_work)
         self._route_to_leader(jobs.PAUSE_SITE, lambda services: services.controller.pause_site)
         self._route_to_leader(jobs.LIST_FAILURES, lambda services: services.triage.list_failures)
         self._route_to_leader(jobs.LIST_FAILURE_REPORTS, lambda services: services.triage.list_reports)

@@ -49,7 +49,6 @@ class LeaderContext:
     def __post_init__(self) -> None:
         self._batch_lock = asyncio.Lock()
         self._turn_item_count = 0
-        self.report_arrival_times: list[float] = []  # For the unanswered reports that workers sent directly.
         self.errors = ErrorReporter(self.node)
         self.problem_sources.append(self.errors.find_problems)
         self._entry_applied: defaultdict[type[Entry], EventSource[()]] = defaultdict(EventSource)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import math
 from collections.abc import Iterator
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -204,9 +203,7 @@ class Dispatcher:
             yield self._stores.explain_slow_uploads(f"{share:.0%} of the slots wait for uploads")
         else:
             yield from self._stores.find_refusals()
-        delay_s = max(
-            table.max_queue_delay_s, get_time() - min(context.report_arrival_times, default=math.inf)
-        )
+        delay_s = table.max_queue_delay_s
         slow = [name for name, item in table.sessions.items() if item.loop_delay_s > MAX_LOOP_DELAY_S]
         if slow and (delay_s > OVERLOAD_DELAY_S or self.leases.backlog_slot_counts[Backlog.REPORTS]):
             yield Problem(

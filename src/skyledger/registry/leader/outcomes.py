@@ -28,15 +28,7 @@ class OutcomeRecorder:
         self._large_reports = asyncio.Semaphore(MAX_LARGE_REPORTS)
 
     async def answer_probe(self, _caller: Identity, _request: None) -> None:
-        """The reply tells a worker that this node now takes reports."""
-
-    async def report_work(self, _caller: Identity, request: ReportRequest) -> ReportReply:
-        self._context.report_arrival_times.append(arrived_at := get_time())
-        try:
-            (reply,) = await self._commit_reports([self._build_entries(request)], request.size)
-        finally:
-            self._context.report_arrival_times.remove(arrived_at)
-        return reply
+        """The reply tells a front end that this node now takes reports."""
 
     async def relay_reports(self, _caller: Identity, requests: list[ReportRequest]) -> list[ReportResult]:
         """An invalid report is refused by itself."""
