@@ -62,3 +62,5 @@ At this size the export is still slower than before, because it merges up to 4,0
 7.6 to 8.0 s to copy the leaves, and then 5.8 s to derive. Eight copying processes instead of four gave 12.9, 12.5 and 12.7 s. Shares were cut by bytes, so
 the leaves, which cost most per byte, went to the first process, and derivation also waited for that share's image manifests.
 Each stage now has up to four processes of its own, and up to 24 derive, instead of 8.
+Later, when that machine was much slower, the new design took 21.5 and 17.0 s, around one run of the old in 24.2 s, with the same bytes.
+That is weak evidence. Derivation decodes every leaf for its partition and again for the margins, and was not optimised.
