@@ -55,12 +55,15 @@ class RowReplicator:
             key=lambda node: (self._avoided_until[node] > get_time(), node == self._leader),
         )
         calls: dict[str, asyncio.Task[SpoolReceipt | RpcError]] = {}
+        errors: list[RpcError] = []
         target_count = self._majority
         try:
             while len(receipts) < self._majority:
                 while spare_nodes and len(receipts) + len(calls) < target_count:
                     node = spare_nodes.pop(0)
                     calls[node] = asyncio.create_task(self._write_rows(node, completion))
+                if not calls:  # Failing earlier would cancel calls, whose unused credit then refuses others.
+                    raise errors[-1]
                 timeout_s = HEDGE_DELAY_S if receipts and spare_nodes else None
                 await asyncio.wait(calls.values(), timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
                 finished_nodes = [node for node, call in calls.items() if call.done()]
@@ -68,8 +71,8 @@ class RowReplicator:
                 for node in finished_nodes:
                     if isinstance(result := calls.pop(node).result(), SpoolReceipt):
                         receipts[node], self._leader = result, result.leader
-                    elif len(receipts) + len(calls) + len(spare_nodes) < self._majority:
-                        raise result
+                    else:
+                        errors.append(result)
         finally:
             for node, call in calls.items():
                 self._avoid_node(node)
