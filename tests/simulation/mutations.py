@@ -122,7 +122,12 @@ MUTATIONS = {
     "no_r5_input_digest": {f"{_RULES}.is_closed_upstream": _has_accepted_input_blocks},
     "no_r5_atomic": {"skyledger.ledger.machine.LedgerMachine._accept_checkpoint": _accept_checkpoint_prefix},
     "no_r6_manifest": {f"{_RULES}.is_held_elsewhere": lambda *_: True},
-    "no_r6_frontier": {f"{_RULES}.is_held_elsewhere": _has_manifest_receipt},
+    "no_r6_frontier": {
+        f"{_RULES}.is_held_elsewhere": _has_manifest_receipt,
+        # The planner's filter and its early copies of borders each satisfy R6 without the ledger's check.
+        "skyledger.registry.checkpoints.select_closed_receipts": lambda _campaign, receipts: receipts,
+        "skyledger.registry.checkpoints.NEGLIGIBLE_BORDER_RATIO": 0.0,
+    },
     "no_r7_closure": {
         f"{_RULES}.close_downstream": lambda _campaign, _owner, moves: {
             move.block: move.owner for move in moves

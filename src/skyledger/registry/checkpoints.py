@@ -205,7 +205,8 @@ class CheckpointPlanner:
         seal = self._seals[block]
         if reader_sites := [site for site in self.campaign.list_reader_sites(block) if site in sites]:
             return [(Offer(seal, True), reader_sites)]
-        is_border = len(self.campaign.graph.readers[block]) > 1
+        # A reused block has no sealed jobs. Its outputs have crossed a link before, so any copy is extra.
+        is_border = len(self.campaign.graph.readers[block]) > 1 and self.campaign.count_sealed_jobs(block)
         if is_border and self._border_bytes < NEGLIGIBLE_BORDER_RATIO * self._required_bytes:
             return [(Offer(seal, True), list(sites))]  # No shard then waits for a neighbour's transfer.
         offers: list[tuple[Offer, list[str]]] = []
