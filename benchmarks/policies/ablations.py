@@ -12,7 +12,7 @@ _estimate_backlog = Balancer._estimate_backlog
 
 ABLATIONS: dict[str, dict[str, object]] = {
     "none": {},
-    "rebalancing": {f"{_BALANCING}.IMBALANCE_RATIO": 0.0},
+    "rebalancing": {f"{_BALANCING}.IMBALANCE_RATIO": 0.0, f"{_BALANCING}.UNSTEADY_IMBALANCE_RATIO": 0.0},
     "persistence": {"skyledger.registry.scheduling.reassignment.PERSISTENCE_SHARE": 0.0},
     "backlog-correction": {
         f"{_BALANCING}.Balancer._estimate_backlog": lambda self, report: _estimate_backlog(

@@ -72,7 +72,8 @@ def test_balanced_sites_move_nothing():
 
 
 def test_sites_are_compared_by_their_measured_speed():
-    assert build_balancer(slow_site=LYRA, lyra=40, westhaven=35, northmoor=25)[0].find_recipient()
+    assert not build_balancer(slow_site=LYRA, lyra=50, westhaven=35, northmoor=25)[0].find_recipient()
+    assert build_balancer(slow_site=LYRA, lyra=36, westhaven=35, northmoor=25)[0].find_recipient()
     assert not build_balancer(slow_site=NORTHMOOR, lyra=40, westhaven=35, northmoor=50)[0].find_recipient()
 
 

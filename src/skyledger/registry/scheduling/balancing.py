@@ -17,6 +17,8 @@ from skyledger.registry.scheduling.borders import BorderModel
 # A site gives up work only if another would finish this much sooner. Small differences are noise, and
 # those that are real grow, relative to the remaining time, until they pass this ratio.
 IMBALANCE_RATIO = 0.85
+# A rate that the slots do not limit can halve and recover within a minute, which would reverse earlier moves.
+UNSTEADY_IMBALANCE_RATIO = 0.5
 MIN_GAIN_S = 1.0
 MOVE_LATENCY_S = 1.5  # From the jobs that a report counts until the recipient starts its new ones.
 ON_DEMAND_SHARE = 0.25
@@ -117,7 +119,9 @@ class Balancer:
             return None
         own = self._backlogs[self._campaign.site]
         recipient = min(self._backlogs, key=self.estimate_remaining_seconds)
-        if self.estimate_remaining_seconds(recipient) >= IMBALANCE_RATIO * own.duration_s:
+        is_steady = all(report.capacity.speed_factor == 1 for report in self._reports.values())
+        ratio = IMBALANCE_RATIO if is_steady else UNSTEADY_IMBALANCE_RATIO
+        if self.estimate_remaining_seconds(recipient) >= ratio * own.duration_s:
             return None
         if not own.work_per_s and self._reports[recipient].capacity.has_runnable_jobs:
             return None  # This site's workers may yet arrive.
