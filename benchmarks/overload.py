@@ -75,6 +75,18 @@ def pin_role(testbed: Testbed, role: Role) -> None:
 
 
 @contextlib.contextmanager
+def run_busy_loops(count: int) -> Iterator[None]:
+    """Compete for the core that `pin_role` assigns."""
+    with contextlib.ExitStack() as stack:
+        for _ in range(count):
+            command = [sys.executable, "-c", "while True: pass"]
+            competitor = stack.enter_context(subprocess.Popen(command, start_new_session=True))
+            stack.callback(competitor.kill)
+            os.sched_setaffinity(competitor.pid, [min(os.sched_getaffinity(0))])
+        yield
+
+
+@contextlib.contextmanager
 def limit_stores(_scenario: dict[str, Any], _directory: Path) -> Iterator[Callable[[Testbed], None]]:
     yield lambda testbed: pin_role(testbed, Role.STORE)
 
@@ -82,17 +94,8 @@ def limit_stores(_scenario: dict[str, Any], _directory: Path) -> Iterator[Callab
 @contextlib.contextmanager
 def limit_leader(scenario: dict[str, Any], _directory: Path) -> Iterator[Callable[[Testbed], None]]:
     """The site's registry nodes share one core with a busy loop. Empty outputs need no packs."""
-
-    def limit_testbed(testbed: Testbed) -> None:
-        pin_role(testbed, Role.REGISTRY)
-        os.sched_setaffinity(competitor.pid, [min(os.sched_getaffinity(0))])
-
     scenario["pipeline"]["parameters"]["output_bytes"] = 0
-    with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as competitor:
-        try:
-            yield limit_testbed
-        finally:
-            competitor.kill()
+    yield lambda testbed: pin_role(testbed, Role.REGISTRY)
 
 
 @contextlib.contextmanager
@@ -190,8 +193,6 @@ async def measure_slowest_status(testbed: Testbed, duration_s: float) -> float:
 
 async def measure_phases(testbed: Testbed, options: argparse.Namespace, directory: Path) -> None:
     operator, writes = testbed.operators[SITE], WriteCounter(testbed, directory / "writes")
-    set_mean_duration(directory, options.workers / options.capacity)
-    await operator.submit_campaign(testbed.scenario.campaign, build_plan(testbed.scenario.campaign))
     started_at, election_count = time.monotonic(), count_elections(testbed)
     previous = await operator.get_status()
     print(
@@ -233,7 +234,11 @@ async def run_benchmark(options: argparse.Namespace, directory: Path) -> None:
         path.write_text(tomlkit.dumps(scenario))
         async with open_ready_testbed(load_scenario(path), directory / "output") as testbed:
             limit_testbed(testbed)
-            await measure_phases(testbed, options, directory)
+            set_mean_duration(directory, options.workers / options.capacity)
+            campaign = testbed.scenario.campaign
+            await testbed.operators[SITE].submit_campaign(campaign, build_plan(campaign))
+            with run_busy_loops(options.busy_loops + (options.bottleneck == "leader")):
+                await measure_phases(testbed, options, directory)
 
 
 def main() -> None:
@@ -245,6 +250,7 @@ def main() -> None:
     add("--capacity", type=float, default=200.0, help="jobs/s that the bottleneck can serve")
     add("--phases", nargs="+", default=DEFAULT_PHASES, help="each is LOADxSECONDS, in units of --capacity")
     add("--workers", type=int, default=1000, help="one-slot workers")
+    add("--busy-loops", type=int, default=0, help="processes that compete for the bottleneck's core")
     add("--exposures", type=int, default=1500, help="each is 189 image jobs")
     add("--output-bytes", type=int, default=300, help="size of each image job's second output")
     add("--directory", type=Path, default=tempfile.gettempdir(), help="parent of the temporary data")

@@ -3,14 +3,13 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from functools import partial
 from typing import Any, TypeVar
 
 from skyledger.net.codec import decode_body
 from skyledger.net.limited_log import RateLimitedLog
-from skyledger.net.limiter import AdmissionQueue, Limiter, Permits
+from skyledger.net.limiter import AdmissionQueue, Limiter
 from skyledger.net.rpc import ErrorCode, Identity, Method, ReplyT, RequestT, RpcError
-from skyledger.net.tasks import TaskSet
+from skyledger.net.tasks import cancel_tasks
 from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline, set_deadline
@@ -26,13 +25,22 @@ Responder = Callable[[Any], None]  # Takes the reply or an `RpcError`.
 class ServerCall:
     """A call from its admission until its handler ends."""
 
-    task: asyncio.Task[None]
-
-    def __init__(self, method: Method[Any, Any], permits: Permits, respond: Responder) -> None:
-        self.method = method
-        self.permits = permits
+    def __init__(
+        self,
+        entry: MethodEntry[Awaitable[Any]],
+        queue: AdmissionQueue,
+        caller: Identity,
+        request: object,
+        size: int,
+        timeout_s: float,
+        respond: Responder,
+    ) -> None:
+        self.method, self._handler = entry
+        self.queue = queue
+        self.permits = queue.reserve_permits(size, len(request) if isinstance(request, list) else 1)
         self._respond: Responder | None = respond
         self._has_started = False
+        self.task = self.permits.granted.get_loop().create_task(self._run(caller, request, timeout_s))
 
     def cancel(self) -> None:
         """Send no response. A handler that has started and is not cancellable finishes, with its permits."""
@@ -42,17 +50,20 @@ class ServerCall:
 
     def send_response(self, outcome: object) -> None:
         if self._respond:
-            self._respond(outcome)  # If the reply cannot be encoded, `run` sends that error instead.
+            self._respond(outcome)  # If the reply cannot be encoded, `_run` sends that error instead.
             self._respond = None
 
-    async def run(self, call_handler: Callable[[], Awaitable[object]]) -> None:
+    async def _run(self, caller: Identity, request: object, timeout_s: float) -> None:
         name = self.method.name
         try:
             await self.permits.granted
-            if get_time() > get_deadline():
+            # A caller renews the timeout of a queued call, or else cancels the call.
+            deadline = self.permits.granted_at + timeout_s
+            if self.task.get_loop().time() > deadline:
                 raise RpcError(ErrorCode.EXPIRED, f"the deadline of {name} passed before it could start")
+            set_deadline(self.task, deadline)
             self._has_started = True
-            self.send_response(await call_handler())
+            self.send_response(await self._handler(caller, request))
         except RpcError as error:
             self.send_response(error)
         except (OSError, SkyledgerError) as error:
@@ -68,13 +79,12 @@ class ServerCall:
 
 
 class Dispatcher:
-    def __init__(self, name: str, site: str, validator: PeerValidator, tasks: TaskSet) -> None:
+    def __init__(self, name: str, site: str, validator: PeerValidator) -> None:
         self._name = name
         self._validator = validator
         self._site = site
-        self._tasks = tasks
         self._drop_log = RateLimitedLog(logger)
-        self._calls: dict[ServerCall, None] = {}
+        self._calls: dict[asyncio.Task[None], ServerCall] = {}
         self._failure: str | None = None
         self.limiter = Limiter(name)
         self.handlers: dict[bytes, MethodEntry[Awaitable[Any]]] = {}  # By method name, like `receivers`.
@@ -93,9 +103,10 @@ class Dispatcher:
         respond: Responder,
     ) -> ServerCall:
         """Raise `RpcError` if the call is refused. OVERLOADED costs neither decoding nor a task."""
-        self.get_queue(entry[0], caller).admit_request(len(body))
+        queue = self.get_queue(entry[0], caller)
+        queue.admit_request(len(body))
         request = decode_body(body, entry[0].request_type)
-        return self._queue_call(entry, caller, request, len(body), get_time() + timeout_s, respond)
+        return self._add_call(ServerCall(entry, queue, caller, request, len(body), timeout_s, respond))
 
     async def call_locally(
         self, caller: Identity, method: Method[RequestT, ReplyT], request: RequestT
@@ -103,7 +114,8 @@ class Dispatcher:
         """Serve a call of this process, without encoding it. It waits for permits but is never refused."""
         entry = self.find_entry(self.handlers, caller, self._validator.hello, method.name.encode())
         responses: asyncio.Queue[ReplyT | RpcError] = asyncio.Queue()
-        call = self._queue_call(entry, caller, request, 0, get_deadline(), responses.put_nowait)
+        queue, timeout_s = self.get_queue(method, caller), get_deadline() - get_time()
+        call = self._add_call(ServerCall(entry, queue, caller, request, 0, timeout_s, responses.put_nowait))
         try:
             response = await responses.get()
         finally:
@@ -112,32 +124,21 @@ class Dispatcher:
             raise response
         return response
 
-    def _queue_call(
-        self,
-        entry: MethodEntry[Awaitable[Any]],
-        caller: Identity,
-        request: object,
-        size: int,
-        deadline: float,
-        respond: Responder,
-    ) -> ServerCall:
-        def end_call(_task: object) -> None:
-            del self._calls[call]
-            queue.release_permits(permits)
-
-        method, handler = entry
-        queue = self.get_queue(method, caller)
-        permits = queue.reserve_permits(size, len(request) if isinstance(request, list) else 1)
-        call = ServerCall(method, permits, respond)
-        self._calls[call] = None
-        call.task = self._tasks.start_task(call.run(partial(handler, caller, request)))
-        call.task.add_done_callback(end_call)
-        set_deadline(call.task, deadline)
+    def _add_call(self, call: ServerCall) -> ServerCall:
+        self._calls[call.task] = call
+        call.task.add_done_callback(self._remove_call)
         return call
+
+    def _remove_call(self, task: asyncio.Task[None]) -> None:
+        call = self._calls.pop(task)
+        call.queue.release_permits(call.permits)
+
+    async def cancel_calls(self) -> None:
+        await cancel_tasks(self._calls)
 
     def set_failure(self, failure: str | None) -> None:
         self._failure = failure and f"{self._name} is out of service: {failure}"
-        for call in list(self._calls):
+        for call in list(self._calls.values()):
             if self._failure and not call.method.is_diagnostic:
                 call.send_response(RpcError(ErrorCode.UNREACHABLE, self._failure))
                 call.cancel()

@@ -19,7 +19,6 @@ from skyledger.net.rpc import (
     RequestT,
     RpcError,
 )
-from skyledger.net.tasks import TaskSet
 from skyledger.net.validation import PeerValidator
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline
@@ -33,8 +32,7 @@ class Endpoint(abc.ABC):
         self.identity = identity
         self.validator = validator
         self._cluster = cluster
-        self._tasks = TaskSet()
-        self._dispatcher = Dispatcher(name, identity.site, validator, self._tasks)
+        self._dispatcher = Dispatcher(name, identity.site, validator)
         self.limiter = self._dispatcher.limiter
         self.retry_budget = RetryBudget()
         self.health = {site: SiteHealth() for site in cluster.sites}
@@ -60,12 +58,16 @@ class Endpoint(abc.ABC):
         try:
             if remaining_s <= 0:
                 raise TimeoutError
-            # An inherited deadline may be too near for any reply, so its expiry says nothing about `target`.
-            async with asyncio.timeout(remaining_s if remaining_s < timeout_s else None):
-                if is_store and target == self.name:
-                    reply = await self._dispatcher.call_locally(self.identity, method, request)
-                else:
-                    reply = await self._send_request(target, method, request, timeout_s, lane)
+            if is_store and target == self.name:
+                response = self._dispatcher.call_locally(self.identity, method, request)
+            else:
+                response = self._send_request(target, method, request, timeout_s, lane)
+            if remaining_s >= timeout_s:
+                reply = await response
+            else:
+                # An inherited deadline may be too near for any reply, so its expiry does not blame `target`.
+                async with asyncio.timeout(remaining_s):
+                    reply = await response
         except TimeoutError:
             message = f"the caller's deadline passed during {method.name} at {target}"
             raise RpcError(ErrorCode.EXPIRED, message) from None

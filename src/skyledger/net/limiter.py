@@ -22,9 +22,7 @@ PERMIT_COUNTS = {
 MAX_CALL_PERMITS = 8
 SMOOTHING_FACTOR = 0.125
 TARGET_DELAY_S = 2.0  # A queue with a longer delay is overloaded.
-# A call is refused if it would wait longer. Refusals lose the order of arrival, and a block waits for its
-# last upload, so refusing at TARGET_DELAY_S delayed acceptance (journal/overload-control.md).
-MAX_DELAY_S = 20.0
+MAX_DELAY_S = 20.0  # The longest `retry_after_s`, and the lifetime of unused credit.
 MAX_CALLER_BACKOFF_S = 5.0  # A refused caller may wait this much longer than `retry_after_s`.
 MAX_ADMITTED_BYTES = 256 << 20  # For each class.
 MIN_CALL_BYTES = 2048  # The memory of a call's task. It bounds the number of small calls.
@@ -49,7 +47,8 @@ class Permits:
 class AdmissionQueue:
     """The calls of one traffic class, which start in order of arrival."""
 
-    def __init__(self, description: str, permit_count: float) -> None:
+    def __init__(self, description: str, permit_count: float, max_delay_s: float = MAX_DELAY_S) -> None:
+        self._max_delay_s = max_delay_s
         self._description = description
         self._permit_count = self._free_permits = permit_count
         self._waiters: OrderedDict[Permits, None] = OrderedDict()
@@ -65,7 +64,8 @@ class AdmissionQueue:
 
     @property
     def has_refused_callers(self) -> bool:
-        return get_time() < self._last_retry_at + MAX_CALLER_BACKOFF_S
+        """Whether callers wait to repeat a call, or wait in the queue for longer than any refusal lasts."""
+        return get_time() < self._last_retry_at + MAX_CALLER_BACKOFF_S or self.estimate_delay() > MAX_DELAY_S
 
     def estimate_delay(self) -> float:
         """Return the seconds for which a new call would wait."""
@@ -104,14 +104,15 @@ class AdmissionQueue:
             del self._waiters[permits]
             return
         self._free_permits += permits.count
-        self._mean_duration_s += SMOOTHING_FACTOR * (get_time() - permits.granted_at - self._mean_duration_s)
+        duration_s = permits.granted.get_loop().time() - permits.granted_at
+        self._mean_duration_s += SMOOTHING_FACTOR * (duration_s - self._mean_duration_s)
         self._grant_permits()
 
     def _grant_permits(self) -> None:
         while self._waiters and self._free_permits > 0:
             permits, _ = self._waiters.popitem(last=False)
             self._free_permits -= permits.count
-            permits.granted_at = get_time()
+            permits.granted_at = permits.granted.get_loop().time()
             if not permits.granted.cancelled():
                 permits.granted.set_result(None)
 
@@ -119,7 +120,7 @@ class AdmissionQueue:
         while self._credits and self._credits[0][0] < get_time():
             self._remove_credit()
         delay_s = self.estimate_delay()
-        if delay_s <= MAX_DELAY_S and self._admitted_bytes + size <= MAX_ADMITTED_BYTES:
+        if delay_s <= self._max_delay_s and self._admitted_bytes + size <= MAX_ADMITTED_BYTES:
             return
         # Refused callers return at the rate at which calls finish, and the first before the queue is empty.
         now, interval_s = get_time(), _count_permits(size, 1) * self._mean_duration_s / self._permit_count
@@ -159,6 +160,7 @@ class Limiter:
         """Each other site has its own queues: its calls hold permits while they wait for a link cap."""
         if (queue := self._queues.get((traffic_class, remote_site))) is None:
             description = f"{self._name} is overloaded with {traffic_class} traffic"
-            queue = AdmissionQueue(description, PERMIT_COUNTS[traffic_class])
+            # Only memory limits the queue. A refused call returns, and costs more than a waiting one.
+            queue = AdmissionQueue(description, PERMIT_COUNTS[traffic_class], max_delay_s=math.inf)
             self._queues[traffic_class, remote_site] = queue
         return queue

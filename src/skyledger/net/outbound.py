@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import socket
 import struct
 from collections.abc import Callable
@@ -41,6 +42,7 @@ class OutboundConnection(FrameStream):
         self._tick_timer: asyncio.TimerHandle | None = None
         self._silence: liveness.SilenceCounter | None = None  # None until the first tick after any input.
         self._notice: bytes | None = b""  # The listener's last byte before TLS. None once TLS has begun.
+        self._queued_at = -math.inf  # When the server last reported that all calls wait for permits.
         self._has_timed_out = False
         self._has_unconfirmed_message = False  # No byte has arrived since the last one-way message.
         self._is_opening_tunnel = False
@@ -69,16 +71,12 @@ class OutboundConnection(FrameStream):
             self.close("dial cancelled")
             raise
         if self.close_reason is not None:
-            raise DialError(
-                f"TLS handshake failed: {self.close_reason}",
-                is_refusal=not self._has_timed_out,
-                is_overload=self._notice == liveness.REFUSED,
-            )
+            raise DialError(f"TLS handshake failed: {self.close_reason}", is_refusal=not self._has_timed_out)
 
     def data_received(self, data: bytes) -> None:
         if self._notice is not None:
-            self._notice = data[-1:]
-            if not (data := data.lstrip(liveness.BUSY + liveness.REFUSED)):
+            self._notice, self._silence = liveness.BUSY, None
+            if not (data := data.lstrip(liveness.BUSY)):
                 return
             self._notice = None
         super().data_received(data)
@@ -112,21 +110,19 @@ class OutboundConnection(FrameStream):
             frame_name = encode_request_name(frame_name, min(deadline, get_deadline()) - now)
         self.write_frame(kind, call_id, frame_name, body)
         is_transfer = method is not None and method.traffic_class is not TrafficClass.CONTROL
-        self._start_timeout(call_id, name, deadline - now, is_transfer)
-        watch_timer = None
         if method and method.is_long_poll:
             # Keepalives start late, but in time to tell a busy server from a silent one.
             self._long_polls.add(call_id)
             watch_at = deadline - liveness.SILENCE_TICKS * liveness.TICK_S
-            watch_timer = self._loop.call_at(watch_at, self._watch_call, call_id)
+            self._timeouts[call_id] = self._loop.call_at(
+                watch_at, self._watch_call, call_id, name, now, deadline, is_transfer
+            )
         else:
-            self._start_ticks()
+            self._watch_call(call_id, name, now, deadline, is_transfer)
         try:
             return await reply
         finally:
             self._timeouts.pop(call_id).cancel()
-            if watch_timer:
-                watch_timer.cancel()
             del self._calls[call_id]
             self._long_polls.discard(call_id)
             if reply.cancelled():
@@ -169,8 +165,9 @@ class OutboundConnection(FrameStream):
                     reply.set_exception(decode_error(body))
             elif kind is FrameKind.HELLO:
                 self._receive_hello(body)
-            elif kind is FrameKind.PONG and body == liveness.BUSY:
-                self._silence = liveness.SilenceCounter(self._loop.time(), -liveness.QUEUED_TICKS)
+            elif kind is FrameKind.PONG and body:
+                self._queued_at = self._loop.time()
+                self._silence = liveness.SilenceCounter(self._queued_at, -body[0])
             elif kind is not FrameKind.PONG:
                 raise FrameError(f"unexpected {kind.name} frame from a server")
 
@@ -188,18 +185,21 @@ class OutboundConnection(FrameStream):
         if self.on_close is not None:
             self.on_close(self)
 
-    def _watch_call(self, call_id: int) -> None:
+    def _watch_call(
+        self, call_id: int, name: str, sent_at: float, deadline: float, is_transfer: bool
+    ) -> None:
         self._long_polls.discard(call_id)
+        self._timeouts[call_id] = self._loop.call_at(
+            deadline, self._expire_call, call_id, name, sent_at, is_transfer
+        )
         self._start_ticks()
-
-    def _start_timeout(self, call_id: int, name: str, timeout_s: float, is_transfer: bool) -> None:
-        arguments = (call_id, name, self._loop.time(), is_transfer)
-        self._timeouts[call_id] = self._loop.call_later(timeout_s, self._expire_call, *arguments)
 
     def _expire_call(self, call_id: int, name: str, sent_at: float, is_transfer: bool) -> None:
         reply, now = self._calls[call_id], self._loop.time()
-        if is_transfer and (self._decoder.has_partial_frame or self._is_writing_paused):
-            self._start_timeout(call_id, name, now - sent_at, is_transfer)  # Bytes move, or liveness ends it.
+        is_in_transit = self._decoder.has_partial_frame or self._is_writing_paused
+        if is_transfer and (is_in_transit or self._queued_at >= sent_at):
+            # A repeated call would lose its progress. `_check_liveness` still detects a silent server.
+            self._watch_call(call_id, name, now, now + (now - sent_at), is_transfer)
             return
         reason = f"no reply to {name} within {now - sent_at:.3g} s"
         silent_since = max(sent_at, now - liveness.SILENCE_TICKS * liveness.TICK_S)

@@ -34,6 +34,7 @@ from skyledger.net.rpc import (
     RpcError,
 )
 from skyledger.net.sockets import Connector
+from skyledger.net.tasks import TaskSet
 from skyledger.net.tls import Credentials
 from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.errors import InputError, SkyledgerError
@@ -93,6 +94,7 @@ class TlsNetwork(Endpoint):
         super().__init__(cluster, name, credentials.identity, validator)
         self.expiry_tracker = credentials.expiry_tracker
         self._loop = asyncio.get_running_loop()
+        self._tasks = TaskSet()
         connector = Connector(cluster, self.identity.site, name)
         self._dialer = Dialer(cluster, credentials, validator, connector, self._tasks)
         self._front_end_dialer = Dialer(
@@ -161,7 +163,11 @@ class TlsNetwork(Endpoint):
         self._server.close_connections("the network is closed", inactive_since=math.inf)
         threads: list[LoopThread[Any] | None] = [*self._sender_threads.values(), self._keepalive_thread]
         self._sender_threads, self._keepalive_thread = {}, None
-        await asyncio.gather(self._tasks.cancel_tasks(), *(thread.close() for thread in threads if thread))
+        await asyncio.gather(
+            self._tasks.cancel_tasks(),
+            self._dispatcher.cancel_calls(),
+            *(thread.close() for thread in threads if thread),
+        )
         # The loop reports a connection a few iterations after accepting it.
         self._server.close_connections("the network is closed", inactive_since=math.inf)
 

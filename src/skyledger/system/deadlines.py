@@ -7,22 +7,19 @@ import asyncio
 import math
 from collections.abc import Coroutine
 from typing import Any, TypeVar
-from weakref import WeakKeyDictionary
 
 ResultT = TypeVar("ResultT")
 
-_deadlines: WeakKeyDictionary[asyncio.Task[Any], float] = WeakKeyDictionary()
+_ATTRIBUTE = "skyledger_deadline"  # A task attribute costs less than a weak reference for each request.
 
 
 def get_deadline() -> float:
     """Return a time of the event loop, or infinity if the current task serves no request."""
-    task = asyncio.current_task()
-    return _deadlines.get(task, math.inf) if task else math.inf
+    return getattr(asyncio.current_task(), _ATTRIBUTE, math.inf)
 
 
 def set_deadline(task: asyncio.Task[Any], deadline: float) -> None:
-    if deadline < math.inf:
-        _deadlines[task] = deadline
+    setattr(task, _ATTRIBUTE, deadline)
 
 
 def start_child_task(coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
