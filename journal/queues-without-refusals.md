@@ -1,0 +1,35 @@
+# Queues without refusals
+
+**Problem.** Stores [missed T17](overload-control.md#the-load-curve), and [collapsed](fleet-overload.md#remaining-limits) with a tenth of a core for 4,000 workers.
+Both are still true. This entry has the profiles, and one change that did not fix them.
+
+## Profiles
+
+`python -m benchmarks.overload` on 8-core virtual machines, where three stores and their front ends share one core. One run each.
+The figures are CPU seconds in 20 s, for each store, while py-spy sampled the processes, which slows them.
+
+| Workers | Build | Store's loop | Its listener thread | Its pool threads | Front end's loop |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 1,000 | Before | 1.3 | 0.1 | 2.2 | 1.9 |
+| 4,000, starting | Before | 1.3 to 1.6 | 0.8 to 1.3 | 1.1 | 1.3 |
+| 4,000, starting | After | 2.5 to 2.9 | 0.6 to 0.8 | 1.1 | 1.4 |
+| 8,000, with `--busy-loops 3` | After | 0.01 to 0.04 | 0.5 to 1.0 | 0.06 | 0.07 |
+
+## The change
+
+A refused call returned within 20 s and a refused dial within 32 s, so both cost CPU time in proportion to the workers. I took that for the root.
+Calls and handshakes now wait until memory or descriptors run out, a queued call's timeout is renewed, and its pings are spaced by the queue's delay.
+That deletes the handshake refusal and its backoff. A call also lost a done callback, a weak reference and an unused `asyncio.timeout`.
+
+**The guess was wrong.** With 4,000 workers, the first five periods of 30 s had 7, 6, 1, 21 and 142 done jobs/s before, and 9, 5, 6, 15 and 148 after.
+The first run's load fell after 90 s. In the second it fell after 210 s, and 9,379 jobs were unaccepted 90 s later. With 8,000 workers and the busy loops,
+no job was done in 300 s; that case has no run before the change. With 1,000 workers, 300 s at 870 jobs/s accepted 231 jobs/s after a peak of 267, or 87%.
+
+## What the profiles suggest
+
+None of these was built.
+
+- Probes are not bounded. Each worker at a late loop opens a TCP connection about once a second. In the collapse, the listener thread took
+  over ten times the loop's CPU time, and each store had 10,000 to 13,000 descriptors. The profile does not separate probes from redials.
+- A front end's 250 heartbeats/s do not depend on its CPU share. Front ends took a fifth of the core while almost no job ran.
+- Each worker reads the plan from a store before its first job, which may explain the first 120 s with 4,000 workers.
