@@ -33,3 +33,18 @@ None of these was built.
   over ten times the loop's CPU time, and each store had 10,000 to 13,000 descriptors. The profile does not separate probes from redials.
 - A front end's 250 heartbeats/s do not depend on its CPU share. Front ends took a fifth of the core while almost no job ran.
 - Each worker reads the plan from a store before its first job, which may explain the first 120 s with 4,000 workers.
+
+## T17 and call cost after the change
+
+Accepted jobs/s, one machine for each row. The reference is only 50 s near the capacity, and the overload 230 to 240 s instead of T17's 300.
+No run had an election or more than 1.00 writes per copy.
+
+| Bottleneck | Reference | Overload | Stolen CPU time in each | Unaccepted jobs before, at the end, and 30 s later |
+| --- | ---: | ---: | --- | --- |
+| Stores | 261 | 222, or 85% | 0% and 14% | 2,932; 3,976; 2,216 |
+| Stores, reference still starting | 118 | 171 | 18% and 4% | 3,195; 4,742; 1,938 |
+| Stores, reference still starting | 149 | 153 | 12% and 22% | 3,704; 4,266; 3,062 |
+| Filesystem | 46.4 | 48.2 | 1% and 2% | 1,646; 1,742; 2,050 |
+| S3 | 25.5 | 27.0 | 8% and 4% | 872; 1,376; 858 |
+
+`benchmarks/transport.py` with 64 calls of 256 B in flight, alternately: 13,047, 11,513 and 9,192 requests/s before, and 15,638, 13,160 and 13,801 after.
