@@ -3,6 +3,7 @@
 import asyncio
 import select
 import socket
+import time
 from unittest import mock
 
 from skyledger.net import listener, liveness
@@ -21,6 +22,7 @@ async def test_a_worker_stays_in_a_slow_handshake_queue_that_other_callers_skip(
     admit_workers = listener.HandshakeQueue._admit_workers
 
     def admit_no_worker(queue):
+        time.sleep(0.01)  # Like a real handshake, this call releases the GIL for the listener thread.
         with mock.patch.object(queue, "start_handshake", queue._workers.append):
             admit_workers(queue)
 
