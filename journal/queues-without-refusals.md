@@ -1,7 +1,7 @@
 # Queues without refusals
 
 **Problem.** Stores [missed T17](overload-control.md#the-load-curve), and [collapsed](fleet-overload.md#remaining-limits) with a tenth of a core for 4,000 workers.
-Both are still true. This entry has the profiles, and one change that did not fix them.
+Both are still true. This entry has the profiles, and one change that did not fix them and was reverted.
 
 ## Profiles
 
@@ -15,15 +15,20 @@ The figures are CPU seconds in 20 s, for each store, while py-spy sampled the pr
 | 4,000, starting | After | 2.5 to 2.9 | 0.6 to 0.8 | 1.1 | 1.4 |
 | 8,000, with `--busy-loops 3` | After | 0.01 to 0.04 | 0.5 to 1.0 | 0.06 | 0.07 |
 
-## The change
+## The change, reverted
 
 A refused call returned within 20 s and a refused dial within 32 s, so both cost CPU time in proportion to the workers. I took that for the root.
-Calls and handshakes now wait until memory or descriptors run out, a queued call's timeout is renewed, and its pings are spaced by the queue's delay.
-That deletes the handshake refusal and its backoff. A call also lost a done callback, a weak reference and an unused `asyncio.timeout`.
+In "Queue calls and handshakes instead of refusing them", both waited until memory or descriptors ran out, a queued call's timeout was renewed,
+and its pings were spaced by the queue's delay. The same commit removed a done callback, a weak reference and an unused `asyncio.timeout`
+from each call, and one timer from each long poll.
 
 **The guess was wrong.** With 4,000 workers, the first five periods of 30 s had 7, 6, 1, 21 and 142 done jobs/s before, and 9, 5, 6, 15 and 148 after.
 The first run's load fell after 90 s. In the second it fell after 210 s, and 9,379 jobs were unaccepted 90 s later. With 8,000 workers and the busy loops,
 no job was done in 300 s; that case has no run before the change. With 1,000 workers, 300 s at 870 jobs/s accepted 231 jobs/s after a peak of 267, or 87%.
+
+**Decision.** "Revert queueing instead of refusing" restores the refusals. Queueing had no gain, delayed a queued caller's detection of a silent store
+from 6 s to as much as 18 s, and left only the descriptor limit to bound the handshake queue. The cheaper calls stay.
+Every "after" figure in this entry includes both parts of the commit.
 
 ## What the profiles suggest
 
@@ -34,7 +39,7 @@ None of these was built.
 - A front end's 250 heartbeats/s do not depend on its CPU share. Front ends took a fifth of the core while almost no job ran.
 - Each worker reads the plan from a store before its first job, which may explain the first 120 s with 4,000 workers.
 
-## T17 and call cost after the change
+## T17 and call cost before the revert
 
 Accepted jobs/s, one machine for each row. The reference is only 50 s near the capacity, and the overload 230 to 240 s instead of T17's 300.
 No run had an election or more than 1.00 writes per copy.

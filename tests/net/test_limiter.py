@@ -19,7 +19,7 @@ from tests.simulation.loop import run_simulation
 SERVICE_TIME_S = 0.01
 
 
-def test_saturated_device_is_shared_by_weight_without_refusals():
+def test_saturated_device_is_shared_by_weight_with_at_most_one_refusal_per_call():
     async def run_callers():
         process_limiter, device, counts = Limiter("store"), asyncio.Lock(), Counter()
 
@@ -41,11 +41,11 @@ def test_saturated_device_is_shared_by_weight_without_refusals():
         classes = [TrafficClass.UPLOAD] * 900 + [TrafficClass.FINISHING] * 200
         callers = asyncio.gather(*map(repeat_calls, classes))
         await asyncio.sleep(60)
-        assert process_limiter.is_overloaded and process_limiter.has_refused_callers
+        assert process_limiter.is_overloaded
         assert counts[TrafficClass.UPLOAD] == pytest.approx(2000, rel=0.05)
         assert counts[TrafficClass.FINISHING] == pytest.approx(4000, rel=0.05)
         refusal_count = counts.pop("attempt") - counts.total() - len(classes)
-        assert refusal_count == 0
+        assert 0 < refusal_count <= counts[TrafficClass.UPLOAD]
         await callers
         assert get_time() < 75 and not process_limiter.is_overloaded
 

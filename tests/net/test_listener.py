@@ -1,39 +1,23 @@
 """Admission control for workers' connections (R15)."""
 
-import asyncio
 import select
 import socket
-import time
-from unittest import mock
 
-from skyledger.net import listener, liveness
-from tests.net.harness import SILENCE_TIMEOUT_S, WAIT, run_on_loop, wait_until
+from skyledger.net import listener
+from skyledger.net.rpc import ErrorCode
+from tests.net.harness import WAIT, expect_error, run_on_loop, wait_until
 
 STORE = "a-store-0"
 
 
 @run_on_loop
-async def test_a_worker_stays_in_a_slow_handshake_queue_that_other_callers_skip(
-    harness, short_timeouts, monkeypatch
-):
-    worker, peer, store = await harness.start_processes("a-worker", "b-store-0", STORE)
-    monkeypatch.setattr(listener, "NOTICE_INTERVAL_S", SILENCE_TIMEOUT_S / 4)
-    monkeypatch.setattr(liveness, "MAX_BUSY_TICKS", liveness.SILENCE_TICKS)
-    admit_workers = listener.HandshakeQueue._admit_workers
-
-    def admit_no_worker(queue):
-        time.sleep(0.01)  # Like a real handshake, this call releases the GIL for the listener thread.
-        with mock.patch.object(queue, "start_handshake", queue._workers.append):
-            admit_workers(queue)
-
-    with mock.patch.object(listener.HandshakeQueue, "_admit_workers", admit_no_worker):
-        call = worker.start_call(STORE)
-        await peer.check_echo(STORE)
-        await asyncio.sleep(2.5 * SILENCE_TIMEOUT_S)
-        assert not call.done()
-    await call
+async def test_a_full_handshake_queue_refuses_only_workers(harness, monkeypatch):
+    worker, peer, _ = await harness.start_processes("a-worker", "b-store-0", STORE)
+    monkeypatch.setattr(listener, "MAX_QUEUED_HANDSHAKES", 0)
+    with expect_error(ErrorCode.OVERLOADED, "handshakes"):
+        await worker.start_call(STORE)
     assert not worker.network.health["a"].outages
-    assert len(store.network._server.connections) == 2
+    await peer.check_echo(STORE)
 
 
 @run_on_loop

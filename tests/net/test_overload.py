@@ -121,19 +121,6 @@ async def test_queued_caller_sends_no_pings(harness, short_timeouts):
 
 
 @run_on_loop
-async def test_queued_transfer_outlasts_its_timeout_and_runs_once(harness, short_timeouts):
-    worker, store = await start_pair(harness)
-    await worker.check_echo(STORE, lane=1)
-    first_call = worker.start_call(STORE, UPLOAD)
-    await wait_until(lambda: store.started_count)
-    queued_call = worker.start_call(STORE, UPLOAD, lane=1, timeout_s=SILENCE_TIMEOUT_S)
-    await asyncio.sleep(1.2 * SILENCE_TIMEOUT_S)
-    store.may_finish.set()
-    await asyncio.gather(first_call, queued_call)
-    assert store.started_count == 2
-
-
-@run_on_loop
 async def test_progress_renews_only_the_deadline_of_a_transfer(harness):
     async def read_bytes(_caller, _request):
         return bytes(600_000)

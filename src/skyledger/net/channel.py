@@ -13,11 +13,13 @@ from skyledger.net.outbound import MAX_QUEUED_BYTES, OutboundConnection, build_u
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.net.sockets import DialError
 from skyledger.net.tasks import TaskSet
+from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
 
 BACKOFF_RANGE_S = (0.05, 0.15)
+OVERLOAD_BACKOFF_RANGE_S = (4.0, 32.0)  # Even a refused dial costs both sides CPU time.
 RELAY_DELAY_TICKS = 3  # How long the direct dial runs alone.
 DIAL_IDLE_TIMEOUT_S = 5.0  # A failing dial is retried for this long after the channel's last use.
 MAX_BACKLOG_MESSAGES = 4096
@@ -59,7 +61,8 @@ class Channel:
         self._dial_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._backlog = MessageBacklog()
         self._failure_reason = ""
-        self._retry_at = -math.inf
+        self._retry_at = self._overloaded_until = -math.inf
+        self._overload_backoff = Backoff(*OVERLOAD_BACKOFF_RANGE_S)
         self._open_connections: list[OutboundConnection] = []  # Includes replaced ones that are draining.
         self._waiting_call_count = 0  # In `acquire_connection`.
         self.connection: OutboundConnection | None = None
@@ -88,6 +91,9 @@ class Channel:
             raise build_unreachable_error(self._target, reason) from None
         finally:
             self._waiting_call_count -= 1
+        if self.connection is None and (retry_after_s := self._overloaded_until - get_time()) > 0:
+            message = f"{self._target.name} is overloaded with handshakes"
+            raise RpcError(ErrorCode.OVERLOADED, message, retry_after_s=retry_after_s)
         if self.connection is None:
             raise build_unreachable_error(self._target, self._failure_reason)
         return self.connection
@@ -119,11 +125,12 @@ class Channel:
         timeout_ticks = self._health.get_timeout_ticks(get_time())
         if self._fallback_site or self._via_site:
             timeout_ticks += RELAY_DELAY_TICKS
-        dial_ended, silent_ticks = self._dial_ended, 0
-        while silent_ticks < timeout_ticks and not dial_ended.done():
-            self.used_at = tick_started_at = get_time()
+        dial_ended, silence = self._dial_ended, liveness.SilenceCounter(get_time())
+        while silence.count_tick(get_time(), self._health.busy_at) <= timeout_ticks:
+            self.used_at = get_time()
             await asyncio.wait([dial_ended], timeout=liveness.TICK_S)
-            silent_ticks = 0 if self._health.busy_at >= tick_started_at else silent_ticks + 1
+            if dial_ended.done():
+                return
 
     async def _dial_route(self, via_site: str | None, delay_ticks: int) -> None:
         for _ in range(delay_ticks):
@@ -135,6 +142,9 @@ class Channel:
                 is_idle = get_time() - self.used_at > DIAL_IDLE_TIMEOUT_S
                 if self.connection is None and (error.is_refusal or is_idle or self._fallback_site is None):
                     self._record_failure(str(error), backoff_s=random.uniform(*BACKOFF_RANGE_S))
+                    if error.is_overload:
+                        self._retry_at += self._overload_backoff.record_failure()
+                        self._overloaded_until = self._retry_at
                     return
                 self._failure_reason = str(error)
                 await asyncio.sleep(liveness.TICK_S)
@@ -152,6 +162,7 @@ class Channel:
             self.connection.close_when_drained()
         self.connection, self.is_rerouted = connection, is_fallback
         self._open_connections.append(connection)
+        self._overload_backoff.reset_delay()
         connection.on_close = self._handle_close
         for name, body in self._backlog.take_messages(get_time()):
             connection.send_message(name, body)

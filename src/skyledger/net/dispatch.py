@@ -32,7 +32,7 @@ class ServerCall:
         caller: Identity,
         request: object,
         size: int,
-        timeout_s: float,
+        deadline: float,
         respond: Responder,
     ) -> None:
         self.method, self._handler = entry
@@ -40,7 +40,7 @@ class ServerCall:
         self.permits = queue.reserve_permits(size, len(request) if isinstance(request, list) else 1)
         self._respond: Responder | None = respond
         self._has_started = False
-        self.task = self.permits.granted.get_loop().create_task(self._run(caller, request, timeout_s))
+        self.task = self.permits.granted.get_loop().create_task(self._run(caller, request, deadline))
 
     def cancel(self) -> None:
         """Send no response. A handler that has started and is not cancellable finishes, with its permits."""
@@ -53,12 +53,10 @@ class ServerCall:
             self._respond(outcome)  # If the reply cannot be encoded, `_run` sends that error instead.
             self._respond = None
 
-    async def _run(self, caller: Identity, request: object, timeout_s: float) -> None:
+    async def _run(self, caller: Identity, request: object, deadline: float) -> None:
         name = self.method.name
         try:
             await self.permits.granted
-            # A caller renews the timeout of a queued call, or else cancels the call.
-            deadline = self.permits.granted_at + timeout_s
             if self.task.get_loop().time() > deadline:
                 raise RpcError(ErrorCode.EXPIRED, f"the deadline of {name} passed before it could start")
             set_deadline(self.task, deadline)
@@ -106,7 +104,8 @@ class Dispatcher:
         queue = self.get_queue(entry[0], caller)
         queue.admit_request(len(body))
         request = decode_body(body, entry[0].request_type)
-        return self._add_call(ServerCall(entry, queue, caller, request, len(body), timeout_s, respond))
+        deadline = get_time() + timeout_s
+        return self._add_call(ServerCall(entry, queue, caller, request, len(body), deadline, respond))
 
     async def call_locally(
         self, caller: Identity, method: Method[RequestT, ReplyT], request: RequestT
@@ -114,8 +113,8 @@ class Dispatcher:
         """Serve a call of this process, without encoding it. It waits for permits but is never refused."""
         entry = self.find_entry(self.handlers, caller, self._validator.hello, method.name.encode())
         responses: asyncio.Queue[ReplyT | RpcError] = asyncio.Queue()
-        queue, timeout_s = self.get_queue(method, caller), get_deadline() - get_time()
-        call = self._add_call(ServerCall(entry, queue, caller, request, 0, timeout_s, responses.put_nowait))
+        queue, deadline = self.get_queue(method, caller), get_deadline()
+        call = self._add_call(ServerCall(entry, queue, caller, request, 0, deadline, responses.put_nowait))
         try:
             response = await responses.get()
         finally:

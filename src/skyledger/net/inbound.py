@@ -190,11 +190,5 @@ class InboundConnection(FrameStream):
     def _send_pong(self) -> None:
         self._responded_at = self._loop.time()
         if not self.queued_bytes:  # Any queued frame serves the same purpose.
-            self.write_frame(FrameKind.PONG, body=self._encode_ping_delay())
-
-    def _encode_ping_delay(self) -> bytes:
-        """Return the ticks by which the caller delays its next ping, or nothing if a call is running."""
-        if not self._calls or any(call.permits.granted.done() for call in self._calls.values()):
-            return b""
-        delay_s = min(call.queue.estimate_delay() for call in self._calls.values())
-        return bytes([liveness.count_queued_ticks(delay_s)])
+            is_queued = self._calls and not any(call.permits.granted.done() for call in self._calls.values())
+            self.write_frame(FrameKind.PONG, body=liveness.BUSY if is_queued else b"")

@@ -22,7 +22,9 @@ PERMIT_COUNTS = {
 MAX_CALL_PERMITS = 8
 SMOOTHING_FACTOR = 0.125
 TARGET_DELAY_S = 2.0  # A queue with a longer delay is overloaded.
-MAX_DELAY_S = 20.0  # The longest `retry_after_s`, and the lifetime of unused credit.
+# A call is refused if it would wait longer. Refusals lose the order of arrival, and a block waits for its
+# last upload, so refusing at TARGET_DELAY_S delayed acceptance (journal/overload-control.md).
+MAX_DELAY_S = 20.0
 MAX_CALLER_BACKOFF_S = 5.0  # A refused caller may wait this much longer than `retry_after_s`.
 MAX_ADMITTED_BYTES = 256 << 20  # For each class.
 MIN_CALL_BYTES = 2048  # The memory of a call's task. It bounds the number of small calls.
@@ -47,8 +49,7 @@ class Permits:
 class AdmissionQueue:
     """The calls of one traffic class, which start in order of arrival."""
 
-    def __init__(self, description: str, permit_count: float, max_delay_s: float = MAX_DELAY_S) -> None:
-        self._max_delay_s = max_delay_s
+    def __init__(self, description: str, permit_count: float) -> None:
         self._description = description
         self._permit_count = self._free_permits = permit_count
         self._waiters: OrderedDict[Permits, None] = OrderedDict()
@@ -64,8 +65,7 @@ class AdmissionQueue:
 
     @property
     def has_refused_callers(self) -> bool:
-        """Whether callers wait to repeat a call, or wait in the queue for longer than any refusal lasts."""
-        return get_time() < self._last_retry_at + MAX_CALLER_BACKOFF_S or self.estimate_delay() > MAX_DELAY_S
+        return get_time() < self._last_retry_at + MAX_CALLER_BACKOFF_S
 
     def estimate_delay(self) -> float:
         """Return the seconds for which a new call would wait."""
@@ -120,7 +120,7 @@ class AdmissionQueue:
         while self._credits and self._credits[0][0] < get_time():
             self._remove_credit()
         delay_s = self.estimate_delay()
-        if delay_s <= self._max_delay_s and self._admitted_bytes + size <= MAX_ADMITTED_BYTES:
+        if delay_s <= MAX_DELAY_S and self._admitted_bytes + size <= MAX_ADMITTED_BYTES:
             return
         # Refused callers return at the rate at which calls finish, and the first before the queue is empty.
         now, interval_s = get_time(), _count_permits(size, 1) * self._mean_duration_s / self._permit_count
@@ -160,7 +160,6 @@ class Limiter:
         """Each other site has its own queues: its calls hold permits while they wait for a link cap."""
         if (queue := self._queues.get((traffic_class, remote_site))) is None:
             description = f"{self._name} is overloaded with {traffic_class} traffic"
-            # Only memory limits the queue. A refused call returns, and costs more than a waiting one.
-            queue = AdmissionQueue(description, PERMIT_COUNTS[traffic_class], max_delay_s=math.inf)
+            queue = AdmissionQueue(description, PERMIT_COUNTS[traffic_class])
             self._queues[traffic_class, remote_site] = queue
         return queue

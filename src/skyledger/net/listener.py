@@ -1,7 +1,7 @@
 """Accepts connections in its own thread, which tells clients that a silent event loop is only busy (R15).
 
-Workers' handshakes, which cost 1 to 4 ms each, wait in a queue. In the kernel's backlog they would delay
-every caller beyond its timeout. Only descriptors limit the queue, because a redial costs more than waiting.
+Workers' handshakes, which cost 1 to 4 ms each, wait in a bounded queue. In the kernel's backlog they would
+delay every caller beyond its timeout, and each would be computed for a client that has left.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from functools import partial
 
 from skyledger.net.keepalive import CHECK_INTERVAL_S, LoopProbe
 from skyledger.net.limited_log import RateLimitedLog
-from skyledger.net.liveness import BUSY, PROBE, PROBE_TIMEOUT_S
+from skyledger.net.liveness import BUSY, PROBE, PROBE_TIMEOUT_S, REFUSED
 from skyledger.net.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -29,7 +29,8 @@ HANDSHAKE_TIMEOUT_S = 30.0
 CLIENT_HELLO_BYTES = 4096
 ACCEPT_RETRY_DELAY_S = 0.1
 HANDSHAKES_PER_ITERATION = 16  # Established connections are served in between.
-NOTICE_INTERVAL_S = 8.0  # After BUSY, a worker waits for `liveness.MAX_BUSY_TICKS`, which must be longer.
+MAX_QUEUE_DELAY_S = 10.0  # A worker waits for `liveness.MAX_BUSY_TICKS`, which must be longer.
+MAX_QUEUED_HANDSHAKES = 512
 MAX_DESCRIPTOR_SHARE = 0.9  # Above it, queued handshakes would leave no descriptor for files.
 
 
@@ -47,14 +48,13 @@ class HandshakeQueue:
         self._create_protocol = create_protocol
         self._can_admit_worker = can_admit_worker
         self._arrivals: deque[socket.socket] = deque()  # Workers that the event loop has not seen yet.
-        self._workers: deque[socket.socket] = deque()
-        self._notified_at = 0.0  # All of `_workers` have been sent BUSY since this time.
+        self._workers: deque[tuple[float, socket.socket]] = deque()  # With their deadlines.
         self._log = RateLimitedLog(logger)
         self.submit_call = partial(self._loop.call_soon_threadsafe, context=contextvars.copy_context())
 
     def close(self) -> None:
         while self._workers:
-            self._workers.pop().close()
+            self._workers.pop()[1].close()
 
     def start_handshake(self, client: socket.socket) -> None:
         async def connect_socket() -> None:
@@ -73,28 +73,33 @@ class HandshakeQueue:
         self.submit_call(self._queue_worker)
 
     def _queue_worker(self) -> None:
+        client = self._arrivals.popleft()
+        if len(self._workers) >= MAX_QUEUED_HANDSHAKES:
+            self._refuse_worker(client, REFUSED)
+            return
+        with contextlib.suppress(OSError):
+            client.send(BUSY)  # Sent by the listener's thread, BUSY would keep workers at a hung event loop.
         if not self._workers:
-            self._notified_at = self._loop.time()
             self._loop.call_soon(self._admit_workers)
-        self._workers.append(client := self._arrivals.popleft())
-        _send_notice(client)  # Sent by the listener's thread, BUSY would keep workers at a hung event loop.
+        self._workers.append((self._loop.time() + MAX_QUEUE_DELAY_S, client))
 
     def _admit_workers(self) -> None:
-        workers = self._workers
-        for _ in range(min(len(workers), HANDSHAKES_PER_ITERATION)):
-            if not _send_notice(client := workers.popleft()):
-                client.close()
-            elif self._can_admit_worker():
-                self.start_handshake(client)
+        workers, admitted_count = self._workers, 0
+        while workers and admitted_count < HANDSHAKES_PER_ITERATION:
+            deadline, client = workers.popleft()
+            if deadline < self._loop.time():
+                self._refuse_worker(client, REFUSED)
+            elif not self._can_admit_worker():
+                self._refuse_worker(client, b"")  # Waiting frees no descriptor, so it must use another node.
             else:
-                self._log.log_warning("refusing a worker, which will use another node: too many connections")
-                _send_and_close(client, b"")
-        if self._loop.time() - self._notified_at >= NOTICE_INTERVAL_S:
-            self._notified_at = self._loop.time()
-            for client in workers:
-                _send_notice(client)
+                self.start_handshake(client)
+                admitted_count += 1
         if workers:
             self._loop.call_soon(self._admit_workers)
+
+    def _refuse_worker(self, client: socket.socket, notice: bytes) -> None:
+        self._log.log_warning("refusing a worker, which will retry: %d handshakes wait", len(self._workers))
+        _send_and_close(client, notice)
 
 
 class Listener:
@@ -198,15 +203,6 @@ class Listener:
         if timer := self._silent_clients.pop(client, None):
             timer.cancel()
             self._loop.remove_reader(client.fileno())
-
-
-def _send_notice(client: socket.socket) -> bool:
-    """Return False if `client` has left, because its kernel then answered an earlier notice with a reset."""
-    try:
-        client.send(BUSY)
-    except OSError:
-        return False
-    return True
 
 
 def _send_and_close(client: socket.socket, notice: bytes) -> None:

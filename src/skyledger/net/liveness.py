@@ -10,21 +10,17 @@ from collections.abc import Callable
 TICK_S = 0.25
 PING_TICKS = 2
 SILENCE_TICKS = 8
-MAX_QUEUED_PINGS = 4
+QUEUED_TICKS = 2 * SILENCE_TICKS  # Queued callers ping this much later, or their pings would slow the queue.
 MAX_DOUBLINGS = 3
 DECAY_TICKS = 120  # Each period of this length without a false timeout undoes one doubling.
 CONGESTION_FACTOR = 4
 MAX_BUSY_TICKS = SILENCE_TICKS << MAX_DOUBLINGS  # A busy target's connection may be broken too.
 PROBE_TIMEOUT_S = SILENCE_TICKS * TICK_S
 
-# The next two bytes are sent before TLS. A forged one can only delay a failure.
+# The next three bytes are sent before TLS. A forged one can only delay a failure.
 PROBE = b"?"  # Asks whether the server's event loop is busy.
 BUSY = b"+"  # Answers a probe, or tells a worker that its handshake is queued.
-
-
-def count_queued_ticks(queue_delay_s: float) -> int:
-    """Return how much later a queued caller pings, so that pings grow with calls and not with callers."""
-    return min(max(int(queue_delay_s / MAX_QUEUED_PINGS / TICK_S), 2 * SILENCE_TICKS), MAX_BUSY_TICKS)
+REFUSED = b"!"  # The handshake queue is full.
 
 
 class SilenceCounter:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import math
 import socket
 import struct
 from collections.abc import Callable
@@ -42,7 +41,6 @@ class OutboundConnection(FrameStream):
         self._tick_timer: asyncio.TimerHandle | None = None
         self._silence: liveness.SilenceCounter | None = None  # None until the first tick after any input.
         self._notice: bytes | None = b""  # The listener's last byte before TLS. None once TLS has begun.
-        self._queued_at = -math.inf  # When the server last reported that all calls wait for permits.
         self._has_timed_out = False
         self._has_unconfirmed_message = False  # No byte has arrived since the last one-way message.
         self._is_opening_tunnel = False
@@ -71,12 +69,16 @@ class OutboundConnection(FrameStream):
             self.close("dial cancelled")
             raise
         if self.close_reason is not None:
-            raise DialError(f"TLS handshake failed: {self.close_reason}", is_refusal=not self._has_timed_out)
+            raise DialError(
+                f"TLS handshake failed: {self.close_reason}",
+                is_refusal=not self._has_timed_out,
+                is_overload=self._notice == liveness.REFUSED,
+            )
 
     def data_received(self, data: bytes) -> None:
         if self._notice is not None:
-            self._notice, self._silence = liveness.BUSY, None
-            if not (data := data.lstrip(liveness.BUSY)):
+            self._notice = data[-1:]
+            if not (data := data.lstrip(liveness.BUSY + liveness.REFUSED)):
                 return
             self._notice = None
         super().data_received(data)
@@ -165,9 +167,8 @@ class OutboundConnection(FrameStream):
                     reply.set_exception(decode_error(body))
             elif kind is FrameKind.HELLO:
                 self._receive_hello(body)
-            elif kind is FrameKind.PONG and body:
-                self._queued_at = self._loop.time()
-                self._silence = liveness.SilenceCounter(self._queued_at, -body[0])
+            elif kind is FrameKind.PONG and body == liveness.BUSY:
+                self._silence = liveness.SilenceCounter(self._loop.time(), -liveness.QUEUED_TICKS)
             elif kind is not FrameKind.PONG:
                 raise FrameError(f"unexpected {kind.name} frame from a server")
 
@@ -196,8 +197,7 @@ class OutboundConnection(FrameStream):
 
     def _expire_call(self, call_id: int, name: str, sent_at: float, is_transfer: bool) -> None:
         reply, now = self._calls[call_id], self._loop.time()
-        is_in_transit = self._decoder.has_partial_frame or self._is_writing_paused
-        if is_transfer and (is_in_transit or self._queued_at >= sent_at):
+        if is_transfer and (self._decoder.has_partial_frame or self._is_writing_paused):
             # A repeated call would lose its progress. `_check_liveness` still detects a silent server.
             self._watch_call(call_id, name, now, now + (now - sent_at), is_transfer)
             return

@@ -16,8 +16,9 @@ _STATUS_LINE = re.compile(rb"HTTP/1\.[01] (\d{3})\b")
 class DialError(Exception):
     """`is_refusal` means that the target itself rejected the connection, so no other route can help."""
 
-    def __init__(self, message: str, *, is_refusal: bool = False) -> None:
+    def __init__(self, message: str, *, is_refusal: bool = False, is_overload: bool = False) -> None:
         super().__init__(message)
+        self.is_overload = is_overload
         self.is_refusal = is_refusal
 
 

@@ -166,7 +166,7 @@ class StoreMonitor:
         """A job whose reads are refused looks like a long job, so no stall would be reported."""
         stores = {store for store, heartbeat in self._degraded.items() if heartbeat.has_refused_callers}
         if stores := stores.difference(self.list_down_stores()):
-            cause = f"the stores {format_stores(stores)} are overloaded: they refuse or delay calls"
+            cause = f"the stores {format_stores(stores)} are overloaded: they refuse calls"
             yield Problem(ProblemKind.OVERLOAD, cause, "add stores, or run fewer workers")
 
     def _find_disk_problems(self) -> Iterator[Problem]:
