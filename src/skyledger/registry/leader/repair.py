@@ -74,7 +74,7 @@ class Repairer:
         context.observe_entries(self._observe_entry)
         # The previous leader's list of unaudited blocks is lost.
         if campaign := context.machine.latest_campaign:
-            self._schedule_audit(campaign, _list_stored_blocks(campaign))
+            self._schedule_audit(campaign, campaign.ledger.records)
         context.run_on_events(self._run_audit, *audit_events, min_interval_s=AUDIT_INTERVAL_S)
         context.run_on_events(
             self.repair_unreadable_blocks, self._repair_requested, min_interval_s=RETRY_INTERVAL_S
@@ -179,7 +179,7 @@ class Repairer:
             self._audit_tokens = tokens
             for campaign in campaigns:
                 self._unchecked_blocks[campaign] = campaign.ledger.held_blocks[campaign.site].copy()
-                self._schedule_audit(campaign, _list_stored_blocks(campaign))
+                self._schedule_audit(campaign, campaign.ledger.records)
         documents = [document for campaign in campaigns for document in campaign.ledger.list_documents()]
         results = dict(zip(documents, await self._replicator.replicate_documents(documents), strict=True))
         self._lost_documents = [file for file, result in results.items() if result == Availability.LOST]
@@ -276,13 +276,6 @@ class Repairer:
             await self._context.wait_for_batch_turn(len(batch))
             results += await self._context.stores.ensure_replicas(batch, LOCAL_FETCH_OPTIONS)
         return max(results)
-
-
-def _list_stored_blocks(campaign: SiteCampaign) -> Iterable[int]:
-    """Return the blocks of which the site may have files. A pruned campaign's records no longer tell."""
-    if campaign.ledger.is_abandoned or campaign.ledger.is_pruned:
-        return campaign.ledger.records
-    return campaign.ledger.held_blocks[campaign.site] | BitMap([*campaign.progress, *campaign.state.receipts])
 
 
 def _get_seal_with_intermediates(campaign: Campaign, block: int) -> Seal | None:
