@@ -61,3 +61,22 @@ Real processes on eight cores, alternating, in seconds:
 - After a failover or a store's change, every later seal and receipt is audited once more, for the rest of the term.
 - Queries still run in the leader's event loop.
 - Schema negotiation stays. The manual makes `catalog_columns` optional, so requiring it would break existing pipelines.
+
+## Review
+
+The loss in `late-outage` is real, and all of it comes from aebe5da. The model's results on 209 new seeds, paired:
+
+| Commit | Mean efficiency | Seeds below 0.89 |
+| --- | ---: | ---: |
+| Before aebe5da | 0.9230 | 9 |
+| aebe5da | 0.9192 (standard error of the difference: 0.0014) | 24 |
+| a9df74e, and 8de0c8c | 0.9193 | 24 |
+
+That commit both deleted `TakeoverPredictor` and changed the order of offers. The two were not separated, and the loss is
+not corrected. The model's unaccepted work did not rise (23.05 before, 22.79 after).
+
+- Reused borders were copied early, although their outputs need not cross a link. They now wait for a frontier.
+- "Audit only stored blocks" is reverted, because its gain was within the noise.
+- In the outage, recovery and successor simulations, the planner's seals, frontier and dirty blocks, and every update of
+  `RetentionLog`, were compared at each call with values computed from scratch. Nothing was missing or stale.
+- `_has_store_changed` cannot reset after an audit: a worker may report a pack at any time after storing it.
