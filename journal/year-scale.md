@@ -75,3 +75,50 @@ A command's floor is about 0.4 s of start-up on these machines, plus three round
 site. That leaves little of the second. Under load, `jobs why` also waits in a saturated leader's event loop, which added
 0.3 s to its median, and `trace` waits for one-core stores. A real campaign runs 2,000 times fewer jobs per second.
 [Command latency](command-latency.md) has the designs tried. Answering from followers was not tried.
+
+## Towards 240 s on 260 machines
+
+Each cluster figure is one run of the year with 100 rows per patch, recorded by `benchmarks/deployment`.
+
+### One site with 60 workers
+
+At 8d9315b Lyra did about 500,000 jobs/s, with its leader's main thread 66% busy and its workers' machines 53%. I expected small
+leases to load the leader. They did not: a lease was a whole block of about 13,000 jobs. The leader handled 65 completions, 130 polls
+and 45 seals a second, and dispatch took 9% of its samples, against 24% for receiving and 10% for planning handoffs. So lease sizes stayed.
+
+Acceptance came in steps of 20M jobs, at `max_unaccepted_jobs`. The other two sites had one machine each, which probably slowed it.
+The fixed limit of 2M leased jobs is under three blocks for each of 60 workers, and 0.4 for each of 400. It is now 8 s of the measured rate.
+That change was not timed by itself.
+
+### 260 machines
+
+[Scale](../docs/scale.md#the-years-jobs-on-260-machines) has both runs. I predicted 225 to 245 s for the second, which took 324 s.
+
+- **Lyra livelocked in the first run.** Each registry node got 200 spool writes a second, and wrote under 1 MB/s. A worker that two nodes
+  refused cancelled its third call, whose unused credit refused later callers. The second run, after cb63676, did not repeat it. `status` named no cause.
+- **Sites fell from 800,000 to 550,000 jobs/s between the runs, and the cause is unknown.** Lyra was slow before any fault. `submit` also
+  slowed from 22 to 29 s, and some registry machines showed 25% steal in the first run, so the hosts may explain it. The second run had no profiler.
+- **No thread was saturated on average.** Main threads were 44 to 79% busy, and workers' machines 59%. Followers now cost as much as the leader:
+  each receives every row and sends as many bytes again, 100 to 150 MB/s.
+- A killed leader was replaced after 2.2 s, and Lyra's rate was back after about 4 s. Its next 10 s still averaged half of the rate.
+- Lyra elected another leader as publication began, with no fault. The verification that followed reported no shard in about a minute,
+  against 4 s in the first run. Four stores were dead. Neither is explained.
+- `status` said four times that a site had "lost files and cannot fetch them", each time for one block, and each cleared. Lyra had lost no store.
+
+### Rebalancing
+
+Slots divided by job durations overestimate a site whose registry is the limit, so 234543c scales that by the measured share of busy slot time. It replaced
+the rule that speeds within a factor of 1.5 count as equal. In the first run it moved about 60M jobs away from the stalled Lyra, and all sites finished within 10 s.
+In `benchmarks.policies`, with four seeds, the mean efficiency of each of seven scenarios changed by at most 0.002.
+
+Dividing the work early by those rates was the wrong guess. A site's rate drifted between 280,000 and 800,000 jobs/s, so Northmoor gave up 17M jobs,
+took 16M, and gave up 36M. `flood.toml` on a contended host rebalanced 0.8 to 1.9M jobs, against 0.3M at 1ef9322. A replay of the second run's
+rates through the threshold, without geometry or latency, gives:
+
+| The recipient's remaining time must be under | 0.85 | 0.7 | 0.6 | 0.5 | 0.4 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Jobs rebalanced (96M in the real run) | 93M | 72M | 84M | 69M | 82M |
+| Last job done | 301 s | 301 s | 301 s | 301 s | 301 s |
+
+82a1fab uses 0.5 while any site's rate is not limited by its slots. That is weak evidence, has not run on a cluster, and is far from the target of 20M.
+Each move still equalizes the predicted finish times, and so commits to the current rates. Moving only a part of the difference was not tried.
