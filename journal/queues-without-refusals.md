@@ -39,6 +39,24 @@ None of these was built.
 - A front end's 250 heartbeats/s do not depend on its CPU share. Front ends took a fifth of the core while almost no job ran.
 - Each worker reads the plan from a store before its first job, which may explain the first 120 s with 4,000 workers.
 
+## Probe counts
+
+One worker made one call to a store whose loop ran callbacks of 10 ms. A loop that was 10 s late got 8 probes, one every five ticks of 0.25 s.
+A loop that was 22 s late got 16: after `MAX_BUSY_TICKS`, the worker probed in every tick and then closed its connection, although the store was only busy.
+Each probe is a new TCP connection, so 8,000 waiting workers would open 6,400 a second. After 17 s each also needs a new handshake.
+The cost thus grows with the workers. No run has shown that it causes the collapse.
+
+The probes are unchanged. These options were reasoned about, and none was built:
+
+| Option | Drawback |
+| --- | --- |
+| Back off while probes succeed | A busy loop that then hangs is detected later by the added interval. The timeout is 2 s, and the interval is already 1.25 s |
+| Use the connection's TCP acknowledgements | The kernel also acknowledges for a hung or stopped process |
+| Limit the probes that a listener answers | The other callers time out and redial, which costs more than a probe |
+| Keep a probe's connection open, and send `BUSY` on it each second | It keeps the detection time and saves the repeated accepts, but still costs a descriptor and a send per second for each worker |
+
+The last is the one to try, with `--workers 8000 --busy-loops 3` and separate counts of probes and redials.
+
 ## T17 and call cost before the revert
 
 Accepted jobs/s, one machine for each row. The reference is only 50 s near the capacity, and the overload 230 to 240 s instead of T17's 300.
