@@ -118,41 +118,28 @@ class Replicator:
         validate_files(files)
         if unknown_sites := [site for site in options.sites if site not in self._peers.placements]:
             raise RpcError(ErrorCode.INVALID, f"source sites {unknown_sites} are not in the cluster")
-        results: dict[FileRef, Availability | None] = {}
-
-        async def reread_file(file: FileRef) -> None:
-            if await self._can_read_file(file):
-                results[file] = Availability.HELD
-
-        async def restore_file(file: FileRef, stores: list[str]) -> None:
-            results[file] = await self._restore_copies(file, options, stores)
-            self._inventory.count_if_revoked(file)
-
-        if options.rereads_copy:  # R10 needs one copy per site, so it waits for no other store or repair.
-            await process_items(reread_file, files, MAX_CONCURRENT_REREADS)
-        unread_files = [file for file in files if file not in results]
+        if options.rereads_copy:
+            await process_items(self._reread_file, files, MAX_CONCURRENT_REREADS)
         copy_count = self._get_copy_count(options)
-        holders = await self._locator.find_likely_holders(unread_files, copy_count)
-        await gather_results(
-            restore_file(file, stores)
-            for file, stores in zip(unread_files, holders, strict=True)
-            if len(stores) < copy_count
+        holders = await self._locator.find_likely_holders(files, copy_count)
+        indexes = [index for index, stores in enumerate(holders) if len(stores) < copy_count]
+        outcomes = await gather_results(
+            self._restore_copies(files[index], options, holders[index]) for index in indexes
         )
-        return [results.get(file, Availability.HELD) for file in files]
+        results: list[Availability | None] = [Availability.HELD] * len(files)
+        for index, outcome in zip(indexes, outcomes, strict=True):
+            results[index] = outcome
+            self._inventory.count_if_revoked(files[index])
+        return results
 
-    async def _can_read_file(self, file: FileRef) -> bool:
+    async def _reread_file(self, file: FileRef) -> None:
         """A read quarantines each corrupt copy that it meets, which the search for holders then misses."""
-        holders = [self._name] if self._inventory.get_state(file) == FileState.HELD else []
         try:
-            for offset in range(0, file.size or 1, REQUEST_BYTES):
-                size = min(REQUEST_BYTES, file.size - offset)
-                await self._reader.read_ranges([(file, offset, size)], holders=holders)
+            for offset in range(0, file.size, REQUEST_BYTES):
+                await self._reader.read_ranges([(file, offset, min(REQUEST_BYTES, file.size - offset))])
         except RpcError as error:
             if error.is_overload:
                 raise
-            return False
-        # Ranges from several copies prove none of them whole.
-        return bool(holders) and self._inventory.get_state(file) == FileState.HELD
 
     def _get_copy_count(self, options: FetchOptions) -> int:
         pack_copies = self._peers.cluster.get_pack_copies(self._peers.site)

@@ -29,7 +29,7 @@ class FetchOptions(Message, frozen=True):
     sites: tuple[str, ...]  # In order of preference. Empty: repair from this site's own copies only.
     purpose: Purpose
     priority: float = 0.0  # Within a purpose, higher goes first.
-    rereads_copy: bool = False  # One copy suffices, if all its bytes can be read.
+    rereads_copy: bool = False  # Check all bytes of one local copy first, not only each copy's header.
 
 
 class Availability(enum.IntEnum):

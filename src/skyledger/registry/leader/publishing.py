@@ -24,7 +24,7 @@ from skyledger.registry.leader.queries import QueryHandler, collect_records
 from skyledger.registry.leader.replication import BlockReplicator, describe_block_files, describe_loss
 from skyledger.registry.validation import validate_submission
 from skyledger.store.concurrency import split_batches
-from skyledger.system.concurrency import gather_pair, gather_results, process_items
+from skyledger.system.concurrency import process_items
 
 CONFIRM_BATCH_BYTES = 256 << 20
 BLOCK_OVERHEAD_BYTES = 128 << 10
@@ -56,8 +56,17 @@ class Publisher:
         existing = self._context.machine.ledger.campaigns.get(request.spec.name)
         if existing and existing.spec.shares != request.spec.shares:  # The ledger compares plan and policy.
             raise RpcError(ErrorCode.INVALID, f"name: campaign {existing.name!r} exists with other shares")
-        (results,) = (await self._find_documents([request.spec.plan])).values()
-        if (holder_count := list(results.values()).count(Availability.HELD)) < REQUIRED_SITES:
+        plan = request.spec.plan
+        tasks = [
+            self._context.start_task(self._confirm_at_site, site, ConfirmRequest([plan], []))
+            for site in self._list_reachable_sites()
+        ]
+        holder_count = 0
+        for task in asyncio.as_completed(tasks):
+            holder_count += await task == [Availability.HELD]
+            if holder_count == REQUIRED_SITES:
+                break
+        else:
             raise RpcError(
                 ErrorCode.UNAVAILABLE, f"the plan is at {holder_count} site(s); expected {REQUIRED_SITES}"
             )
@@ -109,17 +118,6 @@ class Publisher:
 
     async def _prepare_release(self, campaign: SiteCampaign, *, is_check_only: bool) -> PublishReply:
         """Derive the release from the ledger's records, and return it if all its files are at two sites."""
-        (built, documents), blocks = await gather_pair(
-            self._prepare_documents(campaign, is_check_only=is_check_only), self._find_blocks(campaign)
-        )
-        found = check_replica_counts(campaign, documents | blocks)
-        if reasons := found.refusal_reasons + built.refusal_reasons:
-            return PublishReply(reasons, found.is_permanent or built.is_permanent)
-        return built
-
-    async def _prepare_documents(
-        self, campaign: SiteCampaign, *, is_check_only: bool
-    ) -> tuple[PublishReply, AvailabilityBySite]:
         built = PublishReply(release=campaign.ledger.header.release)
         if built.release is None:
             stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
@@ -131,25 +129,17 @@ class Publisher:
         documents = campaign.ledger.list_documents()
         if built.release and not is_check_only:
             documents += built.release.documents.values()
-        return built, await self._find_documents(list(dict.fromkeys(documents)))
+        found = check_replica_counts(
+            campaign, await self._find_files(campaign, list(dict.fromkeys(documents)))
+        )
+        if reasons := found.refusal_reasons + built.refusal_reasons:
+            return PublishReply(reasons, found.is_permanent or built.is_permanent)
+        return built
 
     def _list_reachable_sites(self) -> list[str]:
         return [self._context.site, *self._peers.list_live_sites()]
 
-    async def _find_documents(self, documents: list[FileRef]) -> AvailabilityBySite:
-        """Return as soon as two sites hold each of `documents`. The third site continues to fetch them."""
-        availability: AvailabilityBySite = defaultdict(dict)
-        tasks = [
-            self._context.start_task(self._ask_site, site, ConfirmRequest(documents, []), availability)
-            for site in self._list_reachable_sites()
-        ]
-        for task in asyncio.as_completed(tasks):
-            await task
-            if all(map(_is_confirmed, availability.values())):
-                break
-        return availability
-
-    async def _find_blocks(self, campaign: SiteCampaign) -> AvailabilityBySite:
+    async def _find_files(self, campaign: SiteCampaign, documents: list[FileRef]) -> AvailabilityBySite:
         """Ask two reachable sites for each block, its holders first, and the third site where that fails."""
         sites = self._list_reachable_sites()
         availability: AvailabilityBySite = defaultdict(dict)
@@ -160,28 +150,32 @@ class Publisher:
         }
         start_locks = {site: asyncio.Lock() for site in sites}
 
-        async def send_batch(site: str, seals: list[Seal]) -> None:
+        async def send_request(site: str, request: ConfirmRequest) -> None:
             async with start_locks[site]:
                 await asyncio.sleep(CONFIRM_INTERVAL_S)
-            await self._ask_site(site, ConfirmRequest([], seals), availability)
+            results = await attempt_step(self._confirm_at_site, site, request)
+            for index, file in enumerate([*request.documents, *(seal.manifest for seal in request.seals)]):
+                availability[file][site] = results[index] if results else Availability.UNREACHABLE
 
-        async def send_batches(site: str, seals: Sequence[Seal]) -> None:
-            batches = split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
+        async def ask_site(site: str, documents: list[FileRef], seals: Sequence[Seal]) -> None:
+            requests = [ConfirmRequest(documents, [])] if documents else []
+            requests += [
+                ConfirmRequest([], batch)
+                for batch in split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
+            ]
             concurrency = CONFIRMS_PER_STORE * len(self._context.cluster.sites[site].stores)
-            await process_items(partial(send_batch, site), batches, min(concurrency, MAX_CONFIRMS_PER_SITE))
+            await process_items(
+                partial(send_request, site), requests, min(concurrency, MAX_CONFIRMS_PER_SITE)
+            )
 
         for choice in (slice(REQUIRED_SITES), slice(REQUIRED_SITES, None)):
             unconfirmed = [seal for seal in candidates if not _is_confirmed(availability[seal.manifest])]
-            await gather_results(
-                send_batches(site, [seal for seal in unconfirmed if site in candidates[seal][choice]])
-                for site in sites
-            )
+            seals = {
+                site: [seal for seal in unconfirmed if site in candidates[seal][choice]] for site in sites
+            }
+            await asyncio.gather(*(ask_site(site, documents, seals[site]) for site in sites))
+            documents = []
         return availability
-
-    async def _ask_site(self, site: str, request: ConfirmRequest, availability: AvailabilityBySite) -> None:
-        results = await attempt_step(self._confirm_at_site, site, request)
-        for index, file in enumerate([*request.documents, *(seal.manifest for seal in request.seals)]):
-            availability[file][site] = results[index] if results else Availability.UNREACHABLE
 
     async def _confirm_at_site(self, site: str, request: ConfirmRequest) -> list[Availability]:
         if site == self._context.site:
