@@ -213,8 +213,11 @@ class RowSpool:
             raise
 
     def _remove_files(self, files: list[SpoolFile]) -> None:
-        for file in files:
-            self._disk.remove_file(_format_path(file))
+        for path in map(_format_path, files):
+            try:
+                self._disk.remove_file(path)
+            except OSError as error:
+                logger.warning("cannot remove %s until the next restart: %s", path, error)
 
     def _recover_directory(self) -> list[SpoolFile]:
         if DIRECTORY not in self._disk.list_directory(""):

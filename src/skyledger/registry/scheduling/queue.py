@@ -298,10 +298,8 @@ class RunQueue:
             self.image_job_count += job_count
 
     def _should_open_block(self, first_open_block: int | None) -> bool:
-        leases, surplus_count = (
-            self._leases,
-            max(MIN_SURPLUS_JOBS, MAX_SURPLUS_S * self._throughput.jobs_per_s),
-        )
+        leases = self._leases
+        surplus_count = max(MIN_SURPLUS_JOBS, MAX_SURPLUS_S * self._throughput.jobs_per_s)
         if not self._unopened or leases.job_count > JOBS_PER_SLOT * leases.slot_count + surplus_count:
             return False
         block = self._unopened[0]
