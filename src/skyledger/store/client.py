@@ -70,7 +70,7 @@ class StoreClient:
         if storage_url and network.identity.role == Role.WORKER:
             check_client_library(storage_url)
             self._direct = DirectAccess(
-                partial(self._call_first_store, timeout_s=CALL_TIMEOUT_S, lane=CONTROL_LANE)
+                self._peers, partial(self._call_first_store, timeout_s=CALL_TIMEOUT_S, lane=CONTROL_LANE)
             )
 
     def report_down_sites(self, sites: Collection[str]) -> None:
