@@ -88,8 +88,9 @@ class LocalInventory(Inventory):
         self._disk.sync_directory(FILES_DIRECTORY)
 
     async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:
-        if self.unreadable_files:
-            await self.retry_failed_reads(files)
+        for request in filter(None, map(self.unreadable_files.get, files)) if self.unreadable_files else ():
+            if isinstance((await self.read_ranges([request]))[0], bytes):
+                self.unreadable_files.pop(request.file, None)
         commit_count = self._commit_count
         if held := [file for file in files if self.get_state(file) == FileState.HELD]:
             faults = await asyncio.to_thread(self._find_faults, held)
