@@ -79,3 +79,14 @@ Reading found two more: a pair of outvoted stores returned to service as soon as
 | **The store and a witness both open the files, and the witness reads its own probe** | One more request for each file, and one more call for each write |
 
 Afterwards, the 22 tests of `test_site_storage_views.py` and `test_site_storage_overload.py` passed with each of the seeds 0 to 31.
+
+## A witness that had cached a failed lookup
+
+With no fault active, a simulated witness sometimes denied a handoff's write. The search for holders had opened the file there before the fetch.
+`SharedDisk` revalidates parent directories and the simulated mount does not, so this was seen only in the simulation. R16.2 allows such a cache.
+
+| Option | Result |
+| --- | --- |
+| Revalidate in the simulated mount | Not built. It would weaken the tests of R16.2 |
+| Confirm through a new name | Not built. It adds two fsyncs or a PUT to each write |
+| **List the directory after a failed lookup** | A confirmation whose lookups succeed costs nothing more. An NFS client that caches listings too still denies the write, which is then retried |
