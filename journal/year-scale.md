@@ -123,6 +123,7 @@ rates through the threshold, without geometry or latency, gives:
 82a1fab uses 0.5 while any site's rate is not limited by its slots. That is weak evidence, has not run on a cluster, and is far from the target of 20M.
 Each move still equalizes the predicted finish times, and so commits to the current rates. Moving only a part of the difference was not tried.
 
-**Both changes to rebalancing were then reverted.** With them, `flood-tenth.toml` on six cores of a busy machine rebalanced 947,881 and 646,558 of
-its 1,146,188 jobs, against 0 and 146,061 at 1ef9322. After the revert, three alternating pairs gave 816474, 897503, 656972 against 510460, 0, 128040.
-The measured rate now only limits and sizes leases. Both runs on 260 machines used the rebalancing of 234543c.
+## Reverting the balancer did not help
+
+`flood-tenth.toml` on six busy cores rebalanced 56 to 83% of its jobs, 57 to 78% without balancing by the measured rate
+(7b382fe), and 0 to 45% at 1ef9322. So that change is not the cause, which is unknown. The revert is undone.

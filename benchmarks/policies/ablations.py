@@ -12,7 +12,7 @@ _estimate_backlog = Balancer._estimate_backlog
 
 ABLATIONS: dict[str, dict[str, object]] = {
     "none": {},
-    "rebalancing": {f"{_BALANCING}.IMBALANCE_RATIO": 0.0},
+    "rebalancing": {f"{_BALANCING}.IMBALANCE_RATIO": 0.0, f"{_BALANCING}.UNSTEADY_IMBALANCE_RATIO": 0.0},
     "persistence": {"skyledger.registry.scheduling.reassignment.PERSISTENCE_SHARE": 0.0},
     "backlog-correction": {
         f"{_BALANCING}.Balancer._estimate_backlog": lambda self, report: _estimate_backlog(
@@ -25,6 +25,6 @@ ABLATIONS: dict[str, dict[str, object]] = {
     "import-penalty": {f"{_SCHEDULING}.ordering.IMPORT_PENALTY": 0.0},
     "link-rate": {f"{_SCHEDULING}.link_rate.MIN_BACKLOG_S": math.inf},
     "short-frontier": {"skyledger.registry.checkpoints.CONGESTION_TIMEOUT_S": 0.0},
-    "speed-noise": {f"{_BALANCING}.SPEED_NOISE_RATIO": 1.0},
+    "measured-speed": {f"{_SCHEDULING}.throughput.MIN_SPEED_FACTOR": 1.0},
     "deep-fields-first": {"skyledger.plan.regions.DEEP_FIELD_FACTOR": math.inf},
 }

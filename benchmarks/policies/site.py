@@ -159,6 +159,7 @@ class Site:
                 has_runnable_jobs=scheduler.queue.has_jobs,
                 image_seconds=scheduler.durations.image_seconds,
                 patch_seconds=scheduler.durations.patch_seconds,
+                speed_factor=scheduler.throughput.speed_factor,
             ),
             inbound_links={
                 source: {

@@ -13,7 +13,7 @@ SHARD_OWNERS = [LYRA] * 40 + [NORTHMOOR] * 25 + [WESTHAVEN] * 35
 OWNERS = SHARD_OWNERS + [SHARD_OWNERS[readers[-1]] for readers in GRAPH.readers[100:]]
 
 
-def build_balancer(has_runnable_jobs=True, graph=GRAPH, accepted_blocks=(), **slot_counts):
+def build_balancer(has_runnable_jobs=True, graph=GRAPH, accepted_blocks=(), slow_site=None, **slot_counts):
     ledger = LedgerHarness(OWNERS, graph)
     for block in accepted_blocks:
         ledger.accept_blocks(OWNERS[block], build_seal(block, input_bytes=1 << 20))
@@ -22,7 +22,13 @@ def build_balancer(has_runnable_jobs=True, graph=GRAPH, accepted_blocks=(), **sl
         name: SiteReport(
             name,
             campaign=CAMPAIGN,
-            capacity=Capacity(slot_count=count, can_work=count > 0, has_runnable_jobs=has_runnable_jobs),
+            capacity=Capacity(
+                slot_count=count,
+                can_work=count > 0,
+                has_runnable_jobs=has_runnable_jobs,
+                image_seconds=1.0,
+                speed_factor=0.5 if name == slow_site else 1.0,
+            ),
         )
         for name, count in slot_counts.items()
     }
@@ -63,6 +69,12 @@ def test_on_demand_takes_nearby_shards_with_their_inputs_only_when_idle():
 def test_balanced_sites_move_nothing():
     balancer, _ = build_balancer(lyra=40, westhaven=35, northmoor=25)
     assert balancer.find_recipient() is None
+
+
+def test_sites_are_compared_by_their_measured_speed():
+    assert not build_balancer(slow_site=LYRA, lyra=50, westhaven=35, northmoor=25)[0].find_recipient()
+    assert build_balancer(slow_site=LYRA, lyra=36, westhaven=35, northmoor=25)[0].find_recipient()
+    assert not build_balancer(slow_site=NORTHMOOR, lyra=40, westhaven=35, northmoor=50)[0].find_recipient()
 
 
 def test_slow_site_gives_up_the_unstarted_shards_with_the_shortest_border():

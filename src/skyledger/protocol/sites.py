@@ -23,6 +23,7 @@ class Capacity(Message, frozen=True):
     has_runnable_jobs: bool = False
     image_seconds: float | None = None  # Mean slot-seconds per job, once observed.
     patch_seconds: float | None = None
+    speed_factor: float = 1.0  # The measured rate over the rate that the slots and these durations predict.
     is_paused: bool = False  # By its own operator. It cannot work, but keeps what it has started.
     has_silent_workers: bool = False  # `slot_count` omits many slots that timed out recently and may return.
     worker_sizes: tuple[Resources, ...] = ()  # The largest ones.

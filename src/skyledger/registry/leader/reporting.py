@@ -173,6 +173,7 @@ class Reporter:
             has_runnable_jobs=scheduler is None or scheduler.queue.has_jobs,
             image_seconds=scheduler.estimate_slot_seconds("image") if scheduler else None,
             patch_seconds=scheduler.estimate_slot_seconds("patch") if scheduler else None,
+            speed_factor=scheduler.throughput.speed_factor if scheduler else 1.0,
             is_paused=self._context.machine.is_paused,
             has_silent_workers=self._dispatcher.has_silent_workers,
             worker_sizes=leases.list_largest_sizes(),

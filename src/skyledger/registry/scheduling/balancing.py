@@ -17,9 +17,10 @@ from skyledger.registry.scheduling.borders import BorderModel
 # A site gives up work only if another would finish this much sooner. Small differences are noise, and
 # those that are real grow, relative to the remaining time, until they pass this ratio.
 IMBALANCE_RATIO = 0.85
+# A rate that the slots do not limit can halve and recover within a minute, which would reverse earlier moves.
+UNSTEADY_IMBALANCE_RATIO = 0.5
 MIN_GAIN_S = 1.0
 MOVE_LATENCY_S = 1.5  # From the jobs that a report counts until the recipient starts its new ones.
-SPEED_NOISE_RATIO = 1.5
 ON_DEMAND_SHARE = 0.25
 IMBALANCE_PENALTY = 0.2  # The images on a link that are as costly as one job above or below the quota.
 
@@ -45,9 +46,12 @@ class Balancer:
         self._ledger = campaign.ledger
         self._reports = reports
         capacities = [reports[campaign.site].capacity, *(report.capacity for report in reports.values())]
-        self._image_s = next((item.image_seconds for item in capacities if item.image_seconds), 1.0)
-        patch_s = next((item.patch_seconds for item in capacities if item.patch_seconds), self._image_s)
-        self._patch_work = patch_s / self._image_s
+        # A site that has timed no image job is assumed to be as fast per slot as the first one that has.
+        self._reference = next((item for item in capacities if item.image_seconds), capacities[0])
+        image_s = self._reference.image_seconds or 1.0
+        self._patch_work = (
+            next((item.patch_seconds for item in capacities if item.patch_seconds), image_s) / image_s
+        )
         self._backlogs = {site: self._estimate_backlog(report) for site, report in reports.items()}
 
     def plan_takeover(self, owner: str) -> list[Move]:
@@ -115,7 +119,9 @@ class Balancer:
             return None
         own = self._backlogs[self._campaign.site]
         recipient = min(self._backlogs, key=self.estimate_remaining_seconds)
-        if self.estimate_remaining_seconds(recipient) >= IMBALANCE_RATIO * own.duration_s:
+        is_steady = all(report.capacity.speed_factor == 1 for report in self._reports.values())
+        ratio = IMBALANCE_RATIO if is_steady else UNSTEADY_IMBALANCE_RATIO
+        if self.estimate_remaining_seconds(recipient) >= ratio * own.duration_s:
             return None
         if not own.work_per_s and self._reports[recipient].capacity.has_runnable_jobs:
             return None  # This site's workers may yet arrive.
@@ -234,12 +240,10 @@ class Balancer:
         work += (totals.patch_job_count - totals.accepted_patch_job_count) * self._patch_work
         for block, job_count in self._ledger.iterate_done_blocks(report):
             work -= job_count * self._get_work_per_job(block)
-        image_s = capacity.image_seconds or self._image_s
-        if 1 / SPEED_NOISE_RATIO < image_s / self._image_s < SPEED_NOISE_RATIO:
-            image_s = self._image_s
         if not capacity.can_work:
             return Backlog(work, 0.0)
-        work_per_s = capacity.slot_count / image_s
+        measured = capacity if capacity.image_seconds else self._reference
+        work_per_s = capacity.slot_count * measured.speed_factor / (measured.image_seconds or 1.0)
         # The site's running jobs are half finished on average, and it keeps working during a move.
         if capacity.has_runnable_jobs:
             work = max(work - capacity.slot_count / 2 - MOVE_LATENCY_S * work_per_s, work / 2)
