@@ -80,13 +80,8 @@ Reading found two more: a pair of outvoted stores returned to service as soon as
 
 Afterwards, the 22 tests of `test_site_storage_views.py` and `test_site_storage_overload.py` passed with each of the seeds 0 to 31.
 
-## A witness that had cached a failed lookup
+## Confirming a write by listing its directory
 
-With no fault active, a simulated witness sometimes denied a handoff's write. The search for holders had opened the file there before the fetch.
-`SharedDisk` revalidates parent directories and the simulated mount does not, so this was seen only in the simulation. R16.2 allows such a cache.
-
-| Option | Result |
-| --- | --- |
-| Revalidate in the simulated mount | Not built. It would weaken the tests of R16.2 |
-| Confirm through a new name | Not built. It adds two fsyncs or a PUT to each write |
-| **List the directory after a failed lookup** | A confirmation whose lookups succeed costs nothing more. An NFS client that caches listings too still denies the write, which is then retried |
+fdd384c let a witness list the directory after a failed lookup, which the search for holders had probably cached. A stale
+NFS listing could then confirm a deleted file, so it is reverted, with 5a8ec3e and c9a364f. Those commits also merge the
+filesystem classes, bound throttled direct reads and make hedging deterministic, which is worth restoring after a review.

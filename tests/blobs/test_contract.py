@@ -8,7 +8,8 @@ from random import Random
 import pytest
 
 from skyledger.blobs.backends import open_blob_store
-from skyledger.blobs.filesystem import SharedBlobStore
+from skyledger.blobs.filesystem import LocalBlobStore, SharedBlobStore
+from skyledger.system.disk import LocalDisk
 from tests.blobs.seaweedfs import BUCKET, requires_seaweedfs
 from tests.simulation.disk import SimulatedDisk
 
@@ -16,8 +17,10 @@ S3 = pytest.param("s3", marks=[requires_seaweedfs, pytest.mark.xdist_group("s3")
 KEY = "files/dr1/-1/dr1+-1+0+document+00ff+12@345"
 
 
-@pytest.fixture(params=["shared", S3])
+@pytest.fixture(params=["local", "shared", S3])
 def blobs(request, tmp_path):
+    if request.param == "local":
+        return LocalBlobStore(LocalDisk(tmp_path))
     if request.param == "shared":
         return open_blob_store(tmp_path.as_uri(), 8)
     request.getfixturevalue("s3_address")
@@ -98,19 +101,21 @@ def test_concurrent_writers_of_one_key_never_expose_a_partial_blob(blobs):
         assert set(executor.map(write_and_read, range(16))) == {contents}
 
 
-def test_put_is_durable_in_directories_that_a_crashed_writer_created():
+@pytest.mark.parametrize("backend", [LocalBlobStore, SharedBlobStore])
+def test_put_is_durable_in_directories_that_a_crashed_writer_created(backend):
     disk = SimulatedDisk()
     disk.make_directory("files/dr1")
-    put_bytes(SharedBlobStore(disk), KEY, b"contents")
+    put_bytes(backend(disk), KEY, b"contents")
     assert disk.is_durable(KEY)
 
 
-def test_sync_completes_a_put_that_crashed_after_its_rename():
+@pytest.mark.parametrize("backend", [LocalBlobStore, SharedBlobStore])
+def test_sync_completes_a_put_that_crashed_after_its_rename(backend):
     disk = SimulatedDisk()
-    put_bytes(SharedBlobStore(disk), "a/temporary", b"contents")
+    put_bytes(backend(disk), "a/temporary", b"contents")
     disk.rename_file("a/temporary", "a/key")
     assert not disk.is_durable("a/key")
-    SharedBlobStore(disk).sync_blobs(["a/key"])
+    backend(disk).sync_blobs(["a/key"])
     assert disk.is_durable("a/key")
 
 

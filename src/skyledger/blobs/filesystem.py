@@ -1,4 +1,4 @@
-"""Blobs as files on a filesystem that a whole site mounts."""
+"""Blobs as files: on a store's own disk, or on a filesystem that a whole site mounts."""
 
 import errno
 import os
@@ -7,7 +7,7 @@ import re
 import secrets
 import stat
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -27,10 +27,9 @@ def is_abandoned_temporary(name: str) -> bool:
     return match is not None and int(match[1]) < time.time() - TEMPORARY_LIFETIME_S
 
 
-class SharedBlobStore:
-    cache_lifetime_s = NFS_CACHE_LIFETIME_S
-
-    def __init__(self, disk: Disk) -> None:
+class _FilesystemBlobStore:
+    def __init__(self, disk: Disk, cache_lifetime_s: float) -> None:
+        self.cache_lifetime_s = cache_lifetime_s
         self._disk = disk
 
     def _sync_ancestors(self, directory: str) -> None:
@@ -87,10 +86,36 @@ class SharedBlobStore:
         except (FileNotFoundError, NotADirectoryError):
             return []
 
+
+class LocalBlobStore(_FilesystemBlobStore):
+    def __init__(self, disk: Disk) -> None:
+        super().__init__(disk, 0.0)
+
+    def install_files(self, keys_by_path: Sequence[tuple[str, str]]) -> None:
+        """Do as `put_blob` for fsynced files on the same disk, with no copy and one sync per directory."""
+        for path, key in keys_by_path:
+            self._disk.rename_file(path, key)
+        for directory in _list_parents(key for _, key in keys_by_path):
+            self._disk.sync_directory(directory)
+
     def sync_blobs(self, keys: Iterable[str]) -> None:
-        for directory in dict.fromkeys(map(posixpath.dirname, keys)):
+        """Sync the contents too, because an operator may have just restored the directory."""
+        if any(keys):
+            self._disk.sync_filesystem()
+
+
+class SharedBlobStore(_FilesystemBlobStore):
+    def __init__(self, disk: Disk) -> None:
+        super().__init__(disk, NFS_CACHE_LIFETIME_S)
+
+    def sync_blobs(self, keys: Iterable[str]) -> None:
+        for directory in _list_parents(keys):
             self._disk.sync_directory(directory)
             self._sync_ancestors(directory)
+
+
+def _list_parents(keys: Iterable[str]) -> list[str]:
+    return list(dict.fromkeys(map(posixpath.dirname, keys)))
 
 
 class _CachedFile(LocalFile):

@@ -86,7 +86,7 @@ class Cleaner:
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_S)
             with contextlib.suppress(OSError, SkyledgerError):
-                await self._inventory.check_files(list(self._inventory.unreadable_files))
+                await self._inventory.retry_failed_reads(self._inventory.unreadable_files)
             for block in list(self._inventory.unswept_blocks):
                 del self._inventory.unswept_blocks[block]
                 try:

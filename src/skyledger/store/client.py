@@ -28,7 +28,7 @@ from skyledger.protocol.store import (
 )
 from skyledger.protocol.trace import EXTRACT_ROWS, QUERY_TIMEOUT_S, RowExtraction, SelectedRows
 from skyledger.protocol.work import Completion
-from skyledger.store.concurrency import group_by_store, split_batches
+from skyledger.store.concurrency import split_batches
 from skyledger.store.connections import maintain_connections
 from skyledger.store.direct import DirectAccess
 from skyledger.store.hedging import run_hedged_read
@@ -70,7 +70,7 @@ class StoreClient:
         if storage_url and network.identity.role == Role.WORKER:
             check_client_library(storage_url)
             self._direct = DirectAccess(
-                self._peers, partial(self._call_first_store, timeout_s=CALL_TIMEOUT_S, lane=CONTROL_LANE)
+                partial(self._call_first_store, timeout_s=CALL_TIMEOUT_S, lane=CONTROL_LANE)
             )
 
     def report_down_sites(self, sites: Collection[str]) -> None:
@@ -215,10 +215,13 @@ class StoreClient:
         build_request: Callable[[list[ItemT]], RequestT],
     ) -> list[Availability]:
         """Send each item to the first working store for its key, where requests for one file meet."""
-        results, choose_targets = [Availability.UNREACHABLE] * len(items), self._peers.choose_targets
+        results = [Availability.UNREACHABLE] * len(items)
 
         async def dispatch_items(indexes: Sequence[int], tried: tuple[str, ...]) -> None:
-            by_store = group_by_store(indexes, lambda index: choose_targets(keys[index], 1, tried))
+            by_store: dict[str, list[int]] = {}
+            for index in indexes:
+                for store in self._peers.choose_targets(keys[index], 1, tried):
+                    by_store.setdefault(store, []).append(index)
             await gather_results(
                 process_items(
                     partial(send_batch, store, tried),

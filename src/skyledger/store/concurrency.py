@@ -30,16 +30,6 @@ def split_batches(
         yield batch
 
 
-def group_by_store(
-    items: Iterable[ItemT], choose_stores: Callable[[ItemT], Iterable[str]]
-) -> dict[str, list[ItemT]]:
-    groups: dict[str, list[ItemT]] = {}
-    for item in items:
-        for store in choose_stores(item):
-            groups.setdefault(store, []).append(item)
-    return groups
-
-
 async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[], Awaitable[ResultT]]) -> None:
     try:
         future.set_result(await compute())

@@ -22,9 +22,8 @@ from skyledger.protocol.site_storage import (
 )
 from skyledger.protocol.store import FileRanges
 from skyledger.store.concurrency import split_batches
-from skyledger.store.container import CorruptFileError, encode_prefix
+from skyledger.store.container import encode_prefix
 from skyledger.store.layout import validate_file
-from skyledger.store.peers import StorePeers
 from skyledger.store.placement import PlacementKey
 from skyledger.store.site_storage import THREAD_COUNT, SiteStorage, report_throttling
 from skyledger.system.clock import get_time
@@ -60,9 +59,8 @@ class _Write(NamedTuple):
 
 
 class DirectAccess:
-    def __init__(self, peers: StorePeers, call_store: StoreCaller) -> None:
+    def __init__(self, call_store: StoreCaller) -> None:
         self.store_key: PlacementKey = b""  # Selects the store that admits and confirms writes.
-        self._peers = peers
         self._call_store = call_store
         self._storage: SiteStorage | None = None
         self._open_lock = asyncio.Lock()
@@ -150,15 +148,15 @@ class DirectAccess:
         storage, buffers = await self._open_storage(), {}
 
         async def read_file(request: FileRanges) -> None:
-            with report_throttling(storage.address.url):
-                async with asyncio.timeout(CALL_TIMEOUT_S):
-                    parts = await storage.start_read(partial(storage.read_buffers, request))
-            buffers[request.file] = iter(parts)
+            while request.file not in buffers:
+                with suppress(ThrottledError):  # The stores would only add requests.
+                    async with asyncio.timeout(CALL_TIMEOUT_S):
+                        parts = await storage.start_read(partial(storage.read_buffers, request))
+                    buffers[request.file] = iter(parts)
 
-        reads = [partial(read_file, request) for request in requests.values()]
         try:
-            await process_items(self._peers.retry_overloaded_call, reads, THREAD_COUNT)
-        except (OSError, CorruptFileError) as error:  # After OVERLOADED, the stores would only add requests.
+            await process_items(read_file, requests.values(), THREAD_COUNT)
+        except (OSError, SkyledgerError) as error:
             if not self._has_read_failure:
                 logger.warning("cannot read %s, so the stores are asked: %r", storage.address.url, error)
             self._has_read_failure = True

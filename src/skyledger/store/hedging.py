@@ -32,7 +32,7 @@ async def run_hedged_read(
             if done:
                 if next(iter(attempts)) not in done:
                     peers.retry_budget.return_token()
-                return next(task for task in attempts if task in done).result()
+                return done.pop().result()
     finally:
         for task, health in attempts.items():
             health.abandon_read(task)

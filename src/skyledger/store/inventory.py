@@ -33,7 +33,7 @@ class Inventory(abc.ABC):
 
     @abc.abstractmethod
     async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:
-        """Answer HELD only for files that are durable now. A read of them that failed is repeated."""
+        """Answer HELD only for files that are durable now."""
 
     @abc.abstractmethod
     async def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileState]:
@@ -80,6 +80,12 @@ class Inventory(abc.ABC):
 
     def count_if_revoked(self, file: FileRef) -> None:
         self.refused_file_count += self.retention.is_revoked(file)
+
+    async def retry_failed_reads(self, files: Iterable[FileRef]) -> None:
+        """An unreadable file counts as a copy again once the read that failed succeeds."""
+        for request in list(filter(None, map(self.unreadable_files.get, files))):
+            if isinstance((await self.read_ranges([request]))[0], bytes):
+                self.unreadable_files.pop(request.file, None)
 
     def schedule_sweeps(self, blocks: Iterable[BlockKey]) -> None:
         for block in blocks:

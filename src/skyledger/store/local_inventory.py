@@ -5,6 +5,7 @@ import logging
 from collections.abc import Iterable, Sequence
 from random import Random
 
+from skyledger.blobs.filesystem import LocalBlobStore
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
@@ -26,7 +27,8 @@ class LocalInventory(Inventory):
     def __init__(self, tasks: asyncio.TaskGroup, disk: Disk, random: Random) -> None:
         super().__init__(random)
         self._disk = disk
-        self._files = StoredFiles(disk.open_file, disk.remove_file, format_path)
+        self._blobs = LocalBlobStore(disk)
+        self._files = StoredFiles(self._blobs, format_path)
         # A file's value is the number of the commit that wrote it, or 0 if it was found at the start.
         self._blocks: dict[BlockKey, dict[FileRef, int]] = {}
         self._commit_count = 0
@@ -34,8 +36,8 @@ class LocalInventory(Inventory):
         self._commit_lock = asyncio.Lock()
 
     async def load_index(self) -> None:
-        if files := await asyncio.to_thread(list_files, self._disk, FILES_DIRECTORY):
-            await asyncio.to_thread(self._disk.sync_filesystem)  # An operator may have just restored `files`.
+        files = await asyncio.to_thread(list_files, self._disk, FILES_DIRECTORY)
+        await asyncio.to_thread(self._blobs.sync_blobs, map(format_path, files))
         self._add_files(files)
 
     def _add_files(self, files: Iterable[FileRef]) -> None:
@@ -76,21 +78,17 @@ class LocalInventory(Inventory):
     async def _commit_batch(self, staged: list[tuple[FileRef, str]]) -> list[FileState]:
         files = [file for file, _ in staged]
         async with self._commit_lock:
-            await asyncio.to_thread(self._install_files, staged)
+            await asyncio.to_thread(
+                self._blobs.install_files, [(path, format_path(file)) for file, path in staged]
+            )
             self._commit_count += 1
             self._add_files(files)
         await self._apply_retention(files)
         return [self.get_state(file) for file in files]
 
-    def _install_files(self, staged: list[tuple[FileRef, str]]) -> None:
-        for file, path in staged:
-            self._disk.rename_file(path, format_path(file))
-        self._disk.sync_directory(FILES_DIRECTORY)
-
     async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:
-        for request in filter(None, map(self.unreadable_files.get, files)) if self.unreadable_files else ():
-            if isinstance((await self.read_ranges([request]))[0], bytes):
-                self.unreadable_files.pop(request.file, None)
+        if self.unreadable_files:
+            await self.retry_failed_reads(files)
         commit_count = self._commit_count
         if held := [file for file in files if self.get_state(file) == FileState.HELD]:
             faults = await asyncio.to_thread(self._find_faults, held)

@@ -1,7 +1,7 @@
 """One process's view of all stores: which to use for a file, and which to avoid after a failure."""
 
 import contextlib
-from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 
 from skyledger.config.cluster import ClusterConfig, Role
@@ -87,19 +87,6 @@ class StorePeers:
             live, count or self.cluster.get_pack_copies(site) + SPARE_CANDIDATE_COUNT
         )
 
-    async def retry_overloaded_call(self, call: Callable[[], Awaitable[ReplyT]]) -> ReplyT:
-        """An overloaded server is never replaced: only the refused `call` is repeated."""
-        started_at = get_time()
-
-        def choose_delay(error: RpcError) -> float | None:
-            if get_time() - started_at > MAX_OVERLOAD_WAIT_S:
-                return None
-            if error.is_overload:
-                return error.retry_after_s or MIN_BACKOFF_S
-            return 0.0 if error.code == ErrorCode.THROTTLED else None
-
-        return await self.retry_budget.retry_call(call, choose_delay)
-
     async def call_store(
         self,
         store: str,
@@ -109,8 +96,19 @@ class StorePeers:
         timeout_s: float = CALL_TIMEOUT_S,
         lane: int = CONTROL_LANE,
     ) -> ReplyT | RpcError:
-        """Return the reply, or the error if another store may succeed. Raise any other error."""
-        health = self._get_site_health(store)
+        """Return the reply, or the error if another store may succeed. Raise any other error.
+
+        An overloaded store is never replaced: only the refused request is repeated, at the same store.
+        """
+
+        def choose_delay(error: RpcError) -> float | None:
+            if get_time() - started_at > MAX_OVERLOAD_WAIT_S:
+                return None
+            if error.is_overload:
+                return error.retry_after_s or MIN_BACKOFF_S
+            return 0.0 if error.code == ErrorCode.THROTTLED else None
+
+        health, started_at = self._get_site_health(store), get_time()
         needs_token = health.is_store_down(store) and health.has_failed(store)
         if health.is_store_down(store):
             may_call = not needs_token or self.retry_budget.take_token()
@@ -120,7 +118,7 @@ class StorePeers:
             return RpcError(ErrorCode.UNREACHABLE, health.outages[store].reason)
         call = partial(self._network.call, store, method, request, timeout_s=timeout_s, lane=lane)
         try:
-            reply = await self.retry_overloaded_call(call)
+            reply = await self.retry_budget.retry_call(call, choose_delay)
         except RpcError as error:
             if error.code in CALLER_ERROR_CODES or error.is_overload:
                 raise

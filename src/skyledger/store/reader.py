@@ -5,12 +5,11 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
 
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import MAX_REQUEST_FILES, READ_RANGES, FileRanges, FileState
-from skyledger.store.concurrency import group_by_store, split_batches
+from skyledger.store.concurrency import split_batches
 from skyledger.store.lanes import choose_lane
 from skyledger.store.peers import StorePeers
 from skyledger.store.search import search_site
@@ -86,10 +85,13 @@ class RangeReader:
                     yield store
 
     async def _try_candidates(self, reads: list[_Read]) -> None:
-        def take_candidate(read: _Read) -> Iterator[str]:
-            return islice(read.candidates, 1 if read.data is None else 0)
-
-        while by_store := group_by_store(reads, take_candidate):
+        while True:
+            by_store: dict[str, list[_Read]] = {}
+            for read in reads:
+                if read.data is None and (store := next(read.candidates, None)):
+                    by_store.setdefault(store, []).append(read)
+            if not by_store:
+                return
             await self._read_from_stores(by_store)
 
     async def _read_from_stores(self, by_store: dict[str, list[_Read]]) -> None:

@@ -6,7 +6,7 @@ cannot read, because its own host may be at fault. It only stops counting the fi
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from random import Random
@@ -197,6 +197,9 @@ class SiteInventory(Inventory):
     def _end_quarantine(self, file: FileRef) -> None:
         self._quarantined_reads.pop(file, None)
         self.unreadable_files.pop(file, None)
+
+    async def retry_failed_reads(self, files: Iterable[FileRef]) -> None:
+        await self.check_files(list(files))
 
     async def run_cross_checks(self, client: StoreClient) -> None:
         while True:

@@ -6,7 +6,6 @@ import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
-from functools import cache
 from typing import TypeVar
 
 from skyledger.blobs.backends import open_blob_store
@@ -44,10 +43,8 @@ class SiteStorage(StoredFiles):
     """The constructor and every method but `start_read` and `start_write` block."""
 
     def __init__(self, address: StorageAddress, max_retry_delay_s: float) -> None:
-        self._blobs = open_blob_store(address.url, 2 * THREAD_COUNT, max_retry_delay_s)
         super().__init__(
-            self._blobs.open_blob,
-            self._blobs.delete_blob,
+            open_blob_store(address.url, 2 * THREAD_COUNT, max_retry_delay_s),
             lambda file: format_path(file, self._format_directory((file.campaign, file.block))),
         )
         self.address = address
@@ -101,16 +98,12 @@ class SiteStorage(StoredFiles):
         return bool(nonce == probe.nonce and sequence >= probe.sequence)
 
     def has_files(self, files: Iterable[FileRef]) -> bool:
-        """A listing overrides a failed lookup, which this host may have cached before a file was written."""
-        list_names = cache(lambda directory: set(self._blobs.list_names(directory)))
-        for key in map(self._format_key, files):
-            try:
-                self._blobs.open_blob(key).close()
-            except FileNotFoundError:
-                directory, _, name = key.rpartition("/")
-                if not self.cache_lifetime_s or name not in list_names(directory):
-                    self.check_marker()
-                    return False
+        try:
+            for file in files:
+                self._blobs.open_blob(self._format_key(file)).close()
+        except FileNotFoundError:
+            self.check_marker()
+            return False
         return True
 
     def put_container(self, file: FileRef, parts: Iterable[Buffer], size: int) -> None:

@@ -1,4 +1,4 @@
-"""Blocking, checked operations on the complete files of a store's disk or of site storage."""
+"""Blocking, checked operations on the complete files in any `BlobStore`."""
 
 import enum
 import errno
@@ -6,7 +6,7 @@ import logging
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
-from skyledger.blobs.interface import Blob, ThrottledError
+from skyledger.blobs.interface import BlobStore, ThrottledError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FileRanges
 from skyledger.store.container import Container, CorruptFileError
@@ -24,19 +24,13 @@ class FileFault(enum.StrEnum):
 
 
 class StoredFiles:
-    def __init__(
-        self,
-        open_blob: Callable[[str], Blob],
-        delete_blob: Callable[[str], None],
-        format_key: Callable[[FileRef], str],
-    ) -> None:
-        self._open_blob = open_blob
-        self._delete_blob = delete_blob
+    def __init__(self, blobs: BlobStore, format_key: Callable[[FileRef], str]) -> None:
+        self._blobs = blobs
         self._format_key = format_key
 
     @contextmanager
     def _open_container(self, file: FileRef) -> Iterator[Container]:
-        with closing(self._open_blob(self._format_key(file))) as blob:
+        with closing(self._blobs.open_blob(self._format_key(file))) as blob:
             container = Container(blob, file)
             container.verify_header()
             yield container
@@ -64,7 +58,7 @@ class StoredFiles:
     def remove_files(self, files: Sequence[FileRef]) -> None:
         for file in files:
             try:
-                self._delete_blob(self._format_key(file))
+                self._blobs.delete_blob(self._format_key(file))
             except OSError as error:
                 logger.warning("cannot remove %s: %s", file, error)
 

@@ -7,7 +7,7 @@ from typing import cast
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FIRST_BULK_LANE, PUT_PIECES, FileState, Piece
-from skyledger.store.concurrency import group_by_store, split_batches
+from skyledger.store.concurrency import split_batches
 from skyledger.store.peers import CALL_TIMEOUT_S, StorePeers
 from skyledger.store.placement import get_file_key
 from skyledger.store.reader import REQUEST_BYTES
@@ -33,14 +33,16 @@ async def write_copies(
     peers: StorePeers, uploads: Sequence[Upload], copy_count: int, method: _PutMethod = PUT_PIECES
 ) -> None:
     """Return once each upload has `copy_count` holders, is refused, or has tried every store."""
-
-    def choose_targets(upload: Upload) -> list[str]:
-        if (missing_count := copy_count - len(upload.holders)) <= 0 or upload.is_refused:
-            return []
-        tried = {*upload.holders, *upload.failures}
-        return peers.choose_targets(get_file_key(upload.file), missing_count, tried, upload.holders)
-
-    while by_store := group_by_store(uploads, choose_targets):
+    while True:
+        by_store: dict[str, list[Upload]] = {}
+        for upload in uploads:
+            missing_count = copy_count - len(upload.holders)
+            if missing_count > 0 and not upload.is_refused:
+                key, tried = get_file_key(upload.file), {*upload.holders, *upload.failures}
+                for store in peers.choose_targets(key, missing_count, tried, upload.holders):
+                    by_store.setdefault(store, []).append(upload)
+        if not by_store:
+            return
         await gather_results(
             _write_to_store(peers, store, batch, method) for store, batch in by_store.items()
         )
