@@ -64,7 +64,7 @@ still waits 2 s or more to find a store silent, successive callers add up, and a
 
 ## One copy per site lost
 
-The rule above (739cee3) is reverted by 846fb0b, with its test. Its own tests passed, but seeds 322, 366, 480, 501, 732,
+All three changes above (739cee3) are reverted by 846fb0b, with their test. That test passed, but seeds 322, 366, 480, 501, 732,
 733, 802 and 1281, of 1,000, committed a plan or a release that had a single copy at one of its two sites. After the loss of the
 other site, one disk would then have held the only copy. Publication therefore waits for the repair of a failed store again.
 A faster design must still count two full sites, for example by asking the third site while the second one repairs.

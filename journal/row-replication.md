@@ -84,6 +84,12 @@ into one machine, probably the tunnel's limit, which was not measured alone. Spo
 One run with sealing gave 697,000 jobs/s and 0.66 cores in the leader's event loop, so sealed blocks cost it more than reports do.
 Choosing two of all three nodes would cut each one's input to two thirds, at the leader's expense. That was not tried.
 
+### `flood.toml`
+
+A sixth of it on eight cores took 44.6 and 43.0 s with spools, against 42.4, 39.4 and 38.2 s without. The whole scenario on 32 cores,
+alternately, accepted 139,000, 147,000 and 228,000 jobs/s at ee18d6c, against 138,000, 173,000 and 217,000 at 1ef9322. The processors waited
+for their host for 17 to 1,293 s per run, so these figures do not show whether T3 holds.
+
 ### Failover
 
 One follower was stopped for 10 ms of every 20 ms, and the leader was killed. Completions paused for 1.9, 1.7 and 1.2 s.
