@@ -9,6 +9,8 @@ from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.catalog_schema import convert_leaf, extract_schema
 from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES
 
+REQUIRED_LISTS = pa.list_(pa.field("element", pa.list_(pa.int64()), nullable=False))
+
 
 def build_leaf(columns, metadata=None):
     """`metadata` applies to each of `columns`."""
@@ -44,6 +46,7 @@ def test_converted_leaf_equals_one_written_with_the_schema(actual, expected):
         ({"a": [float("nan")]}, {"a": [1]}, {}, "has type double"),
         ({"a": [2**53 + 1]}, {"a": [1.0]}, {}, "has type int64"),
         ({"a": [0.1]}, {"a": pa.array([1], pa.float32())}, {}, "has type double, expected float"),
+        ({"a": [[None]]}, {"a": pa.array([[[1]]], REQUIRED_LISTS)}, {}, "column 'a' has null list items"),
         ({"a": ["1"]}, {"a": [1]}, {}, "has type string"),
         ({"a": [1]}, {"a": [1]}, {"unit": "nJy"}, "has unit None, expected 'nJy'"),
         ({f"a{index}": [1] for index in range(25)}, {}, {}, "; 5 more columns differ"),

@@ -1,6 +1,7 @@
 """A patch job's catalog table as a finished HATS leaf file."""
 
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -102,7 +103,18 @@ def format_schema(schema: pa.Schema) -> str:
 
 def format_column(column: pa.Field) -> str:
     unit = get_column_metadata(column).get("unit")
-    return f"{column.name}: {column.type}" + (f" [{unit}]" if unit else "")
+    text = f"{column.name}: {column.type}"
+    # Arrow's text of a type has the nullability of all nested fields except a map's values.
+    if "not null" in (values := list(_iterate_map_nullability(column.type))):
+        text += f" (map values: {', '.join(values)})"
+    return text + (f" [{unit}]" if unit else "")
+
+
+def _iterate_map_nullability(column_type: pa.DataType) -> Iterator[str]:
+    if pa.types.is_map(column_type):
+        yield "nullable" if column_type.item_field.nullable else "not null"
+    for index in range(column_type.num_fields):
+        yield from _iterate_map_nullability(column_type.field(index).type)
 
 
 def _encode_column_metadata(schema: pa.Schema) -> bytes:

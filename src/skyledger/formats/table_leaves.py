@@ -4,6 +4,8 @@ A *dependent* table has the column `catalog_row`, an index into the catalog that
 rows take the id and the position of that object. Any other table is trimmed by its own positions.
 """
 
+from collections.abc import Mapping
+
 import numpy as np
 import pyarrow as pa
 
@@ -17,6 +19,7 @@ from skyledger.formats.catalog import (
     locate_rows,
     validate_column_names,
 )
+from skyledger.formats.catalog_schema import is_subtype, unify_schemas, widen_table
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.formats.leaf_columns import convert_durations
 from skyledger.plan.arrays import IntArray
@@ -66,6 +69,37 @@ def get_position_columns(table: str, schema: pa.Schema) -> tuple[str, str]:
 
 def is_dependent_table(table: str, schema: pa.Schema) -> bool:
     return bool(table != CATALOG_OUTPUT and schema.get_field_index("object_id") >= 0)
+
+
+def unify_leaf_schemas(schemas: Mapping[int, pa.Schema]) -> pa.Schema:
+    """Like `unify_schemas`, but match the columns that `encode_table_leaf` added by meaning, not by name."""
+    patches = {"object_id" in schema.names: patch for patch, schema in schemas.items()}
+    if len(patches) > 1:
+        raise ValueError(
+            f"patch {patches[True]} has column {REFERENCE_COLUMN}, but patch {patches[False]} lacks it"
+        )
+    if any("object_ra" in schema.names for schema in schemas.values()):
+        schemas = {patch: rename_object_positions(schema) for patch, schema in schemas.items()}
+    return unify_schemas(schemas)
+
+
+def widen_leaf(rows: pa.Table, schema: pa.Schema) -> pa.Table:
+    """Convert a leaf's `rows` to the result of `unify_leaf_schemas`."""
+    if "object_ra" in schema.names and (renamed := rename_object_positions(rows.schema)) != rows.schema:
+        rows = rows.rename_columns(renamed.names)
+        for field in map(renamed.field, OBJECT_POSITION_COLUMNS):
+            index = schema.get_field_index(field.name)
+            if not is_subtype(field.type, schema.field(index).type):  # 8131c54 chose it without this leaf.
+                schema = schema.set(index, field)
+    return widen_table(rows, schema)
+
+
+def rename_object_positions(schema: pa.Schema) -> pa.Schema:
+    """Return a leaf's `schema` with its objects' positions, if it has any, as `OBJECT_POSITION_COLUMNS`."""
+    if "object_id" not in schema.names or "object_ra" in schema.names:
+        return schema
+    names = dict(zip(("ra", "dec"), OBJECT_POSITION_COLUMNS, strict=True))
+    return pa.schema(field.with_name(names.get(field.name, field.name)) for field in schema)
 
 
 def _read_references(column: pa.ChunkedArray, catalog_row_count: int) -> IntArray:

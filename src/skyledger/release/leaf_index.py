@@ -10,6 +10,7 @@ from skyledger.formats.catalog import format_column, read_leaf_schema
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.rows_header import Records
+from skyledger.formats.table_leaves import rename_object_positions
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.release import INDEX_LEAVES, AcceptedBlock, LeafIndex, SchemaSample
@@ -103,13 +104,15 @@ def _list_tables(manifest: Manifest) -> list[str]:
 async def _read_schemas(stores: StoreClient, leaves: Iterable[_SampleLeaf]) -> list[SchemaSample]:
     """Return the first two distinct schemas, and each later one that has a new column or type."""
     samples: dict[tuple[str, ...], SchemaSample] = {}  # Distinct ids may share a Parquet schema.
-    known_columns: set[str] = set()
+    known_columns: set[tuple[str, str]] = set()
     for patch, pack_range, holders in sorted(leaves):
         schema = read_leaf_schema((await stores.read_ranges([pack_range], holders))[0])
         columns = tuple(map(format_column, schema))
-        if len(samples) < 2 or not known_columns.issuperset(columns):
+        id_column = schema.names[1]  # It tells dependent leaves from independent ones.
+        renamed_columns = {(id_column, format_column(field)) for field in rename_object_positions(schema)}
+        if len(samples) < 2 or not known_columns.issuperset(renamed_columns):
             samples.setdefault(columns, SchemaSample(schema.serialize().to_pybytes(), patch))
-            known_columns.update(columns)
+            known_columns.update(renamed_columns)
     return list(samples.values())
 
 

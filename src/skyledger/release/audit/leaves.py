@@ -5,9 +5,8 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER, decode_table, read_degrees
-from skyledger.formats.catalog_schema import widen_table
 from skyledger.formats.columns import convert_to_numpy
-from skyledger.formats.table_leaves import get_position_columns, is_dependent_table
+from skyledger.formats.table_leaves import get_position_columns, is_dependent_table, widen_leaf
 from skyledger.plan.healpix import compute_cell_side, compute_cells, compute_centers
 from skyledger.plan.sphere import compute_lengths, compute_unit_vectors, quantize_angles
 from skyledger.protocol.release import OBJECTS_PER_PATCH
@@ -25,8 +24,11 @@ def check_leaf(
     """Return the row count of a leaf of the table `name`. Raises `ValueError` for the first discrepancy."""
     table, patch_order = decode_table(contents), settings.patch_order
     if name in settings.converted_tables:
-        table = widen_table(table, schema)
-    check_value("schema", table.schema, schema)
+        id_column = "object_id" if is_dependent_table(name, schema) else schema[1].name
+        check_value("the id column", table.schema[1].name, id_column)
+        table = widen_leaf(table, schema)
+    else:
+        check_value("schema", table.schema, schema)
     cells, ids, patches = (convert_to_numpy(table[index], np.int64) for index in range(len(ADDED_COLUMNS)))
     check_column("patch", patches, patch)
     if is_dependent_table(name, schema):

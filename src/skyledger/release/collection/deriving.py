@@ -13,9 +13,9 @@ import pyarrow.parquet as pq
 from cachetools import LRUCache
 
 from skyledger.formats.catalog import INDEX_COLUMN, decode_table
-from skyledger.formats.catalog_schema import widen_table
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.formats.row_groups import get_footer_size
+from skyledger.formats.table_leaves import widen_leaf
 from skyledger.plan.arrays import BoolArray
 from skyledger.release import hats
 from skyledger.release.collection import parquet, statistics
@@ -65,7 +65,7 @@ class TableDeriver:
         contents = await self._read_leaves(self._table, leaves)
 
         def merge_leaves() -> tuple[pa.Table, Buffer]:
-            rows = pa.concat_tables(map(self._decode_leaf, contents))
+            rows = _concatenate_rows(map(self._decode_leaf, contents))
             if self._table.is_partition_file[leaves[0]]:
                 return rows, contents[0]
             rows = rows.combine_chunks()
@@ -92,7 +92,7 @@ class TableDeriver:
             missing = [leaf for leaf in batch if leaf not in self._borders]
             contents = dict(zip(missing, await self._read_leaves(table, missing), strict=True))
             await asyncio.to_thread(select_rows, batch, contents)
-        return await asyncio.to_thread(parquet.encode_table, pa.concat_tables(selections))
+        return await asyncio.to_thread(parquet.encode_table, _concatenate_rows(selections))
 
     async def write_partitions(self, partitions: Iterable[int], write_file: FileSink) -> PartitionSummaries:
         """Write those that are not simply a leaf, and summarize all."""
@@ -129,7 +129,7 @@ class TableDeriver:
 
     def _decode_leaf(self, contents: Buffer) -> pa.Table:
         rows, table = decode_table(contents), self._table
-        return widen_table(rows, table.schema) if table.name in table.settings.converted_tables else rows
+        return widen_leaf(rows, table.schema) if table.name in table.settings.converted_tables else rows
 
     def _extract_border(self, contents: Buffer) -> _Border:
         rows, settings = self._decode_leaf(contents), self._table.settings
@@ -154,6 +154,11 @@ def merge_summaries(table: Table, summaries: Sequence[PartitionSummaries]) -> di
 
 def _format_cell_path(directory: str, cell: Cell) -> str:
     return hats.format_partition_path(directory, hats.format_partition(cell.pixel, cell.order))
+
+
+def _concatenate_rows(tables: Iterable[pa.Table]) -> pa.Table:
+    """In a release that 8131c54 committed, the types of `tables` may differ even after `widen_leaf`."""
+    return pa.concat_tables(tables, promote_options="permissive")
 
 
 def _filter_rows(rows: pa.Table, is_selected: BoolArray) -> pa.Table:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, format_schema
-from skyledger.formats.catalog_schema import unify_schemas
+from skyledger.formats.table_leaves import unify_leaf_schemas
 from skyledger.protocol.release import SchemaSample
 from skyledger.release import hats
 from skyledger.system.errors import ReleaseRefusedError
@@ -24,7 +24,7 @@ def choose_schema(table: str, samples: Sequence[SchemaSample]) -> tuple[pa.Schem
         ]
         raise ReleaseRefusedError(reasons, is_permanent=True)
     try:
-        return unify_schemas(dict(distinct.values())) or hats.EMPTY_CATALOG_SCHEMA, len(distinct) > 1
+        return unify_leaf_schemas(dict(distinct.values())) or hats.EMPTY_CATALOG_SCHEMA, len(distinct) > 1
     except ValueError as error:
         reason = (
             f"table {table!r} has no common schema: {error}; "
