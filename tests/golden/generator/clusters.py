@@ -107,7 +107,7 @@ def run_campaigns(has_successors):
         run_command("submit", "dr0.toml")
         wait_for_status(lambda status: status["state"] == "blocked")
         run_command("jobs", "exclude", "--exposure=3", "--detector=11", "--reason=bad readout")
-    run_command("submit", "dr1.toml", *(["--supersede"] if has_successors else []))
+    run_command("submit", "dr1.toml", *(["--supersede", "--discard-done=1000"] if has_successors else []))
     run_command("release", "publish", "--wait")
     run_command("release", "export", "--output=export")
     trace = run_command("trace", "--exposure=1", "--detector=94", "--release=export")

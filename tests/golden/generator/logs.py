@@ -18,7 +18,14 @@ from skyledger.protocol.work import CompletionResult, CompletionStatus
 from skyledger.registry.entries import ENTRY_CODEC, Entry
 from skyledger.registry.machine import RegistryMachine
 from tests.golden.test_logs import convert_result
-from tests.simulation import test_catalog_schemas, test_operations, test_outages, test_triage
+from tests.simulation import (
+    test_catalog_schemas,
+    test_expected_failures,
+    test_operations,
+    test_outages,
+    test_submission,
+    test_triage,
+)
 from tests.simulation.invariants.monitor import Monitor
 from tests.simulation.seeds import run_seed
 
@@ -27,12 +34,14 @@ SIMULATIONS = [
     test_catalog_schemas.test_later_catalogs_are_converted_or_fail_until_an_update,
     test_catalog_schemas.test_isolated_site_works_on_and_redoes_blocks_of_another_schema,
     test_catalog_schemas.test_update_replaces_schemas_on_which_no_shard_agreed,
+    test_expected_failures.test_the_limit_counts_the_exclusions_of_the_pipeline,
     test_operations.test_a_drain_repeats_no_job_and_frees_the_site,
     test_operations.test_an_operators_fence_lasts_until_the_site_is_resumed,
     test_operations.test_a_cancellation_deletes_only_that_campaigns_files,
     test_outages.test_a_fenced_site_that_has_not_read_the_ledger_is_refused,
     test_outages.test_a_frozen_view_survives_a_failover,
     test_outages.test_a_site_without_workers_gives_its_blocks_away,
+    test_submission.test_supersession_saves_finished_blocks_and_counts_the_other_done_jobs,
     test_triage.test_failed_jobs_are_explained_then_retried_and_excluded,
     test_triage.test_isolated_site_pauses_itself_across_a_failover,
     *(partial(run_seed, seed) for seed in (0, 1, 11, 13, 14, 15, 16, 19, 27, 31)),
