@@ -75,6 +75,12 @@ A review upgraded the real 1ef9322 in mid-campaign, once site by site and once, 
 backends and all three kinds of exclusion. None of 106 and 47 done image jobs ran again, and the earlier release kept its bytes. But new releases still claimed format 2, although
 `operations.json` had new fields, so the old `verify` reported an unknown field in an intact release. The layout files pin stored types, and nothing tied them to the release's version. It is now 3.
 
+## From 8131c54
+
+The step to version 4 repeats the one to 3: wire format 4 refuses 3, and a site writes version 4 from its first start.
+A rolling upgrade was rejected. Many fixes add a field to an entry or a message, so each would have needed a second code path for version 3,
+and would have been disabled until an operator ran `cluster upgrade`. The cost is that one site is cut off during the upgrade, and that there is no downgrade.
+
 ## Lowest dependency versions
 
 | Declared | Failure | Now |
