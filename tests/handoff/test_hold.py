@@ -4,9 +4,10 @@ import pytest
 
 from skyledger.config.cluster import Role
 from skyledger.handoff import locator
+from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose, Retention
-from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, Piece
+from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, Piece
 from skyledger.store.layout import format_path
 from tests.formats.builders import complete_jobs
 from tests.store.harness import (
@@ -25,14 +26,25 @@ HELD, DEGRADED, UNREACHABLE, LOST = Availability
 
 @pytest.mark.parametrize("size", [0, 1000, 5 * MEGABYTE])
 @simulate_test
-async def test_concurrent_requests_share_one_transfer_and_give_two_copies(size):
+async def test_concurrent_requests_share_one_transfer_and_give_pack_copies(size):
     cluster = await start_cluster(store_count=5)
     file, contents = await cluster.put_file(size)
     results = await asyncio.gather(*(cluster.ensure_replicas("westhaven", [file]) for _ in range(3)))
     assert results == [[HELD]] * 3
-    assert len(cluster.list_holders(file, "westhaven")) == 2
+    assert len(cluster.list_holders(file, "westhaven")) == 3
     assert await cluster.connect_client("westhaven").read_file(file) == contents
     assert cluster.fabric.byte_counts["lyra", "westhaven"] < 1.01 * size + 4000
+
+
+@simulate_test
+async def test_copy_whose_reread_fails_is_not_held():
+    cluster = await start_cluster()
+    cluster.disks[cluster.rank_stores(make_file(1)[0])[0]].set_full()  # The coordinator has no copy.
+    file, _ = await cluster.put_file(1000)
+    options = FetchOptions(("lyra",), Purpose.CHECKPOINT, rereads_copy=True)
+    assert await cluster.ensure_replicas("westhaven", [file], options) == [HELD]
+    cluster.fabric.refusals.append((lambda event: event.method is READ_RANGES, ErrorCode.INTERNAL))
+    assert await cluster.ensure_replicas("lyra", [file], options) == [UNREACHABLE]
 
 
 @simulate_test

@@ -74,4 +74,4 @@ async def test_file_with_a_ring_position_survives_a_restart_and_a_handoff():
     await cluster.connect_client().put_files([(file, contents)])
     await cluster.restart_stores(cluster.list_stores())
     assert await cluster.ensure_replicas("westhaven", [file]) == [Availability.HELD]
-    assert cluster.list_holders(file, "westhaven") == cluster.rank_stores(file, "westhaven")[:2]
+    assert cluster.list_holders(file, "westhaven") == cluster.rank_stores(file, "westhaven")[:3]

@@ -9,7 +9,7 @@ from skyledger.handoff.link import InboundLink
 from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileKind, FileRef
-from skyledger.protocol.storage import SHARED_FILE_COPIES, Availability, BlockFiles, FetchOptions, Purpose
+from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose
 from skyledger.protocol.store import PUT_PIECES, REPAIR_PIECES, FileState, ReplicaRequest
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import SingleFlight
@@ -45,6 +45,7 @@ class Replicator:
     ) -> None:
         self._name = name
         self._peers = peers
+        self._copy_count = peers.cluster.get_pack_copies(peers.site)
         self._inventory = inventory
         self._receiver = receiver
         self._links = links
@@ -118,11 +119,9 @@ class Replicator:
         validate_files(files)
         if unknown_sites := [site for site in options.sites if site not in self._peers.placements]:
             raise RpcError(ErrorCode.INVALID, f"source sites {unknown_sites} are not in the cluster")
-        if options.rereads_copy:
-            await process_items(self._reread_file, files, MAX_CONCURRENT_REREADS)
-        copy_count = self._get_copy_count(options)
-        holders = await self._locator.find_likely_holders(files, copy_count)
-        indexes = [index for index, stores in enumerate(holders) if len(stores) < copy_count]
+        unread_files = await self._reread_files(files) if options.rereads_copy else set()
+        holders = await self._locator.find_likely_holders(files, self._copy_count)
+        indexes = [index for index, stores in enumerate(holders) if len(stores) < self._copy_count]
         outcomes = await gather_results(
             self._restore_copies(files[index], options, holders[index]) for index in indexes
         )
@@ -130,20 +129,29 @@ class Replicator:
         for index, outcome in zip(indexes, outcomes, strict=True):
             results[index] = outcome
             self._inventory.count_if_revoked(files[index])
-        return results
+        if unread_files:  # A file may have been fetched since its read failed.
+            held_files = (file for index, file in enumerate(files) if results[index] == Availability.HELD)
+            unread_files = await self._reread_files([file for file in held_files if file in unread_files])
+        return [
+            Availability.UNREACHABLE if file in unread_files else result
+            for file, result in zip(files, results, strict=True)
+        ]
 
-    async def _reread_file(self, file: FileRef) -> None:
-        """A read quarantines each corrupt copy that it meets, which the search for holders then misses."""
-        try:
-            for offset in range(0, file.size, REQUEST_BYTES):
-                await self._reader.read_ranges([(file, offset, min(REQUEST_BYTES, file.size - offset))])
-        except RpcError as error:
-            if error.is_overload:
-                raise
+    async def _reread_files(self, files: list[FileRef]) -> set[FileRef]:
+        """Return the files whose read failed. A read quarantines each corrupt copy that it meets."""
+        unread_files = set()
 
-    def _get_copy_count(self, options: FetchOptions) -> int:
-        pack_copies = self._peers.cluster.get_pack_copies(self._peers.site)
-        return min(pack_copies, SHARED_FILE_COPIES) if options.sites else pack_copies
+        async def reread_file(file: FileRef) -> None:
+            try:
+                for offset in range(0, file.size, REQUEST_BYTES):
+                    await self._reader.read_ranges([(file, offset, min(REQUEST_BYTES, file.size - offset))])
+            except RpcError as error:
+                if error.is_overload:
+                    raise
+                unread_files.add(file)
+
+        await process_items(reread_file, files, MAX_CONCURRENT_REREADS)
+        return unread_files
 
     async def _restore_copies(
         self, file: FileRef, options: FetchOptions, holders: list[str]
@@ -164,7 +172,8 @@ class Replicator:
                 break
             if holders:
                 replicate = partial(self._replicate_file, file, holders, options)
-                result = await self._replications.share_call((file, bool(options.sites)), replicate)
+                key = file, options.purpose == Purpose.REPAIR  # A handoff must not wait in the repair queue.
+                result = await self._replications.share_call(key, replicate)
                 if result is not None:
                     return result
             elif needs_fetch and not self._receiver.is_writable:
@@ -209,17 +218,17 @@ class Replicator:
         async def read_range(offset: int, size: int) -> Buffer:
             return (await self._reader.read_ranges([(file, offset, size)], holders=holders))[0]
 
-        upload, copy_count = Upload(file, read_range, list(holders)), self._get_copy_count(options)
+        upload = Upload(file, read_range, list(holders))
         method = REPAIR_PIECES if options.purpose == Purpose.REPAIR else PUT_PIECES
         async with self._copy_slots:
             with self._inventory.track_copies([file]):
                 try:
-                    await write_copies(self._peers, [upload], copy_count, method)
+                    await write_copies(self._peers, [upload], self._copy_count, method)
                 except RpcError:
                     return None
         if upload.is_refused:
             return Availability.UNREACHABLE
-        return Availability.HELD if len(upload.holders) >= copy_count else Availability.DEGRADED
+        return Availability.HELD if len(upload.holders) >= self._copy_count else Availability.DEGRADED
 
 
 def _classify_pack(manifest: FileRef, pack: FileRef, result: Availability) -> Availability:

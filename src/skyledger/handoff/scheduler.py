@@ -4,13 +4,13 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from skyledger.config.cluster import MIN_PACK_COPIES
 from skyledger.handoff.detour import DetourPolicy
 from skyledger.handoff.queue import Download, DownloadQueue, Extent
 from skyledger.handoff.window import MIN_WINDOW_BYTES, Window, WindowState
 from skyledger.net.health import SiteHealth
 from skyledger.net.retries import RetryBudget
 from skyledger.net.rpc import FIRST_DETOUR_LANE
-from skyledger.protocol.storage import SHARED_FILE_COPIES
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.store.lanes import choose_lane
 
@@ -124,7 +124,7 @@ class LinkScheduler:
 
     def _list_candidates(self, download: Download) -> list[str]:
         working_stores = [store for store in download.sources if not self._health.has_failed(store)]
-        return (working_stores or download.sources)[:SHARED_FILE_COPIES]
+        return (working_stores or download.sources)[:MIN_PACK_COPIES]
 
     def _check_credit(self, request_bytes: int, backlog_bytes: int) -> bool:
         """Return whether the credit covers the next request. If not, set `required_credit_bytes`."""

@@ -5,7 +5,7 @@ from pyroaring import BitMap
 from skyledger.protocol.control import CommitAction, ExcludeJobs, Prune
 from skyledger.protocol.ledger import Reassign, SiteModes
 from skyledger.protocol.operator import Status
-from tests.simulation.invariants.files import FileIndex, is_at_two_sites
+from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.ledger import LedgerChecker
 from tests.simulation.invariants.registry import RegistryChecker
 from tests.simulation.invariants.violations import check_rule
@@ -55,4 +55,6 @@ class ControlChecker:
                 for file in self._ledger.list_needed_files(view, block):
                     copies = self._files.count_synced_copies(file)
                     del copies[site]
-                    check_rule("drain", is_at_two_sites(copies), "%s depends on drained %s", file, site)
+                    check_rule(
+                        "drain", self._files.is_at_two_sites(copies), "%s depends on drained %s", file, site
+                    )

@@ -120,7 +120,8 @@ class StoreDisk(SimulatedDisk):
 
 
 class FileIndex:
-    def __init__(self) -> None:
+    def __init__(self, pack_copies: int) -> None:
+        self.pack_copies = pack_copies
         self.disks: dict[str, StoreDisk] = {}
         self.containers: dict[FileRef, bytes] = {}
         self.on_deletion: Callable[[str, FileRef], None] = lambda store, file: None
@@ -158,7 +159,6 @@ class FileIndex:
     def _count_copies(self, disks: Iterable[str]) -> Counter[str]:
         return Counter(get_site(name) for name in disks for _ in range(self.disks[name].copy_count))
 
-
-def is_at_two_sites(copy_counts: Counter[str]) -> bool:
-    """Return whether two sites each have two copies."""
-    return sum(count >= 2 for count in copy_counts.values()) >= 2
+    def is_at_two_sites(self, copy_counts: Counter[str]) -> bool:
+        """Return whether two sites each have `pack_copies` copies."""
+        return sum(count >= self.pack_copies for count in copy_counts.values()) >= 2

@@ -16,7 +16,7 @@ from skyledger.protocol.control import (
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.ledger import Checkpoint, CreateCampaign, Decision, Proposal, Reassign
 from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, Release
-from tests.simulation.invariants.files import FileIndex, is_at_two_sites
+from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.reuse import ReuseChecker
 from tests.simulation.invariants.violations import check_rule
 
@@ -153,7 +153,9 @@ class LedgerChecker:
         for name, after in facts.items():
             if (before := previous.get(name)) is None:
                 copies = self._files.count_synced_copies(after.spec.plan)
-                check_rule("R1", is_at_two_sites(copies), "the plan has only the copies %s", copies)
+                check_rule(
+                    "R1", self._files.is_at_two_sites(copies), "the plan has only the copies %s", copies
+                )
                 self._reuse.check_creation(facts, name)
                 continue
             check_rule("R1", before.spec == after.spec, "the specification of campaign %s changed", name)
@@ -244,7 +246,9 @@ class LedgerChecker:
         )
         for file in self.list_needed_files(after, old.block):
             copies = self._files.count_synced_copies(file)
-            check_rule("R6", is_at_two_sites(copies), "accepted %s has only the copies %s", file, copies)
+            check_rule(
+                "R6", self._files.is_at_two_sites(copies), "accepted %s has only the copies %s", file, copies
+            )
 
     def _check_revocation(
         self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts, block: int
@@ -265,7 +269,13 @@ class LedgerChecker:
         )
         for file in self.list_release_files(after):
             copies = self._files.count_synced_copies(file, since=attempt_start)
-            check_rule("R10", is_at_two_sites(copies), "published %s had only the copies %s", file, copies)
+            check_rule(
+                "R10",
+                self._files.is_at_two_sites(copies),
+                "published %s had only the copies %s",
+                file,
+                copies,
+            )
 
     def _check_deletion(self, store: str, file: FileRef) -> None:
         rule = "R17.8" if any(campaign.is_pruned for campaign in self.facts.values()) else "R8"

@@ -45,9 +45,9 @@ class Monitor:
             for site, nodes in members.items()
         }
         store_count = min(len(site.stores) for site in config.sites.values())
-        self.files = FileIndex()
+        self.files = FileIndex(pack_copies=3 if store_count >= 5 else 2)
         self.ledger = LedgerChecker(self.files)
-        self.registry = RegistryChecker(self.files, self.ledger, pack_copies=3 if store_count >= 5 else 2)
+        self.registry = RegistryChecker(self.files, self.ledger, self.files.pack_copies)
         self.spool = SpoolChecker(self.registry_disks, self.ledger)
         self.view = ViewChecker(self.ledger, self.registry)
         self.control = ControlChecker(self.files, self.ledger, self.registry)

@@ -9,7 +9,7 @@ import msgspec
 from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.specs.policy import POLICY_REASON_PREFIX
-from tests.simulation.invariants.files import FileIndex, is_at_two_sites
+from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.ledger import CampaignFacts, LedgerChecker
 from tests.simulation.invariants.violations import check_rule
 from tests.simulation.pipeline import JobKey
@@ -66,7 +66,7 @@ def iterate_pending_repairs(
     """Describe the missing copies and the undeleted packs. `lost_sites` have lost all their stores once."""
     for campaign in ledger.facts.values():
         for file in ledger.list_release_files(campaign):
-            if not is_at_two_sites(copies := files.count_intact_copies(file)):
+            if not files.is_at_two_sites(copies := files.count_intact_copies(file)):
                 yield f"{file} has only the copies {dict(copies)}"
         for record in campaign.records.values():
             if record.seal and campaign.can_be_source and record.owner not in lost_sites:
@@ -77,7 +77,8 @@ def iterate_pending_repairs(
                         and not files.count_synced_copies(pack)[record.owner]
                     )
                     is_reused = pack.campaign != campaign.spec.name
-                    if files.count_intact_copies(pack)[record.owner] < 2 and not (is_reused and is_remote):
+                    copy_count = files.count_intact_copies(pack)[record.owner]
+                    if copy_count < files.pack_copies and not (is_reused and is_remote):
                         yield f"kept {pack} of {record.owner} is only on {files.list_intact_stores(pack)}"
     for file in files.containers:
         is_swept = file.kind != FileKind.MANIFEST or ledger.facts[file.campaign].is_pruned
