@@ -2,10 +2,16 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from skyledger.config.redaction import redact_credentials
 from skyledger.protocol.control import AuditRecord, CommitAction, ExcludeJobs, RetryJobs, UpdatePipeline
 from skyledger.protocol.jobs import encode_job_sets
 from skyledger.protocol.work import DurationSample
-from skyledger.registry.failure_queries import describe_failed_jobs, list_failure_groups, list_failure_reports
+from skyledger.registry.failure_queries import (
+    describe_failed_jobs,
+    list_failure_groups,
+    list_failure_reports,
+    list_policy_exclusions,
+)
 from skyledger.registry.failures import MAX_CAUSES, MAX_REPORTS_PER_CAUSE, normalize_cause
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1, PIPELINE, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
@@ -56,6 +62,15 @@ def test_problem_attributes_a_message_to_all_jobs_only_if_they_share_it(messages
         site.fail_jobs(I1, [job], 1, message)
     (problem,) = describe_failed_jobs(site.campaign)[1]
     assert problem.cause.partition("): ")[2] == expected
+
+
+@pytest.mark.parametrize("job_count", [2, MAX_REPORTS_PER_CAUSE + 1])
+def test_policy_reason_is_not_normalized_before_a_worker_redacts_it(job_count):
+    site = SiteHarness(LedgerHarness(max_attempts=1, graph=build_strip_graph(2)))
+    for job in range(job_count):
+        site.fail_jobs(I1, [job], 1, f"key AKIAZQTVKPLMXW3RTYBN cannot read image {job}")
+    ((_, reason),) = list_policy_exclusions(site.campaign, {I1: BitMap([0, 1])})[I1]
+    assert redact_credentials(reason) == "on_exhausted: failed 1 times: for example: key [redacted]"
 
 
 def test_retry_gives_all_attempts_again_and_ignores_a_repeated_report():

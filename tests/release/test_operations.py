@@ -1,10 +1,13 @@
 import asyncio
+import dataclasses
 import json
 
+import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.client.lookup import find_image_jobs
+from skyledger.formats import merge
 from skyledger.formats.rows_header import encode_rows
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.control import (
@@ -15,9 +18,11 @@ from skyledger.protocol.control import (
     RaiseExclusionLimit,
     UpdatePipeline,
 )
+from skyledger.release import reasons
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
+from skyledger.system.errors import ReleaseRefusedError
 from tests.release import campaigns
 
 
@@ -71,6 +76,50 @@ def test_release_has_versions_the_audit_log_and_who_excluded_each_job(plan, tmp_
     assert operations["audit_log"][-1]["max_excluded_fraction"] == 1.0
     rows = map(json.loads, (directory / "exclusions.jsonl").read_text().splitlines())
     assert [row["exposure_id"] for row in rows if row["excluded_by"] == "operator"] == [10]
+
+
+def build_upgraded_campaign(plan, reason, recorded_reason):
+    """The ledger has an operator's unredacted `reason`, and the job's completion has `recorded_reason`."""
+
+    class UpgradedCampaign(campaigns.FakeCampaign):
+        def make_seal_request(self, record):
+            exclusions = [(BitMap([job]).serialize(), reason)] * (record.block == excluded_block)
+            return replace(super().make_seal_request(record), exclusions=exclusions)
+
+        def make_image_outcomes(self, block):
+            outcomes = super().make_image_outcomes(block)
+            changes = {job: recorded_reason} if block == excluded_block else {}
+            return dataclasses.replace(outcomes, exclusions=outcomes.exclusions | changes)
+
+    ((excluded_block, job),) = find_image_jobs(PlanExpander(plan), 10, campaigns.EXCLUDED_DETECTOR)
+    campaign = UpgradedCampaign(plan)
+    campaign.actions = [build_record(build_exclusion(excluded_block, job), reason)]
+    return campaign
+
+
+@pytest.mark.parametrize("last_earlier_step", ["request", "completion", "seal"])
+def test_reason_from_before_an_upgrade_is_redacted(plan, tmp_path, monkeypatch, last_earlier_step):
+    reason, redacted = "see https://a.example/?page=2", "see https://a.example/?[redacted]"
+    monkeypatch.setattr(reasons, "read_plan_version", lambda _: 3)
+    if last_earlier_step == "seal":
+        monkeypatch.setattr(merge, "redact_credentials", str)
+    campaign = build_upgraded_campaign(plan, reason, redacted if last_earlier_step == "request" else reason)
+    directory = campaign.publish_and_export(tmp_path / "release")
+    (entry,) = json.loads((directory / "operations.json").read_text())["audit_log"]
+    assert (entry["reason"], entry.get("job_count")) == (redacted, 1)
+    rows = map(json.loads, (directory / "exclusions.jsonl").read_text().splitlines())
+    expected = reason if last_earlier_step == "seal" else redacted
+    assert [row["reason"] for row in rows if row["excluded_by"] == "operator"] == [expected]
+
+
+def test_credential_in_a_manifest_from_before_an_upgrade_is_refused(plan, monkeypatch):
+    reason = "see https://a.example/?X-Amz-Signature=9f86d081"
+    monkeypatch.setattr(reasons, "read_plan_version", lambda _: 3)
+    monkeypatch.setattr(merge, "redact_credentials", str)
+    with pytest.raises(ReleaseRefusedError, match=r"reason in block \d+ contains a credential") as refusal:
+        asyncio.run(publish_release(build_upgraded_campaign(plan, reason, reason)))
+    assert refusal.value.is_permanent
+    assert "9f86d081" not in str(refusal.value)
 
 
 def test_results_of_a_version_that_the_audit_log_lacks_fail(plan, monkeypatch):

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 from skyledger.client.quorums import find_quorum_problems
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.config.redaction import redact_credentials
+from skyledger.config.redaction import redact_job_text
 from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.net.leader import RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, Network, ReplyT, RequestT, RpcError
@@ -171,7 +171,7 @@ class OperatorClient:
 
     async def commit_action(self, campaign: str | None, action: Action, reason: str = "") -> None:
         """Raise `InputError` if the ledger refuses `action`. After an `RpcError` the result is unknown."""
-        record = AuditRecord(time.time(), self.site, get_operator_name(), redact_credentials(reason), action)
+        record = AuditRecord(time.time(), self.site, get_operator_name(), redact_job_text(reason), action)
         await self.call_leader(
             COMMIT_ACTION, CommitAction(campaign, record), call_timeout_s=COMMAND_TIMEOUT_S
         )

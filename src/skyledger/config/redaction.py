@@ -36,12 +36,29 @@ def redact_credentials(text: str) -> str:
 
 def redact_job_text(text: str) -> str:
     """Also remove the values of this process's secret environment variables, which a job may print."""
+    return redact_credentials(redact_secret_variables(text)[:MAX_SCANNED_LENGTH])
+
+
+def redact_secret_variables(text: str) -> str:
     for value in _list_secret_values():
         text = text.replace(value, REDACTED)
-    return redact_credentials(text[:MAX_SCANNED_LENGTH])
+    return text
+
+
+def truncate_unredacted_text(text: str, max_length: int) -> str:
+    """Cut `text` to `max_length`, but not inside a credential, whose start alone would not be recognized."""
+    prefix = text[:max_length]
+    word_end = re.split(r"\s", text[max_length:MAX_SCANNED_LENGTH], maxsplit=1)[0]
+    if word_end and redact_credentials(prefix + word_end) != prefix + word_end:
+        return re.sub(r"\S+\Z", "", prefix)
+    return prefix
 
 
 @functools.cache
 def _list_secret_values() -> list[str]:
-    values = [value for name, value in os.environ.items() if is_secret_variable(name, value)]
-    return sorted((value for value in values if len(value) >= MIN_SECRET_LENGTH), key=len, reverse=True)
+    secrets = [value for name, value in os.environ.items() if is_secret_variable(name, value)]
+    # A reason may quote one stripped line of a job's output.
+    values = [part.strip() for secret in secrets for part in (secret, *secret.splitlines())]
+    return sorted(
+        (value for value in dict.fromkeys(values) if len(value) >= MIN_SECRET_LENGTH), key=len, reverse=True
+    )

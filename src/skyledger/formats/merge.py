@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
+from skyledger.config.redaction import redact_credentials
 from skyledger.formats.rows_header import (
     TABLE_LEAF_DTYPE,
     USAGE_DTYPE,
@@ -75,7 +76,7 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
 
     packs, pack_index = _index_packs(completions, source_index, has_bytes)
     exclusions = {
-        job: reason
+        job: redact_credentials(reason)  # Workers of 1ef9322 and earlier did not.
         for index, rows in enumerate(sources)
         for job, reason in rows.exclusions.items()
         if source_index[job] == index

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
+from skyledger.config.redaction import redact_credentials
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
 from skyledger.formats.external import build_external_columns
 from skyledger.formats.manifest import HEADER_KEY, OUTCOMES, ManifestHeader, format_pack_column
@@ -64,7 +65,7 @@ def build_manifest(
     )
     contents = _write_parquet(table, header)
     digest = hashlib.sha256(contents).digest()
-    requests = [(BitMap.deserialize(jobs), reason) for jobs, reason in request.exclusions]
+    requests = [(BitMap.deserialize(jobs), redact_credentials(reason)) for jobs, reason in request.exclusions]
     seal = Seal(
         FileRef(
             request.campaign,
@@ -94,9 +95,14 @@ def build_manifest(
 def select_operator_exclusions(reasons: Mapping[int, str], requests: Iterable[tuple[BitMap, str]]) -> BitMap:
     """Return the jobs of `reasons` that one of the operators' `requests` excluded, and not the pipeline."""
     excluded_jobs = BitMap(reasons)
-    # Rows truncate a long reason.
+    # Rows truncate a long reason. A manifest of version 1 or 2 has it unredacted.
     return BitMap(
-        [job for jobs, reason in requests for job in jobs & excluded_jobs if reason.startswith(reasons[job])]
+        [
+            job
+            for jobs, reason in requests
+            for job in jobs & excluded_jobs
+            if reason.startswith((reasons[job], redact_credentials(reasons[job])))
+        ]
     )
 
 

@@ -127,6 +127,10 @@ def encode_plan(plan: Plan) -> bytes:
     return b"".join([header, pointings.data, msgspec.msgpack.encode(stored, order="deterministic")])
 
 
+def read_plan_version(data: bytes) -> int:
+    return int(_HEADER.unpack_from(data)[1])
+
+
 def decode_plan(data: bytes) -> Plan:
     """Return a plan that refers to `data`. Raises ValueError if it has another format or version."""
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:

@@ -136,6 +136,9 @@ COLLECT_FILES = Method("release.collect_files", FileQuery, FileEntries, (Role.RE
 FIND_FILE_CONFLICT = Method(
     "release.find_file_conflict", FileQuery, str, (Role.REGISTRY,), is_cancellable=True
 )
+FIND_CREDENTIALS = Method(
+    "release.find_credentials", list[AcceptedBlock], dict[int, str], _BUILDERS, _BUILDERS, is_cancellable=True
+)
 VERIFY_SHARD = Method(
     "release.verify_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR, is_cancellable=True
 )

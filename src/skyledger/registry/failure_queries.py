@@ -9,7 +9,7 @@ from skyledger.ledger.exclusion_limits import FAILED_JOBS_REMEDY
 from skyledger.protocol.jobs import FailureGroup, FailureReport, encode_job_sets
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.failures import MAX_EXAMPLES, CauseGroup, ExhaustedState
+from skyledger.registry.failures import MAX_EXAMPLES, OTHER_CAUSES, CauseGroup, ExhaustedState
 from skyledger.specs.policy import POLICY_REASON_PREFIX
 
 MAX_REPORTS_PER_REPLY = 100
@@ -60,7 +60,7 @@ def list_policy_exclusions(campaign: SiteCampaign, proven: JobsByBlock) -> Exclu
     prefix = f"{POLICY_REASON_PREFIX}failed {campaign.policy.max_attempts} times: "
     for cause, group in campaign.state.failures.groups.items():
         for block, jobs in _intersect_jobs(group.jobs, proven).items():
-            reason = prefix + _describe_cause(cause, group, {block: jobs})
+            reason = prefix + _quote_failure(cause, group, {block: jobs})
             exclusions.setdefault(block, []).append((jobs, reason))
     return exclusions
 
@@ -132,14 +132,30 @@ def _intersect_jobs(first: JobsByBlock, second: JobsByBlock) -> dict[int, BitMap
 
 def _describe_cause(cause: str, group: CauseGroup, jobs: Mapping[int, BitMap]) -> str:
     """Return a message alone only if it is that of every job's latest failure."""
+    message, is_shared = _select_message(group, jobs)
+    if message is None:
+        return cause
+    return message if is_shared or message == cause else f"{cause}; for example: {message}"
+
+
+def _quote_failure(cause: str, group: CauseGroup, jobs: Mapping[int, BitMap]) -> str:
+    """Like `_describe_cause`, but without the normalized `cause`, in which redaction would miss a secret."""
+    message, is_shared = _select_message(group, jobs)
+    if message is None:
+        if cause == OTHER_CAUSES or not group.reports:
+            return "the message was not kept"
+        message = group.reports[-1].message.partition("\n")[0]
+    return message if is_shared or message == cause else f"for example: {message}"
+
+
+def _select_message(group: CauseGroup, jobs: Mapping[int, BitMap]) -> tuple[str | None, bool]:
+    """Return the first line of the latest kept report of `jobs`, and whether all of them have that line."""
     unreported, messages = dict(jobs), []
     for report in group.iterate_reports(jobs):
         if reported := unreported[report.block] & BitMap.deserialize(report.jobs):
             unreported[report.block] = unreported[report.block] - reported
             messages.append(report.message.partition("\n")[0])
-    if len(set(messages)) == 1 and not any(unreported.values()):
-        return messages[0]
-    return f"{cause}; for example: {messages[0]}" if messages and messages[0] != cause else cause
+    return next(iter(messages), None), len(set(messages)) == 1 and not any(unreported.values())
 
 
 def _find_message(group: CauseGroup, jobs: Mapping[int, BitMap]) -> str | None:

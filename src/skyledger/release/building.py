@@ -22,6 +22,7 @@ from skyledger.release.external_inputs import find_campaign_conflict
 from skyledger.release.leaf_index import index_tables, merge_leaf_records
 from skyledger.release.operations import build_operations
 from skyledger.release.ownership import build_ownership
+from skyledger.release.reasons import check_sealed_reasons
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import gather_pair
 from skyledger.system.errors import ReleaseRefusedError
@@ -32,6 +33,7 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     records = request.records
     try:
         await _check_external_inputs(stores, request)
+        await check_sealed_reasons(stores, request, await _read_encoded_plan(stores, request))
         contents = await build_documents(stores, request, records.spec.name)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
@@ -116,5 +118,9 @@ async def _build_catalog_documents(
 
 
 async def _read_plan(stores: StoreClient, request: BuildRequest) -> Plan:
+    return await asyncio.to_thread(decode_plan, await _read_encoded_plan(stores, request))
+
+
+async def _read_encoded_plan(stores: StoreClient, request: BuildRequest) -> bytes:
     sites = sorted(stores.cluster.sites, key=request.stale_sites.__contains__)
-    return await asyncio.to_thread(decode_plan, await stores.read_file(request.records.spec.plan, sites))
+    return await stores.read_file(request.records.spec.plan, sites)

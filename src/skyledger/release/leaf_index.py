@@ -11,6 +11,7 @@ from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.rows_header import Records
 from skyledger.formats.table_leaves import rename_object_positions
+from skyledger.net.rpc import Method, ReplyT
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.release import INDEX_LEAVES, AcceptedBlock, LeafIndex, SchemaSample
@@ -34,23 +35,34 @@ async def index_tables(
     stores: StoreClient, blocks: Sequence[AcceptedBlock], stale_sites: list[str]
 ) -> list[dict[str, LeafIndex]]:
     """Return the parts of each table's index, in any order."""
+    blocks = [accepted for accepted in blocks if accepted.seal.published_bytes]
+    return await scan_manifests(stores, INDEX_LEAVES, blocks, stale_sites)
+
+
+async def scan_manifests(
+    stores: StoreClient,
+    method: Method[list[AcceptedBlock], ReplyT],
+    blocks: Sequence[AcceptedBlock],
+    stale_sites: list[str],
+) -> list[ReplyT]:
+    """Run `method` for batches of `blocks` on stores near their manifests. The replies are in any order."""
     # Manifests with adjacent ring positions are on the same few stores.
     blocks = sorted(blocks, key=lambda accepted: accepted.seal.manifest.ring_position or 0)
     tasks = [
         StoreTask(batch, batch[len(batch) // 2], len(batch))
-        for group in group_by_holders(accepted for accepted in blocks if accepted.seal.published_bytes)
+        for group in group_by_holders(blocks)
         for batch in split_batches(group, BATCH_BYTES, _get_block_weight)
     ]
-    indexes: list[dict[str, LeafIndex]] = []
+    replies: list[ReplyT] = []
     await run_store_tasks(
         stores,
-        INDEX_LEAVES,
+        method,
         tasks,
-        lambda _, index: indexes.append(index),
+        lambda _, reply: replies.append(reply),
         stale_sites=stale_sites,
         timeout_s=INDEX_TIMEOUT_S,
     )
-    return indexes
+    return replies
 
 
 async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> dict[str, LeafIndex]:

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import msgspec
 from pyroaring import BitMap
 
+from skyledger.config.redaction import redact_credentials
 from skyledger.ledger.audit_log import describe_record
 from skyledger.ledger.exclusions import ActionEffect, iterate_effects
 from skyledger.plan.plan import Plan
@@ -79,7 +80,7 @@ def _build_entry(record: AuditRecord, effect: ActionEffect) -> LogEntry:
         site=entry.site,
         operator=entry.operator,
         action=entry.action,
-        reason=entry.reason,
+        reason=redact_credentials(entry.reason),  # Clients of 1ef9322 and earlier did not.
         target_site=entry.details.get("site"),
         pipeline_version=entry.details.get("version"),
         max_excluded_fraction=entry.details.get("max_excluded_fraction"),

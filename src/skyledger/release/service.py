@@ -13,6 +13,7 @@ from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import (
     BUILD_RELEASE,
     COLLECT_FILES,
+    FIND_CREDENTIALS,
     FIND_FILE_CONFLICT,
     INDEX_FILES,
     INDEX_LEAVES,
@@ -30,6 +31,7 @@ from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
 from skyledger.release.external_inputs import fill_index, find_stored_conflict, index_manifests
 from skyledger.release.leaf_index import index_leaves
+from skyledger.release.reasons import find_sealed_credentials
 from skyledger.release.sources import StoreSource
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
@@ -50,6 +52,7 @@ class ReleaseService:
     def register_handlers(self, network: Network) -> None:
         network.register_handler(BUILD_RELEASE, self._build_release)
         network.register_handler(INDEX_LEAVES, self._index_leaves)
+        network.register_handler(FIND_CREDENTIALS, self._find_credentials)
         network.register_handler(VERIFY_SHARD, self._verify_shard)
         network.register_handler(INDEX_FILES, self._index_files)
         network.register_handler(COLLECT_FILES, self._collect_files)
@@ -69,6 +72,10 @@ class ReleaseService:
     async def _index_leaves(self, _caller: Identity, blocks: list[AcceptedBlock]) -> dict[str, LeafIndex]:
         async with self._task_slots:
             return await index_leaves(self._stores, blocks)
+
+    async def _find_credentials(self, _caller: Identity, blocks: list[AcceptedBlock]) -> dict[int, str]:
+        async with self._task_slots:
+            return await find_sealed_credentials(self._stores, blocks)
 
     async def _index_files(self, _caller: Identity, query: FileQuery) -> FileEntries:
         async with self._task_slots:

@@ -2,6 +2,7 @@
 
 import traceback
 
+from skyledger.config.redaction import redact_secret_variables, truncate_unredacted_text
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from skyledger.system.errors import InfrastructureError as InfrastructureError
 from skyledger.system.text import truncate_text
@@ -31,14 +32,17 @@ def is_infrastructure_error(message: str) -> bool:
 
 
 def format_failure(error: object) -> str:
-    """Return the cause on one line, followed by as much of the end of the traceback as fits."""
+    """Return the cause on one line, followed by as much of the end of the traceback as fits.
+
+    The policy may publish the cause through another worker, which does not know this one's secret variables.
+    """
     if isinstance(error, BaseException):
         summary = traceback.TracebackException.from_exception(error)
-        cause = f"{type(error).__name__}: {summary}"
+        cause = f"{type(error).__name__}: {redact_secret_variables(str(summary))}"
         has_traceback = error.__traceback__ is not None and not isinstance(error, OutputError)
         details = "".join(summary.format()) if has_traceback else ""
     else:
-        cause, _, details = str(error).partition("\n")
-    cause = " ".join(cause[:MAX_CAUSE_LENGTH].split())
+        cause, _, details = redact_secret_variables(str(error)).partition("\n")
+    cause = " ".join(truncate_unredacted_text(cause, MAX_CAUSE_LENGTH).split())
     message = f"{cause}\n{details[len(cause) + 1 - MAX_FAILURE_MESSAGE_LENGTH :]}".rstrip()
     return truncate_text(message, MAX_FAILURE_MESSAGE_LENGTH)
