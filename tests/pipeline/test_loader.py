@@ -1,12 +1,15 @@
+import asyncio
+import os
 import subprocess
 import sys
 
 import pytest
 
-from skyledger.pipeline.loader import CallStyle, load_pipeline
+from skyledger.pipeline.loader import CallStyle, verify_pipeline
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
+from skyledger.worker.processes.inspection import load_stages
 
 SOURCE = """
 constant = 1
@@ -22,11 +25,13 @@ def install_package(tmp_path, monkeypatch):
     (tmp_path / "survey").mkdir()
     (tmp_path / "survey" / "stages.py").write_text(SOURCE)
     (tmp_path / "survey" / "broken.py").write_text("raise RuntimeError('no calibration files')")
+    (tmp_path / "survey" / "crashing.py").write_text("import os; os.abort()")
     (tmp_path / "survey_other.py").write_text(SOURCE)
     monkeypatch.syspath_prepend(tmp_path)
-    yield
-    for name in ("survey", "survey.stages", "survey.constants"):
-        sys.modules.pop(name, None)
+
+
+def load_pipeline(spec, allowed, directory):
+    return asyncio.run(load_stages(verify_pipeline(spec, allowed, directory), ["image"], directory))
 
 
 def load_stage(config, allowed, directory=None):
@@ -43,7 +48,8 @@ def load_stage(config, allowed, directory=None):
 )
 def test_submodule_of_an_allowed_package_is_loaded(name, expected):
     stage = load_stage(StageSpec(("image",), batch_function=f"survey.stages:{name}"), ["survey"])
-    assert (stage.function.__name__, stage.config.is_batch, stage.style) == (name, True, expected)
+    assert (stage.config.is_batch, stage.style) == (True, expected)
+    assert "survey.stages" not in sys.modules
 
 
 @pytest.mark.parametrize(
@@ -52,6 +58,7 @@ def test_submodule_of_an_allowed_package_is_loaded(name, expected):
         ("survey_other:run_sync", "not in this site's allowed_pipelines"),
         ("survey.missing:run_sync", "ModuleNotFoundError"),
         ("survey.broken:run_sync", "RuntimeError: no calibration files"),
+        ("survey.crashing:run_sync", "the import was killed by signal 6"),
         ("survey.stages:constant", "has no function 'constant'"),
         ("survey.stages:generate_sync", "may be a generator"),
         ("survey.stages:generate_async", "may be a generator"),
@@ -61,6 +68,20 @@ def test_invalid_reference_names_the_key_and_the_cause(reference, expected):
     with pytest.raises(InputError, match=f"pipeline.image.function = '{reference}'.*{expected}"):
         load_stage(StageSpec(("coadd",), function=reference), ["survey"])
     assert "survey_other" not in sys.modules
+
+
+@pytest.mark.parametrize(
+    ("setting", "value", "expected"),
+    [
+        ("skyledger.worker.processes.inspection.IMPORT_TIMEOUT_S", 0.05, "exceeded IMPORT_TIMEOUT_S = 0.05"),
+        ("tempfile.tempdir", "/missing", "TMPDIR: cannot create a job directory"),
+    ],
+)
+def test_import_that_cannot_finish_names_the_cause(tmp_path, monkeypatch, setting, value, expected):
+    (tmp_path / "survey/hanging.py").write_text("import time; time.sleep(1000)")
+    monkeypatch.setattr(setting, value)
+    with pytest.raises(InputError, match=expected):
+        load_stage(StageSpec(("coadd",), function="survey.hanging:run"), ["survey"])
 
 
 @pytest.mark.parametrize(
@@ -124,13 +145,14 @@ def test_main_module_does_not_import_from_the_working_directory(tmp_path):
 
 
 def test_new_version_reloads_every_module_of_the_package(tmp_path):
-    (tmp_path / "survey/stages.py").write_text("from . import constants\ndef run(job): return constants.GAIN")
-    config, functions = StageSpec(("image",), function="survey.stages:run"), []
+    (tmp_path / "survey/stages.py").write_text("from . import constants\nraise ValueError(constants.GAIN)")
+    config = StageSpec(("image",), function="survey.stages:run")
     for gain in (1, 2):
-        (tmp_path / "survey/constants.py").write_text(f"GAIN = {gain}")
+        (path := tmp_path / "survey/constants.py").write_text(f"GAIN = {gain}")
+        os.utime(path, (1, 1))  # Python takes the first version's bytecode for current.
         spec = pin_pipeline(PipelineSpec(str(gain), config, config), tmp_path)
-        functions.append(load_pipeline(spec, ["survey"], tmp_path).stages["image"].function)
-    assert [function(None) for function in functions] == [1, 2]
+        with pytest.raises(InputError, match=f"ValueError: {gain}"):
+            load_pipeline(spec, ["survey"], tmp_path)
 
 
 def test_public_names_are_imported_lazily():

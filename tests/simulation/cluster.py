@@ -51,7 +51,7 @@ from tests.simulation.settings import (
     restrict_plan,
 )
 from tests.simulation.transport import SocketFabric
-from tests.worker.inline import create_inline_call
+from tests.worker.inline import create_inline_call, import_inline_function
 
 logger = logging.getLogger(__name__)
 
@@ -290,6 +290,7 @@ def run_cluster(
         # Child processes cannot run in virtual time.
         "skyledger.worker.processes.runner.ChildCall": create_inline_call,
         "skyledger.worker.processes.runner.InWorkerCall": create_inline_call,
+        "skyledger.worker.processes.inspection.inspect_function": import_inline_function,
         "skyledger.worker.loading.measure_environments": lambda spec, _directory: [
             Environment([cluster.pipeline.describe_environment(get_current_process().name, name)])
             for name in spec.stages

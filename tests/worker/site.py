@@ -4,7 +4,7 @@ import asyncio
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
 from functools import cache
 from pathlib import Path
 from random import Random
@@ -59,9 +59,9 @@ from skyledger.registry.schemas import ProvisionalSchemas
 from skyledger.store.client import StoreClient
 from skyledger.store.locations import LocationServer
 from skyledger.system.clock import wait_for_event
-from skyledger.worker.processes import runner
+from skyledger.worker.processes import inspection, runner
 from skyledger.worker.service import run_worker
-from tests.worker.inline import create_inline_call
+from tests.worker.inline import create_inline_call, import_inline_function
 
 PIPELINE_MODULE = "pipeline_under_test"
 _ADDRESSES = tuple(f"127.0.0.1:{port}" for port in range(1, 6))  # Never dialled.
@@ -142,11 +142,12 @@ class FakeSite:
             worker = tasks.create_task(
                 run_worker("lyra-worker-0", cluster, self, Random(0), slot_count, **options)
             )
-            with mock.patch.object(
-                runner,
-                "ChildCall",
-                runner.ChildCall if self._pipeline_path and not is_inline else create_inline_call,
-            ):
+            with ExitStack() as patches:
+                if is_inline or not self._pipeline_path:
+                    patches.enter_context(mock.patch.object(runner, "ChildCall", create_inline_call))
+                    patches.enter_context(
+                        mock.patch.object(inspection, "inspect_function", import_inline_function)
+                    )
                 yield worker
             worker.cancel()
 

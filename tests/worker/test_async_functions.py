@@ -10,6 +10,7 @@ import uvloop
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.processes import channel, child, functions, runner
 from skyledger.worker.processes.channel import encode_message
+from tests.worker.inline import import_inline_function
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
 from tests.worker.test_inputs import compute_expected_inputs, join_images
 
@@ -164,6 +165,7 @@ def test_import_that_hangs_in_the_child_fails_the_attempt(install_pipeline, monk
             grant_detectors(site, [0])
             await site.wait_until_idle()
 
+    monkeypatch.setattr("skyledger.worker.processes.inspection.inspect_function", import_inline_function)
     for module in (child, functions):
         monkeypatch.setattr(module, "IMPORT_TIMEOUT_S", 0.05)
     site = install_pipeline(f"import os, time\ntime.sleep(1000 * (os.getpid() != {os.getpid()})){FUNCTIONS}")

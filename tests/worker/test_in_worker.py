@@ -87,16 +87,18 @@ def test_worker_with_an_outdated_library_uses_a_child(
         __import__(library.stem)
     loader, spec = CampaignLoader(ImportTracker()), site.plan.pipeline
 
-    async def allows_in_worker():
+    async def has_outdated_imports():
         pipeline = await loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path)
         loader.discard_pipeline(pipeline)
-        return LoopGuard(is_enabled=True).allows_stage(
-            mock.Mock(pipeline=pipeline, stage=pipeline.stages["image"])
-        )
+        return pipeline.has_outdated_imports
 
-    assert asyncio.run(allows_in_worker()) and asyncio.run(allows_in_worker())
+    assert not asyncio.run(has_outdated_imports()) and not asyncio.run(has_outdated_imports())
     library.write_text("GAIN = 2.5")
-    assert not asyncio.run(allows_in_worker())
+    pipeline = asyncio.run(
+        loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path, allows_in_worker=True)
+    )
+    group = mock.Mock(pipeline=pipeline, stage=pipeline.stages["image"])
+    assert group.stage.function and not LoopGuard(is_enabled=True).allows_stage(group)
 
 
 def test_campaign_with_an_equal_plan_loads_the_pipeline_again(install_statement):

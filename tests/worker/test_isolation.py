@@ -3,7 +3,6 @@
 import asyncio
 import os
 import signal
-import sys
 import tempfile
 import textwrap
 from pathlib import Path
@@ -314,9 +313,6 @@ def test_library_is_imported_after_the_statement_that_configures_it(
     )
     (package / "wrapper.py").write_text("import sensor\nsensor.configure()\nimport sensor.model")
     (tmp_path / "sensor_settings.py").write_text("import os\nresult = os.environ.update(GAIN='2')")
-    # The worker's own import must consume GAIN, which children would otherwise inherit.
-    for name in ("sensor", "sensor.model"):
-        monkeypatch.delitem(sys.modules, name, raising=False)
     (package / "model.py").write_text("import os, sensor\nGAIN = os.environ.pop('GAIN', sensor.GAIN)")
     monkeypatch.syspath_prepend(package.parent)
     body = "assert sensor.model.GAIN == '2' and sensor.IMPORTER_PID != os.getpid()"

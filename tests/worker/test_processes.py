@@ -19,6 +19,7 @@ from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
 from skyledger.formats.rows_header import decode_rows
 from skyledger.plan.builder import build_plan
 from skyledger.registry.failures import names_infrastructure_fault
+from tests.worker.inline import import_inline_function
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
 
 # Starts a process that leaves its session and its parent, and records that process's id.
@@ -220,6 +221,7 @@ def test_result_of_a_script_that_changed_is_not_recorded(install_script):
 
 
 def test_unusable_temporary_directory_uses_no_attempt(install_script, monkeypatch, tmp_path, caplog):
+    monkeypatch.setattr("skyledger.worker.processes.inspection.inspect_function", import_inline_function)
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
     site = install_script("touch image mask")
     run_images(site, [0])

@@ -1,6 +1,7 @@
 """`skyledger jobs run`."""
 
 import contextlib
+import dataclasses
 import hashlib
 import os
 import sys
@@ -34,13 +35,14 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.pipeline.loader import Pipeline, check_permission, load_stage
+from skyledger.pipeline.loader import Pipeline, check_permission
 from skyledger.pipeline.versions import InstalledCode
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InfrastructureError, InputError, SkyledgerError
 from skyledger.worker.local_run import ClusterInputs, configure_stage, run_job
+from skyledger.worker.processes.inspection import load_stages
 from skyledger.worker.results import Results
 
 
@@ -101,7 +103,7 @@ def _run_from_file(campaign_path: Path, key: JobKey, site: str | None, uses_debu
     expander = PlanExpander(plan := build_plan(config))
     job = find_job(expander, key)
     site = site or next(name for name in config.shares if plan.graph.can_run(job.block, name))
-    pipeline = _import_stage(plan.pipeline, "image", campaign_path.parent, uses_debugger)
+    pipeline = run_coroutine(_import_stage(plan.pipeline, "image", campaign_path.parent, uses_debugger))
     return run_coroutine(run_job(expander, pipeline, job, site))
 
 
@@ -127,19 +129,22 @@ async def _run_from_cluster(
         pipeline, site = outline.pipeline, client.cluster.sites[client.site]
         check_permission(stage_name, pipeline.stages[stage_name], site.allowed_pipelines)
         directory = None if site.pipeline_path is None else cluster_path.parent / site.pipeline_path
-    loaded = _import_stage(pipeline, stage_name, directory, uses_debugger)
+    loaded = await _import_stage(pipeline, stage_name, directory, uses_debugger)
     return await run_job(expander, loaded, job, client.site, ClusterInputs(client, outline.name))
 
 
-def _import_stage(spec: PipelineSpec, name: str, directory: Path | None, uses_debugger: bool) -> Pipeline:
+async def _import_stage(
+    spec: PipelineSpec, name: str, directory: Path | None, uses_debugger: bool
+) -> Pipeline:
     """Unlike a worker, ignore the code digest, so that edited code can be tried."""
     if directory:
         directory = directory.resolve()
         sys.path.append(str(directory))
     sys.dont_write_bytecode = True  # Python would reuse it after an edit of equal size in the same second.
-    stage = configure_stage(load_stage(name, spec.stages[name], directory), uses_debugger=uses_debugger)
     code = InstalledCode(replace(spec, code_digest=""), directory)
-    return Pipeline(spec, code, {name: stage}, uses_debugger=uses_debugger)
+    pipeline = await load_stages(Pipeline(spec, code, {}), [name], directory, is_interactive=True)
+    stage = configure_stage(pipeline.stages[name], uses_debugger=uses_debugger)
+    return dataclasses.replace(pipeline, stages={name: stage}, uses_debugger=uses_debugger)
 
 
 @contextlib.contextmanager

@@ -1,7 +1,6 @@
 """`run` and `demo`: a whole campaign on one machine."""
 
 import asyncio
-import contextlib
 import importlib.resources
 import signal
 import sys
@@ -14,7 +13,7 @@ import typer
 from skyledger.cli.common import JsonOption, format_catalog_rows, print_json, run_coroutine
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario, load_scenario
-from skyledger.pipeline.loader import load_pipeline
+from skyledger.pipeline.loader import verify_pipeline
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.testbed.cluster import TestbedOptions
 from skyledger.testbed.disks import remove_path
@@ -22,6 +21,7 @@ from skyledger.testbed.output import OutputPaths
 from skyledger.testbed.progress import open_progress_display
 from skyledger.testbed.report import Report
 from skyledger.testbed.runner import run_scenario, verify_output
+from skyledger.worker.processes.inspection import load_stages
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
@@ -74,8 +74,9 @@ def _check_pipeline(scenario: Scenario) -> None:
     """Raise `InputError` if the pipeline cannot be loaded, since the workers would wait for its code."""
     spec = pin_pipeline(resolve_pipeline(scenario.campaign.pipeline), scenario.directory)
     sys.path.append(scenario.directory)
-    with contextlib.redirect_stdout(sys.stderr):
-        load_pipeline(spec, spec.list_permissions(), Path(scenario.directory))
+    directory = Path(scenario.directory)
+    pipeline = verify_pipeline(spec, spec.list_permissions(), directory)
+    run_coroutine(load_stages(pipeline, spec.stages, directory))
 
 
 async def _cancel_on_signal(run: Coroutine[Any, Any, Report]) -> Report:

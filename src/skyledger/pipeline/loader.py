@@ -29,13 +29,19 @@ class CallStyle(enum.Enum):
 @dataclass(frozen=True, slots=True)
 class FunctionStage:
     config: StageSpec
-    function: Callable[[Any], Any]
+    function: Callable[[Any], Any] | None  # None unless this process has imported it.
     style: CallStyle
+    has_import_side_effects: bool = False  # Whether its import changes the settings of a process.
 
     @property
     def is_cooperative(self) -> bool:
         """Whether its calls can share an event loop: they do not block, and no timeout has to kill them."""
         return self.style is not CallStyle.SYNC and not self.config.timeout_s
+
+    @property
+    def can_run_in_worker(self) -> bool:
+        config = self.config
+        return config.in_worker and self.is_cooperative and not (config.memory_gb or config.cores)
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,26 +65,21 @@ class Pipeline:
     has_outdated_imports: bool = False  # Only a child would import the libraries that are installed now.
 
 
-def load_pipeline(spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None) -> Pipeline:
-    """Raises `InputError`. Modules are imported from `sys.path`, which should include `directory`."""
+def verify_pipeline(
+    spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None
+) -> Pipeline:
+    """Return the pipeline without `stages`, or raise `InputError`. `sys.path` should include `directory`."""
     for name, config in spec.stages.items():
         check_permission(name, config, allowed)
     code = InstalledCode(spec, directory)
     code.verify_digest()
-    if sources := {str(path) for path in code.files.values() if path.suffix == ".py"}:
-        _unload_modules(sources)
-    stages = {name: load_stage(name, config, directory) for name, config in spec.stages.items()}
-    code.verify_digest()  # An installation may have been in progress.
-    return Pipeline(spec, code, stages)
-
-
-def load_stage(name: str, config: StageSpec, directory: Path | None) -> Stage:
-    return _load_command(name, config, directory) if config.command else load_function(name, config)
+    _remove_stale_bytecode({str(path) for path in code.files.values() if path.suffix == ".py"})
+    return Pipeline(spec, code, {})
 
 
 def load_function(name: str, config: StageSpec) -> FunctionStage:
-    """Import the function of `[pipeline.NAME]`."""
-    setting = _format_setting(name, config)
+    """Import the function of `[pipeline.NAME]` into this process."""
+    setting = format_setting(name, config)
     module_name, _, function_name = (config.batch_function or config.function or "").partition(":")
     try:
         module = importlib.import_module(module_name)
@@ -109,13 +110,13 @@ def check_permission(name: str, config: StageSpec, allowed: Sequence[AllowedPipe
     if not is_allowed:
         subject = "the same list of arguments" if config.command else f"module {config.module_name!r}"
         raise InputError(
-            f"{_format_setting(name, config)}: {subject} is not in this site's "
+            f"{format_setting(name, config)}: {subject} is not in this site's "
             f"allowed_pipelines = {json.dumps(allowed)}"
         )
 
 
-def _load_command(name: str, config: StageSpec, directory: Path | None) -> Stage:
-    setting, command = _format_setting(name, config), qualify_program(config.command or ())
+def load_command(name: str, config: StageSpec, directory: Path | None) -> Stage:
+    setting, command = format_setting(name, config), qualify_program(config.command or ())
     if directory is None and any("{pipeline}" in argument for argument in command):
         raise InputError(f"{setting} requires the worker option --pipeline-path")
     site_values = {"pipeline": str(directory), "python": sys.executable}
@@ -125,7 +126,7 @@ def _load_command(name: str, config: StageSpec, directory: Path | None) -> Stage
     return CommandStage(config, str(Path(program).absolute()), command[1:], site_values)
 
 
-def _format_setting(name: str, config: StageSpec) -> str:
+def format_setting(name: str, config: StageSpec) -> str:
     if config.command is not None:
         return f"pipeline.{name}.command = {json.dumps(config.command)}"
     key = "batch_function" if config.is_batch else "function"
@@ -138,16 +139,9 @@ def _detect_style(function: Callable[..., Any]) -> CallStyle:
     return CallStyle.ASYNC if inspect.iscoroutinefunction(function) else CallStyle.SYNC
 
 
-def _unload_modules(sources: Collection[str]) -> None:
-    """Make the next import read `sources` again. Running jobs keep their references to the old modules."""
-    for name, module in list(sys.modules.items()):
-        if name != "__main__" and inspect.getattr_static(module, "__file__", None) in sources:
-            del sys.modules[name]
-            parent_name, _, child_name = name.rpartition(".")
-            if parent_name in sys.modules:
-                vars(sys.modules[parent_name]).pop(child_name, None)
+def _remove_stale_bytecode(sources: Collection[str]) -> None:
+    """Python compares whole seconds, so it would use the old bytecode after a quick edit of equal size."""
     for source in sources:
-        # Python compares whole seconds, so it would use the old bytecode after a quick edit of equal size.
         bytecode = Path(importlib.util.cache_from_source(source))
         with contextlib.suppress(OSError):
             if bytecode.stat().st_mtime_ns <= Path(source).stat().st_ctime_ns:

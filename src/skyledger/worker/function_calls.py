@@ -46,8 +46,9 @@ class FunctionCall(SlotCall):
 
     def __init__(self, group: StageJobs, on_results: ResultsCallback, hooks: JobHooks | None = None) -> None:
         super().__init__(group, on_results)
-        assert isinstance(group.stage, FunctionStage)
+        assert isinstance(group.stage, FunctionStage) and group.stage.function is not None
         self._stage = group.stage
+        self._function = group.stage.function
         self._is_async = group.stage.style is not CallStyle.SYNC
         self._hooks = hooks or JobHooks()
         self._parameters = pickle.dumps(group.batch.parameters)
@@ -80,8 +81,8 @@ class FunctionCall(SlotCall):
                 job = self.group.batch[index]
                 job.parameters = pickle.loads(self._parameters)  # An earlier job may have changed its copy.
                 if not self._is_async:
-                    returned.append(self._copy_outputs(self._stage.function(job)))
-                elif _has_path(outputs := await self._stage.function(job)):
+                    returned.append(self._copy_outputs(self._function(job)))
+                elif _has_path(outputs := await self._function(job)):
                     returned.append(await asyncio.to_thread(self._copy_outputs, outputs))
                 else:
                     returned.append(self._copy_outputs(outputs))
@@ -119,7 +120,7 @@ class FunctionCall(SlotCall):
     def _call_batch(self) -> Any:
         batch = self.group.batch.select_jobs(self.group.indexes)
         batch.parameters = pickle.loads(self._parameters)
-        return self._stage.function(batch)
+        return self._function(batch)
 
     def _remove_copies(self, indexes: Iterable[int]) -> None:
         if isinstance(batch := self.group.batch, PatchBatch):

@@ -1,25 +1,35 @@
 """Loads a plan and a pipeline version once for all workers of a process."""
 
 import asyncio
+import logging
+import os
+import sys
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
 from skyledger.pipeline.environment.digests import ImportTracker, measure_environments
-from skyledger.pipeline.loader import Pipeline, load_pipeline
+from skyledger.pipeline.loader import FunctionStage, Pipeline, load_function, verify_pipeline
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import FileRef
 from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec
+from skyledger.system.errors import InputError
+from skyledger.worker.processes.in_worker import has_child_variables
+from skyledger.worker.processes.inspection import load_stages
+
+logger = logging.getLogger(__name__)
 
 
 class CampaignLoader:
     def __init__(self, imports: ImportTracker | None = None) -> None:
         """`imports` is None in a simulation, whose workers do not own their process."""
         self._imports = imports
-        self._lock = asyncio.Lock()  # Concurrent imports would also unload each other's modules.
+        self._lock = asyncio.Lock()
         self._plans: dict[FileRef, tuple[Plan, PlanExpander]] = {}  # Only the latest campaign's.
         self._pipeline: Pipeline | None = None
+        # `os.environ` and `sys.path` before this process imported a stage with `in_worker`, if it has.
+        self._original_settings: tuple[dict[str, str], list[str]] | None = None
 
     async def decode_plan(self, file: FileRef, contents: bytes) -> tuple[Plan, PlanExpander]:
         async with self._lock:
@@ -31,27 +41,62 @@ class CampaignLoader:
             return self._plans[file]
 
     async def load_pipeline(
-        self, spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None
+        self,
+        spec: PipelineSpec,
+        allowed: Sequence[AllowedPipeline],
+        directory: Path | None,
+        *,
+        allows_in_worker: bool = False,
     ) -> Pipeline:
         async with self._lock:
             if self._pipeline is None or self._pipeline.spec != spec:
-                self._pipeline = await asyncio.to_thread(self._import_pipeline, spec, allowed, directory)
+                self._restore_settings()
+                pipeline = await asyncio.to_thread(verify_pipeline, spec, allowed, directory)
+                pipeline = await load_stages(pipeline, spec.stages, directory)
+                self._pipeline = await asyncio.to_thread(
+                    self._complete_pipeline, pipeline, directory, allows_in_worker
+                )
             return self._pipeline
 
-    def _import_pipeline(
-        self, spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None
+    def _complete_pipeline(
+        self, pipeline: Pipeline, directory: Path | None, allows_in_worker: bool
     ) -> Pipeline:
-        code_paths: set[str] = set()
-        try:
-            pipeline = load_pipeline(spec, allowed, directory)
-            code_paths.update(map(str, pipeline.code.files.values()))
-        finally:
-            if self._imports:  # A failed import leaves its libraries loaded too.
-                self._imports.record_modules(code_paths)
+        if allows_in_worker and not has_child_variables():
+            pipeline = self._import_stages(pipeline)
+        pipeline.code.verify_digest()  # An installation may have been in progress.
+        if self._imports:
+            self._imports.record_modules(set(map(str, pipeline.code.files.values())))
         # Jobs run in processes that start after this, so they import the files that it measures.
-        environments = measure_environments(spec, directory)
+        environments = measure_environments(pipeline.spec, directory)
         is_outdated = self._imports is not None and self._imports.detect_change(environments)
         return replace(pipeline, environments=environments, has_outdated_imports=is_outdated)
+
+    def _import_stages(self, pipeline: Pipeline) -> Pipeline:
+        """Import the stages with `in_worker`, for one load only: a later one would inherit their state."""
+        stages, is_first_import = dict(pipeline.stages), self._original_settings is None
+        for name, stage in pipeline.stages.items():
+            if not isinstance(stage, FunctionStage) or stage.function or not stage.can_run_in_worker:
+                continue
+            if stage.has_import_side_effects:
+                reason = "its import changes the process's settings, or leaves a file or a process"
+            elif not is_first_import:
+                reason = "this worker has imported a pipeline before; restart it"
+            else:
+                self._original_settings = self._original_settings or (dict(os.environ), list(sys.path))
+                try:
+                    stages[name] = load_function(name, stage.config)
+                    continue
+                except InputError as error:
+                    reason = str(error)
+            logger.warning("ignoring pipeline.%s.in_worker, because %s", name, reason)
+        return replace(pipeline, stages=stages)
+
+    def _restore_settings(self) -> None:
+        if self._original_settings:
+            variables, sys.path[:] = self._original_settings
+            for name in os.environ.keys() - variables.keys():
+                del os.environ[name]
+            os.environ.update(variables)
 
     def discard_pipeline(self, pipeline: Pipeline | None) -> None:
         if pipeline is self._pipeline:

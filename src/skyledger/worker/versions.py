@@ -50,7 +50,10 @@ class VersionTracker:
         context, spec = self._context, self.spec
         try:
             pipeline = await context.loader.load_pipeline(
-                spec, context.allowed_pipelines, context.pipeline_path
+                spec,
+                context.allowed_pipelines,
+                context.pipeline_path,
+                allows_in_worker=context.allows_in_worker,
             )
         except (InputError, OSError) as error:
             problem = truncate_text(str(error), MAX_FAILURE_MESSAGE_LENGTH)

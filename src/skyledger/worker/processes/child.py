@@ -107,6 +107,8 @@ class ForkServer:
 
     def __init__(self, *, is_interactive: bool = False) -> None:
         self._is_interactive = is_interactive
+        # Copies, because a job with `in_worker` may change the originals.
+        self._environment, self._search_path = dict(os.environ), list(map(os.path.abspath, sys.path))
         # By a job's cores, because numpy fixes its thread count when it is imported.
         self._servers: dict[int, _ServerProcess] = {}
         self._fork_limit = asyncio.Semaphore(MAX_PENDING_FORKS)
@@ -156,24 +158,26 @@ class ForkServer:
                 with contextlib.suppress(ConnectionError):
                     return server.request_fork(descriptors, function)
             self._servers.pop(core_count).close()
-        self._servers[core_count] = _ServerProcess(core_count)
+        self._servers[core_count] = _ServerProcess(
+            build_job_environment(self._environment, core_count), self._search_path
+        )
         return self._servers[core_count].request_fork(descriptors, function)
 
 
 class _ServerProcess:
     """A `fork_server`, and the further one that it has forked for each stage's function."""
 
-    def __init__(self, core_count: int) -> None:
+    def __init__(self, environment: dict[str, str], search_path: list[str]) -> None:
         # Children have the worker's `sys.path`, so they import the files whose digest the worker verifies.
         script = f"import sys; sys.path[:] = sys.argv[1:]; from {fork_server.__name__} import main; main()"
         options = ["-uB" if sys.dont_write_bytecode else "-u", "-X", "faulthandler", "-c", script]
         requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with requests, server_requests:
             self._process = subprocess.Popen(
-                [sys.executable, *options, *map(os.path.abspath, sys.path)],
+                [sys.executable, *options, *search_path],
                 stdin=server_requests.fileno(),
                 cwd="/",
-                env=build_job_environment(os.environ, core_count),
+                env=environment,
                 process_group=0,
             )
             self._requests = requests.dup()

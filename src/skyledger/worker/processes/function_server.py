@@ -1,7 +1,8 @@
 """The main loop of a child process that calls one stage's function for its worker.
 
-The worker first sends a `Setup`, which the child answers with None after the import. Each later message is a
-list of `Request`s or a `ReplyBatch`. A `SharedWorkspaceError` in place of a batch voids all running calls.
+The worker first sends a `Setup`, which the child answers after the import with a `FunctionStage`, or in an
+inspection with its `InputError`. Each later message is a list of `Request`s or a `ReplyBatch`.
+A `SharedWorkspaceError` in place of a batch voids all running calls.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import pdb
 import signal
 import time
 import traceback
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +23,7 @@ from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.specs.pipeline import StageSpec
+from skyledger.system.errors import InputError
 from skyledger.system.procfs import read_resident_bytes
 from skyledger.worker.calls import StageJobs
 from skyledger.worker.failures import InfrastructureError
@@ -28,7 +31,7 @@ from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
-from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace
+from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
 from skyledger.worker.results import Results
 
 # The interval limits the work that concurrent calls lose by sharing a directory.
@@ -38,8 +41,9 @@ WORKSPACE_CHECK_INTERVAL_S = 0.1
 class Setup(NamedTuple):
     stage_name: str
     config: StageSpec
-    is_shared: bool  # Whether the process runs calls concurrently.
-    uses_debugger: bool
+    is_shared: bool = False  # Whether the process runs calls concurrently.
+    uses_debugger: bool = False
+    is_inspection: bool = False  # Whether the process only imports the function.
 
 
 class Request(NamedTuple):
@@ -61,10 +65,19 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
     channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     setup: Setup = channel.read_message()
-    stage = load_function(setup.stage_name, setup.config)
+    settings = read_process_settings()
+    try:
+        stage = load_function(setup.stage_name, setup.config)
+    except InputError as error:
+        if not setup.is_inspection:
+            raise
+        channel.send_message(error)
+        return
+    has_side_effects = read_process_settings() != settings
     workspace.start_calls()
+    has_side_effects |= not workspace.is_reusable
     server = _Server(channel, stage, workspace, setup)
-    channel.send_message(None)
+    channel.send_message(replace(stage, function=None, has_import_side_effects=has_side_effects))
     with contextlib.suppress(EOFError, ConnectionError):
         server.run()
 

@@ -14,6 +14,7 @@ from contextvars import ContextVar
 from functools import cache, partial
 from typing import Any
 
+from skyledger.pipeline.loader import FunctionStage
 from skyledger.plan.arrays import IntArray
 from skyledger.system.process import JOB_VARIABLE_PREFIX
 from skyledger.worker.calls import JobGroup, ResultsCallback
@@ -30,13 +31,16 @@ _REFUSED_EVENTS = {*_PROCESS_EVENTS, *_FILE_EVENTS, "os.chdir", "os.putenv", "os
 _running_call: ContextVar["InWorkerCall | None"] = ContextVar("running_call", default=None)
 
 
+def has_child_variables() -> bool:
+    """Return whether a job's environment variables must differ from the worker's."""
+    return any(name.startswith(_CHILD_VARIABLE_PREFIXES) for name in os.environ)
+
+
 class LoopGuard:
     """Holds the state that a worker's `InWorkerCall`s share."""
 
     def __init__(self, *, is_enabled: bool) -> None:
-        self._is_enabled = is_enabled and not any(
-            name.startswith(_CHILD_VARIABLE_PREFIXES) for name in os.environ
-        )
+        self._is_enabled = is_enabled and not has_child_variables()
         self._refused_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
         self._previous_directory: str | None = None
 
@@ -46,12 +50,15 @@ class LoopGuard:
                 os.chdir(self._previous_directory)
 
     def allows_stage(self, group: JobGroup) -> bool:
-        if group.pipeline.has_outdated_imports:
+        stage = group.stage
+        if (
+            group.pipeline.has_outdated_imports
+            or not isinstance(stage, FunctionStage)
+            or stage.function is None
+        ):
             return False
         is_refused = (group.pipeline.spec.version, group.batch.stage_name) in self._refused_stages
-        config = group.stage.config
-        needs_child = is_refused or not group.is_cooperative or config.memory_gb or config.cores
-        return self._is_enabled and config.in_worker and not needs_child
+        return self._is_enabled and stage.can_run_in_worker and not is_refused
 
     def refuse_stage(self, group: JobGroup, reason: str) -> None:
         if self.allows_stage(group):

@@ -106,6 +106,8 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
                 return
         launch = Launch(*json.loads(line))
         pid = fork_process(partial(run_program, launch))
+        for descriptor in descriptors[4:]:  # The worker then sees them close when the program exits.
+            os.close(descriptor)
         try:
             outcome = _wait_for_exit(pid, launch.max_memory_bytes, connection)
         finally:

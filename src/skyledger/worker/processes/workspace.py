@@ -3,6 +3,8 @@
 import concurrent.futures.thread
 import contextlib
 import os
+import signal
+import socket
 import sys
 import threading
 import time
@@ -17,6 +19,24 @@ _EXECUTOR_LOOP = concurrent.futures.thread._worker.__code__
 
 class SharedWorkspaceError(Exception):
     """A function used its directory or started a process, so its calls cannot share one child."""
+
+
+def read_process_settings() -> list[object]:
+    """Return the process-wide settings that a worker, or the children that it starts, depend on."""
+    handlers = list(map(signal.getsignal, signal.valid_signals()))
+    return [
+        dict(os.environ),
+        list(sys.path),
+        os.getcwd(),
+        _read_umask(),
+        socket.getdefaulttimeout(),
+        handlers,
+    ]
+
+
+def _read_umask() -> int:
+    os.umask(umask := os.umask(0o077))
+    return umask
 
 
 class Workspace:
@@ -34,8 +54,7 @@ class Workspace:
         os.chdir(self._directory)
         self.is_reusable = not os.listdir() and not has_children()
         self._import_threads = set(threading.enumerate())
-        os.umask(umask := os.umask(0o077))
-        self._umask = umask
+        self._umask = _read_umask()
         os.utime(self._directory, (0, 0))  # Creating or removing an entry changes that.
 
     def is_untouched(self) -> bool:

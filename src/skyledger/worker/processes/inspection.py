@@ -1,0 +1,74 @@
+"""Loads a pipeline's stages without running its code in this process (R19)."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import Iterable
+from dataclasses import replace
+from pathlib import Path
+
+from skyledger.pipeline.loader import (
+    FunctionStage,
+    Pipeline,
+    Stage,
+    format_setting,
+    load_command,
+    load_function,
+)
+from skyledger.protocol.resources import NO_RESOURCES
+from skyledger.specs.pipeline import SYNTHETIC_MODULE
+from skyledger.system.errors import InfrastructureError, InputError
+from skyledger.worker.processes.channel import AsyncChannel
+from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
+from skyledger.worker.processes.function_server import Setup
+
+
+async def load_stages(
+    pipeline: Pipeline, names: Iterable[str], directory: Path | None, *, is_interactive: bool = False
+) -> Pipeline:
+    """Return `pipeline` with the stages `names`. Raises `InputError`."""
+    stages: dict[str, Stage] = {}
+    with contextlib.closing(ForkServer(is_interactive=is_interactive)) as fork_server:
+        for name in names:
+            config = pipeline.spec.stages[name]
+            if config.command:
+                stages[name] = await asyncio.to_thread(load_command, name, config, directory)
+            elif config.module_name == SYNTHETIC_MODULE:  # Part of skyledger.
+                stages[name] = await asyncio.to_thread(load_function, name, config)
+            else:
+                stages[name] = await inspect_function(pipeline, name, fork_server)
+    return replace(pipeline, stages=stages)
+
+
+async def inspect_function(pipeline: Pipeline, name: str, fork_server: ForkServer) -> FunctionStage:
+    """Import the stage's function in a child like a job's. Raises `InputError`."""
+    config = pipeline.spec.stages[name]
+    subject = f"{format_setting(name, config)}: the import"
+    channel, child_channel = socket.socketpair()
+    with channel, child_channel:
+        program = FunctionProgram(pipeline, name, False, child_channel)
+        try:
+            async with fork_server.open_child(subject, NO_RESOURCES, program) as child:
+                child_channel.close()
+                child.start_program([], config.max_file_bytes)
+                setup = Setup(name, config, is_inspection=True)
+                return await _request_stage(child, AsyncChannel(channel), setup)
+        except (InfrastructureError, OSError) as error:
+            raise InputError(f"{subject} has no child process under TMPDIR: {error}") from error
+
+
+async def _request_stage(child: ChildProcess, channel: AsyncChannel, setup: Setup) -> FunctionStage:
+    try:
+        async with asyncio.timeout(IMPORT_TIMEOUT_S):
+            await channel.send_message(setup)
+            with contextlib.suppress(ConnectionError, EOFError):
+                await channel.wait_for_message()
+                reply: FunctionStage | InputError = await channel.read_message()
+                if isinstance(reply, InputError):
+                    raise reply
+                return reply
+            error = child.build_exit_error(await child.wait_for_exit(), child.log.take_text())
+    except TimeoutError:
+        event = await child.describe_timeout(f"IMPORT_TIMEOUT_S = {IMPORT_TIMEOUT_S:g}")
+        error = child.build_error(event, child.log.take_text())
+    raise InputError(str(error).rstrip())
