@@ -73,6 +73,7 @@ class Poller:
             if response.reply and response.reply.leases:
                 # In a large fleet, wait for the previous job's report too, so that one poll covers both.
                 self._sent_at = get_time()
+                self._cancel_revision()  # It may have expired, and `request_poll` would wait for it.
                 self.request_poll(max(MIN_POLL_INTERVAL_S, (self.hold_s - MIN_HOLD_S) / 2))
                 await self._wakeup.wait()
 
