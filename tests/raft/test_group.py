@@ -14,7 +14,15 @@ from skyledger.raft.group import MAX_ENTRY_BYTES
 from skyledger.raft.messages import Message, TermRejection
 from skyledger.raft.quorum import Status
 from skyledger.system.clock import get_time
-from tests.raft.hosts import GROUP, start_cluster, start_hosts, wait_for_items, wait_for_leader, wait_until
+from tests.raft.hosts import (
+    GROUP,
+    LIMITS,
+    start_cluster,
+    start_hosts,
+    wait_for_items,
+    wait_for_leader,
+    wait_until,
+)
 from tests.simulation.disk import SimulatedFile
 from tests.simulation.loop import get_current_process, run_simulation
 
@@ -309,6 +317,30 @@ async def test_leader_with_a_full_disk_steps_down_and_later_catches_up(attribute
         successor, _ = await wait_for_leader(followers)
         await propose_items(successor)
     await wait_for_items(hosts, successor.machine.items)
+    assert leader.start_count == 1
+
+
+@pytest.mark.parametrize("method", ["open_file", "sync_directory"])
+@simulate_test
+async def test_node_without_free_descriptors_waits_and_later_catches_up(method, monkeypatch):
+    def fail_call(path, **_options):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    leader, *followers = hosts = await start_cluster()
+    first_index = await leader.group.propose(ITEMS[0])
+    await propose_items(leader)
+    with monkeypatch.context() as patch:
+        patch.setattr(leader.disk, method, fail_call)
+        read = asyncio.create_task(leader.group.read_entries([first_index], 1))
+        leader.group.propose(bytes(LIMITS.segment_bytes))
+        await asyncio.sleep(0.1)
+        if leader.group.is_leader:
+            leader.group.propose(b"starts a segment")
+        await asyncio.sleep(10)  # Includes a pass of the scrubber.
+        successor, _ = await wait_for_leader(followers)
+        await propose_items(successor)
+    await wait_for_items(hosts, successor.machine.items)
+    assert await read == ITEMS[:1]
     assert leader.start_count == 1
 
 

@@ -62,14 +62,15 @@ def test_one_hung_call_is_reported_although_others_return(tmp_path, monkeypatch)
     asyncio.run(run_test())
 
 
-def test_io_error_is_a_failure_and_a_full_disk_is_not(tmp_path, monkeypatch):
+@pytest.mark.parametrize("harmless_code", [errno.ENOSPC, errno.EMFILE])
+def test_io_error_is_a_failure_and_a_full_disk_is_not(tmp_path, monkeypatch, harmless_code):
     def fail_sync(_descriptor):
         raise OSError(codes[-1], os.strerror(codes[-1]))
 
     async def run_test():
         async with open_monitor(tmp_path) as (_, changes):
             assert "Input/output error" in await changes.get()
-            codes.append(errno.ENOSPC)
+            codes.append(harmless_code)
             assert await changes.get() is None
 
     codes = [errno.EIO]

@@ -45,6 +45,7 @@ class ServerState:
     relay: Relay
     tasks: TaskSet
     connections: set["InboundConnection"] = field(default_factory=set)
+    handshakes: dict["InboundConnection", float] = field(default_factory=dict)  # Start times, ascending.
     evicted_at: float = -math.inf
     max_connection_count: int = field(default_factory=_compute_connection_limit)
     rejection_log: RateLimitedLog = field(default_factory=lambda: RateLimitedLog(logger))
@@ -56,6 +57,16 @@ class ServerState:
         for endpoint in list(self.relay.endpoints):
             if endpoint.active_at <= inactive_since:
                 endpoint.close()
+
+    def evict_handshakes(self, max_count: int, min_age_s: float) -> bool:
+        """Close the oldest handshakes beyond `max_count`. Return False if one is below `min_age_s`."""
+        while len(self.handshakes) > max_count:
+            connection, started_at = next(iter(self.handshakes.items()))
+            if get_time() - started_at < min_age_s:
+                return False
+            self.rejection_log.log_warning("closing the oldest of %d TLS handshakes", len(self.handshakes))
+            connection.close("too many TLS handshakes")
+        return True
 
     def can_admit_worker(self) -> bool:
         """Return whether another worker may connect, after closing idle ones' connections if necessary."""
@@ -85,6 +96,7 @@ class InboundConnection(FrameStream):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._server.connections.add(self)
+        self._server.handshakes[self] = get_time()
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._check_handshake)
 
     @property
@@ -100,6 +112,7 @@ class InboundConnection(FrameStream):
         self.active_at = self._loop.time()
         if self.peer is None:
             return
+        self._server.handshakes.pop(self, None)
         for frame in frames:
             if frame.kind is FrameKind.REQUEST or frame.kind is FrameKind.CREDIT:
                 self._receive_request(self.peer, frame)
@@ -129,6 +142,7 @@ class InboundConnection(FrameStream):
 
     def _handle_close(self, reason: str) -> None:
         self._server.connections.discard(self)
+        self._server.handshakes.pop(self, None)
         self._handshake_timer.cancel()
         while self._calls:
             self._calls.popitem()[1].cancel()

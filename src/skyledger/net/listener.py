@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import contextvars
 import logging
+import math
 import resource
 import socket
 from collections import deque
@@ -28,10 +29,23 @@ LISTEN_BACKLOG = 4096
 HANDSHAKE_TIMEOUT_S = 30.0
 CLIENT_HELLO_BYTES = 4096
 ACCEPT_RETRY_DELAY_S = 0.1
+ADMISSION_RETRY_DELAY_S = 0.01
 HANDSHAKES_PER_ITERATION = 16  # Established connections are served in between.
 MAX_QUEUE_DELAY_S = 10.0  # A worker waits for `liveness.MAX_BUSY_TICKS`, which must be longer.
 MAX_QUEUED_HANDSHAKES = 512
 MAX_DESCRIPTOR_SHARE = 0.9  # Above it, queued handshakes would leave no descriptor for files.
+MAX_UNAUTHENTICATED_CLIENTS = 4096  # In each state: silent, probing, passed to the loop, and in a handshake.
+UNAUTHENTICATED_DESCRIPTOR_SHARE = 1 / 16  # For each state, once half of the descriptors are in use.
+MIN_HANDSHAKE_AGE_S = 1.0  # A queued worker evicts no younger handshake, or in a burst none would finish.
+
+
+def compute_unauthenticated_limit(descriptor: int) -> int:
+    """`descriptor` is that of a new client, so every lower one is in use."""
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    if descriptor > descriptor_limit / 2:
+        share = math.ceil(UNAUTHENTICATED_DESCRIPTOR_SHARE * descriptor_limit)
+        return min(share, MAX_UNAUTHENTICATED_CLIENTS)
+    return MAX_UNAUTHENTICATED_CLIENTS
 
 
 class HandshakeQueue:
@@ -42,11 +56,15 @@ class HandshakeQueue:
         tasks: TaskSet,
         create_protocol: Callable[[], asyncio.Protocol],
         can_admit_worker: Callable[[], bool],
+        evict_handshakes: Callable[[int, float], bool],
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._tasks = tasks
         self._create_protocol = create_protocol
         self._can_admit_worker = can_admit_worker
+        self._evict_handshakes = evict_handshakes
+        self._starting_count = 0  # Handshakes whose protocol may not exist yet.
+        self._other_arrivals: deque[socket.socket] = deque()  # Like `_arrivals`, for other callers.
         self._arrivals: deque[socket.socket] = deque()  # Workers that the event loop has not seen yet.
         self._workers: deque[tuple[float, socket.socket]] = deque()  # With their deadlines.
         self._log = RateLimitedLog(logger)
@@ -60,8 +78,20 @@ class HandshakeQueue:
         async def connect_socket() -> None:
             with contextlib.suppress(OSError):
                 await self._loop.connect_accepted_socket(self._create_protocol, client)
+            self._starting_count -= 1
+            self._evict_handshakes(max_count, 0.0)
 
+        max_count = compute_unauthenticated_limit(client.fileno())
+        self._starting_count += 1
         self._tasks.start_task(connect_socket())
+
+    def submit_other_caller(self, client: socket.socket) -> None:
+        """Called in the listener's thread."""
+        if len(self._other_arrivals) >= compute_unauthenticated_limit(client.fileno()):
+            _send_and_close(client, REFUSED)
+            return
+        self._other_arrivals.append(client)
+        self.submit_call(lambda: self.start_handshake(self._other_arrivals.popleft()))
 
     def submit_worker(self, client: socket.socket) -> None:
         """Called in the listener's thread. Every descriptor below `client.fileno()` is in use."""
@@ -87,8 +117,13 @@ class HandshakeQueue:
         workers, admitted_count = self._workers, 0
         while workers and admitted_count < HANDSHAKES_PER_ITERATION:
             deadline, client = workers.popleft()
+            max_count = compute_unauthenticated_limit(client.fileno()) - 1 - self._starting_count
             if deadline < self._loop.time():
                 self._refuse_worker(client, REFUSED)
+            elif max_count < 0 or not self._evict_handshakes(max_count, MIN_HANDSHAKE_AGE_S):
+                workers.appendleft((deadline, client))
+                self._loop.call_later(ADMISSION_RETRY_DELAY_S, self._admit_workers)
+                return
             elif not self._can_admit_worker():
                 self._refuse_worker(client, b"")  # Waiting frees no descriptor, so it must use another node.
             else:
@@ -157,6 +192,7 @@ class Listener:
 
     def classify_client(self, client: socket.socket) -> None:
         self._unwatch_client(client)
+        self._evict_clients(compute_unauthenticated_limit(client.fileno()) - 1)
         try:
             first_bytes = client.recv(CLIENT_HELLO_BYTES, socket.MSG_PEEK)
         except BlockingIOError:
@@ -178,7 +214,15 @@ class Listener:
         elif WORKER_PROTOCOL.encode() in first_bytes:
             self._handshakes.submit_worker(client)
         else:
-            self._handshakes.submit_call(self._handshakes.start_handshake, client)
+            self._handshakes.submit_other_caller(client)
+
+    def _evict_clients(self, max_count: int) -> None:
+        """Close the oldest, because a real caller sends its first bytes at once."""
+        while len(self._silent_clients) > max_count:
+            self._log.log_warning("closing the oldest of %d silent connections", len(self._silent_clients))
+            self._drop_silent_client(next(iter(self._silent_clients)))
+        while len(self._probing_clients) > max_count:
+            self._probing_clients.popleft()[1].close()
 
     def _observe_loop(self) -> None:
         """A busy loop runs older callbacks, but not a new one. A prompt loop explains no silence."""

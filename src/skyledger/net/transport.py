@@ -153,7 +153,9 @@ class TlsNetwork(Endpoint):
 
     def create_listener(self) -> LoopThread[Listener]:
         create_protocol = partial(InboundConnection, self._server)
-        handshakes = HandshakeQueue(self._tasks, create_protocol, self._server.can_admit_worker)
+        handshakes = HandshakeQueue(
+            self._tasks, create_protocol, self._server.can_admit_worker, self._server.evict_handshakes
+        )
         return LoopThread("listener", partial(Listener, handshakes, LoopProbe()))
 
     async def close(self) -> None:

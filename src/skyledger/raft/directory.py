@@ -9,7 +9,7 @@ from skyledger.raft.errors import SyncFailedError
 from skyledger.raft.messages import Nonces
 from skyledger.raft.quorum import Status
 from skyledger.raft.state import HardState
-from skyledger.system.disk import Disk
+from skyledger.system.disk import Disk, is_out_of_descriptors
 
 SEGMENT = "segment"
 SNAPSHOT = "snapshot"
@@ -53,6 +53,8 @@ def convert_sync_error(path: str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
+        if is_out_of_descriptors(error):
+            raise
         raise SyncFailedError(f"{path}: fsync failed: {error}") from error
 
 

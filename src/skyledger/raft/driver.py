@@ -20,7 +20,7 @@ from skyledger.raft.replication import Transfer
 from skyledger.raft.settings import Limits, Timing
 from skyledger.raft.state import NodeState, RecoveredState
 from skyledger.raft.storage import LogStorage
-from skyledger.system.disk import Disk, is_disk_full
+from skyledger.system.disk import Disk, is_disk_full, is_out_of_descriptors
 from skyledger.system.errors import NodeReplacedError, unwrap_exception_groups
 
 logger = logging.getLogger(__name__)
@@ -101,7 +101,8 @@ class Driver:
         contents = [payload.content for payload in payloads]
         locations = [content for content in contents if isinstance(content, Location)]
         try:
-            loaded = iter(await asyncio.to_thread(read_payloads, self._disk, locations) if locations else ())
+            read = partial(read_payloads, self._disk, locations)
+            loaded = iter(await _retry_read(read) if locations else ())
         except (CorruptionError, OSError) as error:
             if self.core.state.log.snapshot.index == snapshot_index:
                 self._failure = error
@@ -191,20 +192,21 @@ class Driver:
         """Find corruption in unread frames before it accumulates on a majority of the nodes."""
         while True:
             await asyncio.sleep(SCRUB_PASS_INTERVAL_S)
-            while not await asyncio.to_thread(self._storage.scrub_batch):
+            while not await _retry_read(self._storage.scrub_batch):
                 await asyncio.sleep(SCRUB_BATCH_INTERVAL_S)
 
     async def _call_storage(self, function: Callable[[], ValueT]) -> ValueT:
-        """Run `function` in a thread. While the disk is full, pause the core and retry."""
+        """Run `function` in a thread. Without free space or a free descriptor, pause the core and retry."""
         has_logged = False
         while True:
             try:
                 result = await asyncio.to_thread(function)
             except OSError as error:
-                if not is_disk_full(error):
+                if not (is_disk_full(error) or is_out_of_descriptors(error)):
                     raise
                 if not has_logged:
-                    logger.warning("%s: paused until the disk has free space: %s", self._name, error)
+                    condition = "the disk has free space" if is_disk_full(error) else "a descriptor is free"
+                    logger.warning("%s: paused until %s: %s", self._name, condition, error)
                 has_logged = True
                 self._pause_core()
                 await asyncio.sleep(DISK_FULL_RETRY_S)
@@ -254,3 +256,14 @@ class Driver:
 
     def _take_transfer(self, peer: str) -> Transfer | None:
         return None if self.core.leader is None else self.core.leader.take_transfer(peer)
+
+
+async def _retry_read(function: Callable[[], ValueT]) -> ValueT:
+    """Run `function` in a thread, and repeat it while the process has no free descriptor."""
+    while True:
+        try:
+            return await asyncio.to_thread(function)
+        except OSError as error:
+            if not is_out_of_descriptors(error):
+                raise
+        await asyncio.sleep(DISK_FULL_RETRY_S)

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar, cast
 
-from skyledger.system.disk import Disk, File, is_disk_full
+from skyledger.system.disk import Disk, File, is_disk_full, is_out_of_descriptors
 
 logger = logging.getLogger(__name__)
 
@@ -148,7 +148,7 @@ class DiskMonitor(CallMonitor):
                 file.read(0, 1)
             self.disk.remove_file(self._probe_path)
         except OSError as error:
-            if not is_disk_full(error):
+            if not (is_disk_full(error) or is_out_of_descriptors(error)):
                 return f"the disk fails: {error}"
         return None
 
