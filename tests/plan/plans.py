@@ -1,5 +1,6 @@
 """Builds small plans from explicit pointings."""
 
+import re
 from pathlib import Path
 
 import numpy as np
@@ -58,6 +59,8 @@ def write_campaign(directory, table_text, keys=""):
         (directory / "visits").write_text(table_text)
     if "camera" not in keys:
         keys = f'camera.name = "lsstcam"\n{keys}'
+    if not re.search(r"(?i)rot|angle", f"{keys}{table_text}"):
+        keys = f'exposures.columns.rotation = ""\n{keys}'
     path = directory / "campaign.toml"
     path.write_text(f'name = "test"\nexposures.path = "visits"\n{keys}\n[pipeline.synthetic]\n')
     return path

@@ -24,15 +24,12 @@ def load_text(directory, text, camera, **columns):
         ("id,ra,dec,instrument\n1,10,20,LSSTCam\n", {"rotation": ""}),
     ],
 )
-def test_table_identifies_lsstcam(tmp_path, caplog, text, columns):
+def test_table_identifies_lsstcam(tmp_path, text, columns):
     assert load_text(tmp_path, text, NO_CAMERA, **columns).camera.is_lsstcam
-    assert "has no rotation" not in caplog.text
 
 
-@pytest.mark.parametrize("name", ["instrument", "fiveSigmaDepth", "physical_filter", "roll", "cam_angle"])
-def test_table_of_a_rotating_camera_must_state_its_rotation(tmp_path, caplog, name):
-    load_text(tmp_path, "id,ra,dec,note\n1,10,20,LSSTCam\n", LSSTCAM)
-    assert "has no rotation" in caplog.text
+@pytest.mark.parametrize("name", ["instrument", "fiveSigmaDepth", "roll", "boresight_pa", "note"])
+def test_table_of_a_mosaic_camera_must_state_its_rotation(tmp_path, name):
     with pytest.raises(InputError, match=r"has no rotation; set exposures\.columns\.rotation"):
         load_text(tmp_path, f"id,ra,dec,{name}\n1,10,20,LSSTCam\n", LSSTCAM)
     load_text(tmp_path, f"id,ra,dec,{name}\n1,10,20,LSSTCam\n", LSSTCAM, rotation="")

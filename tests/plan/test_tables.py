@@ -30,8 +30,9 @@ EAST_CAMERA = CameraConfig(path="", parity="x_east")
 CAMERA_CSV = "detector,x,y\nA,0,0\nA,1,0.5\nA,1,0\nA,0,0.5\n"
 
 
-def load_file(path, camera_name="lsstcam", **options):
-    return load_survey(ExposuresConfig(str(path), **options), CameraConfig(camera_name), {"lyra": 1})
+def load_file(path, camera_name="lsstcam", columns=None, has_rotation=False, **options):
+    columns = (columns or {}) | ({} if has_rotation else {"rotation": ""})
+    return load_survey(ExposuresConfig(str(path), columns, **options), CameraConfig(camera_name), {"lyra": 1})
 
 
 def load_text(directory, text, **options):

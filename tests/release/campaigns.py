@@ -77,7 +77,7 @@ def make_plan(directory: Path, *, id_prefix: str = "", publish=("coadd", "catalo
             tables=tables,
         ),
     )
-    exposures = ExposuresConfig(str(path), {"id": "id", "ra": "ra", "dec": "dec"})
+    exposures = ExposuresConfig(str(path), {"id": "id", "ra": "ra", "dec": "dec", "rotation": ""})
     # Partitions of up to five leaves, so that some are merged and others are not.
     sky = SkyConfig(PATCH_ORDER, 0, 1000, catalog_margin_arcsec=MARGIN_ARCSEC, catalog_partition_mib=0.02)
     return build_plan(CampaignConfig(NAME, exposures, pipeline, CameraConfig("lsstcam"), sky))

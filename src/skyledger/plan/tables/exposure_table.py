@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from skyledger.config.campaign import COLUMN_KEYS, CameraConfig, ExposuresConfig
 from skyledger.plan.arrays import IntArray
-from skyledger.plan.camera import Camera, parse_detector_name
+from skyledger.plan.camera import Camera, build_lsstcam, parse_detector_name
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.rows import ExposureRows, compress_rows
 from skyledger.plan.sphere import compute_unit_vectors, quantize_angles
@@ -27,7 +27,7 @@ from skyledger.plan.tables.grouping import (
     find_distinct_rows,
     varies_within_exposure,
 )
-from skyledger.plan.tables.instrument import check_instrument, check_missing_rotation, identify_camera
+from skyledger.plan.tables.instrument import check_instrument, has_bare_pointings, identify_camera
 from skyledger.plan.tables.readability import parse_site_sets
 from skyledger.plan.tables.values import (
     convert_to_scalars,
@@ -80,8 +80,10 @@ def read_exposure_table(
         table, "detector" in columns or bool(table.find_columns(selection.DETECTOR_ID_NAMES))
     )
     camera = load_camera(camera_config) if camera_config.is_specified else None
+    # Like [exposures.synthetic], bare pointings with [pipeline.synthetic] describe no real image.
+    is_synthetic = has_synthetic_pipeline and not camera and has_bare_pointings(table, columns)
     if not (camera or size_columns):
-        camera = identify_camera(table, columns, has_synthetic_pipeline)
+        camera = build_lsstcam() if is_synthetic else identify_camera(table, columns)
     mosaic = camera if camera and camera.detector_count > 1 else None
     columns |= selection.choose_key_columns(table, config, mosaic)
     columns |= selection.choose_position_columns(table, config, columns["id"], is_per_detector=not mosaic)
@@ -99,13 +101,13 @@ def read_exposure_table(
         row_ids = combine_ids(rows.ids, table.parse_column(columns["detector"], parse_detector_name))
     if mosaic:
         check_instrument(table, columns, mosaic)
-        if "rotation" not in columns.keys() | config.columns.keys():
-            check_missing_rotation(table, columns, mosaic)
     if "detector" not in columns:
         if mosaic:
             check_field_size(table, rows, mosaic)
         kept_rows = _find_exposure_rows(table, rows, row_ids)[:, None]
         exposures = rows.select_rows(kept_rows[:, 0])
+        if mosaic and not is_synthetic:
+            _require_rotation(table, columns, config)
     elif mosaic:
         kept_rows = find_detector_rows(table, rows.ids, columns["detector"], mosaic)
         exposures = _merge_detector_rows(table, columns, config, mosaic, rows, row_ids, kept_rows)
@@ -123,6 +125,15 @@ def read_exposure_table(
         str(path), table.row_count, table.row_count - kept_rows.size, names, units, tuple(kept), size_deg
     )
     return Survey(exposures, camera, compress_rows(kept, kept_rows), summary)
+
+
+def _require_rotation(table: Table, columns: dict[str, Column], config: ExposuresConfig) -> None:
+    """A rotation of 0 is right for an equatorial mount such as DECam's, but no table says so."""
+    if "rotation" not in columns.keys() | config.columns.keys():
+        raise InputError(
+            f"{table.path} has no rotation; set exposures.columns.rotation to the column with the position "
+            'angle of the camera\'s +y axis, or to "" if +y points north in every exposure'
+        )
 
 
 def _merge_detector_rows(
@@ -145,6 +156,7 @@ def _merge_detector_rows(
         unnamed = msgspec.structs.replace(config, columns={})
         candidates = table.find_columns([*selection.COLUMN_NAMES["ra"][0], *selection.COLUMN_NAMES["dec"][0]])
         if not any(varies_within_exposure(column, columns["id"]) for column in candidates):
+            _require_rotation(table, columns, config)  # Otherwise the detectors' positions check it.
             return exposures
         measured = selection.choose_position_columns(table, unnamed, columns["id"], is_per_detector=True)
         ra, dec = (quantize_angles(_parse_degrees(table, key, measured, config)) for key in ("ra", "dec"))
