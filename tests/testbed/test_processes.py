@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import json
 import socket
 import subprocess
 import sys
@@ -11,6 +12,7 @@ from skyledger.deploy.processes import open_process_group
 from skyledger.system.errors import InputError, SkyledgerError
 from skyledger.testbed import ports
 from skyledger.testbed.output import lock_output_directory
+from skyledger.testbed.report import Report
 from tests.testbed.process_table import assert_session_ends, list_session_processes, requires_proc
 
 PARENT_SCRIPT = """
@@ -69,21 +71,66 @@ def test_reserved_port_is_usable_but_never_reserved_twice(monkeypatch):
             stack.enter_context(ports.reserve_address())
 
 
+def write_export(directory, root_digest):
+    directory.mkdir()
+    (directory / "release.json").write_text(json.dumps({"root_digest": root_digest}))
+
+
+def write_run_results(directory):
+    with lock_output_directory(directory) as paths:
+        paths.create_cluster_directory()
+        write_export(paths.new_release, "first")
+        paths.install_new_release()
+        Report(campaign="dr1", slot_count=1).write_json(paths.report)
+        with pytest.raises(InputError, match="another run"), lock_output_directory(directory):
+            pass
+    return paths
+
+
 def test_rerun_keeps_the_earlier_release_until_it_has_a_new_one(tmp_path):
     (tmp_path / "notes.txt").touch()
-    with lock_output_directory(tmp_path) as paths:
-        (paths.release / "first").mkdir(parents=True)
-        paths.report.touch()
-        with pytest.raises(InputError, match="another run"), lock_output_directory(tmp_path):
-            pass
-        assert paths.release.exists()
+    paths = write_run_results(tmp_path)
+    paths.logs.mkdir()
+    for name in ("lyra-store-7.log", "link-lyra-northmoor.log", "analysis.log"):
+        (paths.logs / name).touch()
     with lock_output_directory(tmp_path):
-        assert (paths.release / "first").exists() and not paths.report.exists()
-        (paths.new_release / "second").mkdir(parents=True)
+        assert paths.release.exists() and not paths.report.exists() and not paths.cluster.exists()
+        write_export(paths.new_release, "second")
         paths.install_new_release()
-        assert [path.name for path in paths.release.iterdir()] == ["second"]
-        assert (paths.previous_release / "first").exists()
+        assert "second" in (paths.release / "release.json").read_text()
+        assert "first" in (paths.previous_release / "release.json").read_text()
         assert (tmp_path / "notes.txt").exists()
+        assert [path.name for path in paths.logs.iterdir()] == ["analysis.log"]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "cluster/cluster.toml",
+        "release/release.json",
+        "new-release/notes.txt",
+        "previous-release/release.json",
+        "report.json",
+        "status.jsonl",
+    ],
+)
+def test_rerun_refuses_what_a_user_created_after_the_first_run(tmp_path, name):
+    with lock_output_directory(tmp_path):
+        pass
+    (path := tmp_path / name).parent.mkdir(exist_ok=True)
+    path.write_text('{"root_digest": "production"}')
+    with pytest.raises(InputError, match="not from an earlier run"), lock_output_directory(tmp_path):
+        pass
+    assert path.exists()
+
+
+def test_release_that_only_the_report_names_is_from_a_run(tmp_path):
+    with lock_output_directory(tmp_path) as paths:
+        write_export(paths.release, "first")
+        Report(campaign="dr1", slot_count=1, release="first").write_json(paths.report)
+    for _ in range(2):
+        with lock_output_directory(tmp_path):
+            assert paths.release.exists() and not paths.report.exists()
 
 
 def test_output_directory_with_a_users_release_is_refused(tmp_path):

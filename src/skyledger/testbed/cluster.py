@@ -115,10 +115,10 @@ async def open_testbed(
         paths = stack.enter_context(lock_output_directory(output_directory))
         stack.callback(remove_path, paths.disk_copies)
         if not options.keep_data:
-            stack.callback(remove_path, paths.cluster)
+            stack.callback(paths.remove_cluster_directory)
             stack.callback(remove_subdirectories, paths.data)
         cluster = _build_cluster(scenario, paths, lambda: stack.enter_context(reserve_address()))
-        paths.cluster.mkdir()
+        paths.create_cluster_directory()
         write_cluster(cluster, paths.cluster_file)
         initialize_cluster(paths.cluster_file)
         _form_cluster(cluster, paths)

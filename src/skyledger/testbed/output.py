@@ -1,18 +1,26 @@
-"""The output directory of a run."""
+"""The output directory of a run. A run deletes only what it can attribute to an earlier run."""
 
 import contextlib
 import fcntl
+import json
+import re
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
+from skyledger.release.layout import SUMMARY_PATH
 from skyledger.system.errors import InputError
 from skyledger.testbed.disks import remove_path
+
+MARKER_NAME = ".skyledger-run"
+
+_LOG_NAME = re.compile(r"(.+-(registry|store|worker)-\d+|link-.+-.+)\.log")
 
 
 class OutputPaths:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.absolute()
-        self.lock = self.directory / ".skyledger-run"  # Also marks the directory as a run's.
+        self.lock = self.directory / MARKER_NAME  # Also lists the root digests that runs have exported.
         self.release = self.directory / "release"
         self.new_release = self.directory / "new-release"
         self.previous_release = self.directory / "previous-release"
@@ -27,32 +35,88 @@ class OutputPaths:
     def get_shared_storage(self, site: str) -> Path:
         return self.data / f"{site}-storage"
 
+    def create_cluster_directory(self) -> None:
+        """The marker distinguishes it from a deployment, which has the same files."""
+        self.cluster.mkdir()
+        (self.cluster / MARKER_NAME).touch()
+
+    def remove_cluster_directory(self) -> None:
+        """Remove the marker last, so that the next run finishes an interrupted removal."""
+        for path in sorted(self.cluster.glob("*"), key=lambda path: path.name == MARKER_NAME):
+            remove_path(path)
+        remove_path(self.cluster)
+
     def install_new_release(self) -> None:
         """Move a complete export to `release`. An earlier run's becomes `previous_release`."""
+        self._record_root_digest(_read_root_digest(self.new_release))
+        self.check_ownership()  # A run can last hours.
         if self.release.exists():
             remove_path(self.previous_release)
             self.release.rename(self.previous_release)
         self.new_release.rename(self.release)
+
+    def check_ownership(self) -> None:
+        """Raise `InputError` if a path that a run replaces is not from a run."""
+        report = _read_object(self.report)
+        root_digests = {
+            str(report.get("release")),
+            *(self.lock.read_text().split() if self.lock.exists() else ()),
+        }
+        is_owned = {
+            self.cluster: (self.cluster / MARKER_NAME).exists(),
+            self.logs: True,  # Only the processes' logs are deleted.
+            self.status_log: True,
+            self.report: {"format_version", "makespan_s"} <= report.keys(),
+        }
+        with contextlib.suppress(FileNotFoundError), self.status_log.open("rb") as file:
+            is_owned[self.status_log] = not (line := file.readline()) or b'"accepted_job_count":' in line
+        for path in (self.release, self.previous_release, self.new_release):
+            is_owned[path] = _read_root_digest(path) in root_digests
+        for path in is_owned:
+            if path.exists() and not (is_owned[path] and self.lock.exists()):
+                raise InputError(f"--output: {path} exists and is not from an earlier run; move it away")
+
+    def remove_earlier_results(self) -> None:
+        self._record_root_digest(_read_object(self.report).get("release"))
+        for path in (self.report, self.new_release, self.status_log):
+            remove_path(path)
+        for path in self.logs.glob("*"):
+            if _LOG_NAME.fullmatch(path.name):
+                remove_path(path)
+        self.remove_cluster_directory()
+
+    def _record_root_digest(self, root_digest: str | None) -> None:
+        if root_digest and root_digest not in self.lock.read_text().split():
+            with self.lock.open("a") as file:
+                print(root_digest, file=file)
 
 
 @contextlib.contextmanager
 def lock_output_directory(directory: Path) -> Iterator[OutputPaths]:
     """Exclude concurrent runs and delete an earlier run's results, except for its release."""
     paths = OutputPaths(directory)
-    results = (paths.report, paths.new_release, paths.status_log, paths.logs, paths.cluster)
-    for path in (paths.release, paths.previous_release, *results):
-        if path.exists() and not paths.lock.exists():
-            raise InputError(f"--output: {path} exists and is not from an earlier run")
-    try:
-        paths.directory.mkdir(parents=True, exist_ok=True)
-        lock = paths.lock.open("w")
-    except OSError as error:
-        raise InputError(f"--output: cannot write to {directory}: {error.strerror}") from error
-    with lock:
+    with contextlib.ExitStack() as stack:
         try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if not paths.lock.exists():  # A refused directory must not get the marker.
+                paths.check_ownership()
+            paths.directory.mkdir(parents=True, exist_ok=True)
+            fcntl.flock(stack.enter_context(paths.lock.open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            paths.check_ownership()
+            paths.remove_earlier_results()
         except BlockingIOError as error:
             raise InputError(f"--output: another run is using {directory}") from error
-        for path in results:
-            remove_path(path)
+        except OSError as error:
+            raise InputError(f"--output: cannot write to {directory}: {error.strerror}") from error
         yield paths
+
+
+def _read_root_digest(release_directory: Path) -> str | None:
+    return _read_object(release_directory / SUMMARY_PATH).get("root_digest")
+
+
+def _read_object(path: Path) -> dict[str, Any]:
+    """Return the JSON object in `path`, or an empty one if it holds anything else."""
+    with contextlib.suppress(OSError, ValueError):
+        if isinstance(document := json.loads(path.read_bytes()), dict):
+            return document
+    return {}
