@@ -53,7 +53,7 @@ Each stopped machine must compute the same id alone.
 
 Two clusters of the first release that share their CAs get the same id, so stamping an old rehearsal's backup would bring the
 fault back. `cluster upgrade` leaves a marker beside each directory, and refuses a second unstamped one there. A foreign
-directory that is already in place at the first upgrade is not detected.
+directory that is already in place at the first upgrade is detected [by its ledger](bug-foreign-directory-at-upgrade.md).
 
 ## A restored site
 

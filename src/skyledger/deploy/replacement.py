@@ -1,6 +1,7 @@
 """Moves a node's name to a replacement machine (R12.6)."""
 
 import asyncio
+import tempfile
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +10,9 @@ import tomlkit
 from skyledger.config.cluster import MAX_INCARNATION, ClusterConfig, Node, Role
 from skyledger.config.hosts import expand_ranges, replace_in_range, split_address, validate_address
 from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.node.stamp import write_file
 from skyledger.protocol.deployment import DESCRIBE_NODE, GET_INCARNATION
+from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError, SkyledgerError
 
 PROBE_TIMEOUT_S = 5.0
@@ -63,11 +66,13 @@ def write_replacement(cluster_path: Path, node: Node, address: str, incarnation:
     if address != node.address:
         _set_address(document, node, address)
     document.setdefault("incarnations", {})[node.name] = incarnation
-    temporary_path = path.with_name(f"{path.name}.new")
     try:
-        temporary_path.write_text(tomlkit.dumps(document), encoding="utf-8")
-        temporary_path.chmod(path.stat().st_mode)
-        temporary_path.replace(path)
+        # A random name cannot be that of a user's file, such as cluster.toml.new.
+        with tempfile.TemporaryDirectory(dir=path.parent) as directory:
+            write_file(LocalDisk(Path(directory)), path.name, tomlkit.dumps(document).encode())
+            (temporary_path := Path(directory, path.name)).chmod(path.stat().st_mode)
+            temporary_path.replace(path)
+        LocalDisk(path.parent).sync_directory("")
     except OSError as error:
         raise SkyledgerError(f"cannot write {cluster_path}: {error.strerror}") from error
 

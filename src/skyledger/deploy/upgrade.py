@@ -8,9 +8,19 @@ from pathlib import Path
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.certificates import read_public_key
 from skyledger.net.tls import AUTHORITY, get_certificate_path
+from skyledger.node.confirmation import check_local_directories
 from skyledger.node.directory import lock_data_directory
-from skyledger.node.stamp import PREPARED_FILE, STAMP_FILE, build_stamp, has_data, write_stamp
-from skyledger.system.disk import LocalDisk
+from skyledger.node.stamp import (
+    PREPARED_FILE,
+    STAMP_FILE,
+    UNCONFIRMED_FILE,
+    build_stamp,
+    has_data,
+    write_file,
+    write_stamp,
+)
+from skyledger.protocol.deployment import Stamp
+from skyledger.system.disk import Disk, LocalDisk
 from skyledger.system.errors import SkyledgerError
 
 RELEASED_PREPARED_MARKER = "prepared"  # This file means that a5ad806 had not yet installed the seed.
@@ -20,32 +30,47 @@ def stamp_directories(
     cluster: ClusterConfig, cluster_path: Path, hosts: Collection[str], data_directory: Path
 ) -> list[str]:
     """Stamp the unstamped directories of the stopped nodes of `hosts`, and return those nodes' names."""
-    names = [name for name, node in cluster.nodes.items() if node.host in hosts]
+    directories = {name: data_directory / name for name, node in cluster.nodes.items() if node.host in hosts}
+    markers = {name: data_directory / f"{name}.upgraded" for name in directories}
     try:
-        names = [name for name in names if needs_stamp(data_directory / name)]
-        markers = {name: data_directory / f"{name}.upgraded" for name in names}
+        names = [name for name, directory in directories.items() if needs_stamp(directory)]
         with contextlib.ExitStack() as locks:
-            for name, marker in markers.items():
-                if marker.exists():
+            for name in names:
+                if markers[name].exists():
                     raise SkyledgerError(
-                        f"{data_directory / name} has no stamp although {name} was upgraded before, so it is "
+                        f"{directories[name]} has no stamp although {name} was upgraded before, so it is "
                         "a restored backup, possibly of another cluster. Empty it, and its peers refill it. "
-                        f"Only to repeat the upgrade of the whole cluster, delete {marker}"
+                        f"Only to repeat the upgrade of the whole cluster, delete {markers[name]}"
                     )
-                locks.enter_context(lock_data_directory(data_directory / name))
-            for name, marker in markers.items():
-                disk = LocalDisk(data_directory / name)
-                path = PREPARED_FILE if RELEASED_PREPARED_MARKER in disk.list_directory("") else STAMP_FILE
-                write_stamp(disk, build_stamp(cluster, name, _derive_cluster_id(cluster, cluster_path)), path)
-                marker.touch()
+                locks.enter_context(lock_data_directory(directories[name]))
+            disks = {name: LocalDisk(directories[name]) for name in names}
+            check_local_directories(cluster, disks)
+            for name, disk in disks.items():
+                write_derived_stamp(
+                    disk, build_stamp(cluster, name, _derive_cluster_id(cluster, cluster_path))
+                )
+        for name, directory in directories.items():  # An interrupted call may have stamped the others.
+            if _has_stamp(directory):
+                write_file(LocalDisk(data_directory), markers[name].name, b"")
     except OSError as error:
         raise SkyledgerError(f"cannot stamp the directories in {data_directory}: {error}") from error
     return names
 
 
+def write_derived_stamp(disk: Disk, stamp: Stamp) -> None:
+    """A registry node must confirm the stamp with its peers, since other clusters may derive the same id."""
+    if stamp.membership:
+        write_file(disk, UNCONFIRMED_FILE, b"")
+    is_prepared = RELEASED_PREPARED_MARKER in disk.list_directory("")
+    write_stamp(disk, stamp, PREPARED_FILE if is_prepared else STAMP_FILE)
+
+
 def needs_stamp(directory: Path) -> bool:
-    has_stamp = any((directory / path).exists() for path in (STAMP_FILE, PREPARED_FILE))
-    return directory.is_dir() and not has_stamp and has_data(LocalDisk(directory))
+    return directory.is_dir() and not _has_stamp(directory) and has_data(LocalDisk(directory))
+
+
+def _has_stamp(directory: Path) -> bool:
+    return any((directory / path).exists() for path in (STAMP_FILE, PREPARED_FILE))
 
 
 def _derive_cluster_id(cluster: ClusterConfig, cluster_path: Path) -> str:

@@ -21,6 +21,7 @@ from skyledger.net.tls import (
     get_certificate_path,
     get_key_path,
 )
+from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 
 MAX_CLOCK_SKEW = datetime.timedelta(days=366)
@@ -163,3 +164,5 @@ def _write_file(path: Path, data: bytes, *, mode: int) -> None:
         os.fchmod(file.fileno(), mode)
         os.fsync(file.fileno())
         os.link(file.name, path)
+    for directory in path.absolute().parents[:3]:  # certificates/ and the site's directory may be new too.
+        LocalDisk(directory).sync_directory("")

@@ -16,6 +16,7 @@ from random import Random
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import Identity, Network
 from skyledger.node import stamp as stamps
+from skyledger.node.confirmation import DirectoryConfirmation
 from skyledger.node.discovery import Discovery, ForeignClusterError, check_cluster_id, watch_cluster_id
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
 from skyledger.system.concurrency import open_background_tasks
@@ -95,6 +96,9 @@ class Formation:
                 await check_cluster_id(self._cluster, self._network)
         while self._state != FormationState.STARTED:
             await self._advance_formation()
+        if self._node.role == Role.REGISTRY:
+            confirmation = DirectoryConfirmation(name, self._cluster, self._network, self._disk)
+            await confirmation.confirm_directory(self._wait_for)
         self.wait_reason = None
         logger.info("%s belongs to cluster %s", name, self._stamp.cluster_id)
 

@@ -13,6 +13,7 @@ from skyledger.system.errors import NodeRefusedError
 
 STAMP_FILE = "stamp"
 PREPARED_FILE = "stamp.prepared"  # The stamp of a cluster that has not formed yet.
+UNCONFIRMED_FILE = "stamp.unconfirmed"  # Marks the stamp as a guess of `cluster upgrade`.
 TEMPORARY_FILE = "stamp.new"
 LOCK_FILE = "lock"
 FORMAT_VERSION = 1

@@ -31,6 +31,11 @@ class FormationReport(msgspec.Struct, frozen=True):
     cluster_version: int
 
 
+class LedgerNonces(msgspec.Struct, frozen=True):
+    nonces: frozenset[int]  # All that the node's ledger log and snapshots hold.
+    is_confirmed: bool  # The node's directory is known to belong to this cluster.
+
+
 class NodeDescription(msgspec.Struct, frozen=True):
     name: str
     build_id: str
@@ -71,4 +76,7 @@ GET_FORMATION_REPORT: Method[None, FormationReport] = Method(
     tuple(Role),
     is_diagnostic=True,
     allows_readers=True,
+)
+GET_LEDGER_NONCES: Method[None, LedgerNonces] = Method(
+    "get_ledger_nonces", NoneType, LedgerNonces, (Role.REGISTRY,), (Role.REGISTRY,)
 )

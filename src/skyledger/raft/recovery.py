@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 
 from skyledger.raft.directory import (
@@ -51,6 +51,22 @@ def recover_log(directory: GroupDirectory) -> RecoveredLog:
             directory.remove_file(SNAPSHOT, number)
     directory.sync_directory()
     return log
+
+
+def read_logged_nonces(directory: GroupDirectory) -> frozenset[int]:
+    """Return the nonces in the intact entries and snapshots, without changing the directory."""
+    if directory.name not in directory.disk.list_directory(""):
+        return frozenset()
+    nonces: set[int] = set()
+    for number in directory.list_numbers(SEGMENT):
+        with closing(directory.disk.open_file(path := directory.get_path(SEGMENT, number))) as file:
+            for frame in _read_valid_frames(file, path)[0]:
+                nonces.update(*(each.values() for _, each in frame.record.entries if each))
+    for number in directory.list_numbers(SNAPSHOT):
+        path = directory.get_path(SNAPSHOT, number)
+        with closing(directory.disk.open_file(path)) as file, suppress(CorruptionError):
+            nonces.update(read_frame(file, path, 0, SnapshotRecord).record.nonces.values())
+    return frozenset(nonces)
 
 
 def _scan_segments(directory: GroupDirectory) -> dict[int, list[Frame[LogRecord]]]:

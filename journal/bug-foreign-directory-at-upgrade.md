@@ -1,0 +1,25 @@
+# A foreign directory at the first upgrade deleted a release (1.2)
+
+**Found by** independent testers (models) of known faults and of durability. A rehearsal's backup in place of one registry
+directory got the real cluster's id from `cluster upgrade`, won the ledger's election, and made all sites delete a published release.
+Separately, a power loss removed the `NAME.upgraded` markers that refuse later unstamped backups.
+
+**Cause.** The id is derived from the CAs, which two clusters can share. The markers were never fsynced.
+
+**Fix.** The ledger's log already holds random 63-bit nonces, and a snapshot keeps each member's latest. Two logs share one only if they
+are of one cluster. `cluster upgrade` marks a registry's stamp as unconfirmed, and the node starts no Raft group until a confirmed peer, or
+a majority at two sites, shares a nonce with it. It exits with code 4 once such a majority is confirmed without it. A machine that
+holds such a majority itself refuses the directory before it stamps anything. Markers are fsynced, and a repeated command restores them.
+
+| Option | Why not |
+| --- | --- |
+| Compare terms and indexes with peers | Two clusters have equal pairs by chance, and a lagging log differs from a compacted one |
+| Confirm within one site | Two foreign directories would outvote the real one |
+| Set the directory aside and start blank | A node never changes a directory that it refuses, since the operator may have restored the wrong ones |
+
+A store's directory has no such evidence. Its files are named by digest, so a foreign one counts as one lost store.
+After a reboot of all machines, the site of a refused node waits until that node is emptied and started, as for any missing node.
+
+**Tests.** `tests/deploy/test_confirmation.py` and `test_durability.py`.
+
+**Cost.** One more call, only at the first start after an upgrade from a5ad806. That start needs two sites.
