@@ -368,3 +368,15 @@ def test_credentials_of_an_earlier_release_are_not_served():
         b'{"patch":1,"reason":"clouds"}\n',
         b'{"patch":2,"reason":"https://a.example/?[redacted]"}\n',
     ]
+
+
+def test_exclusions_are_served_whole_or_not_at_all(campaign, intact_release):
+    asyncio.run(publish_release(campaign))
+    block = max(block for block, record in campaign.blocks.items() if record.seal.excluded_job_count)
+    contents = campaign.stores.files.pop(manifest := campaign.blocks[block].seal.manifest)
+    with serve_release(campaign) as url:
+        assert requests.get(f"{url}/exclusions.jsonl").status_code == 503
+        campaign.stores.files[manifest] = contents
+        response = requests.get(f"{url}/exclusions.jsonl")
+    expected = (intact_release / "exclusions.jsonl").read_bytes()
+    assert (response.content, int(response.headers["Content-Length"])) == (expected, len(expected))

@@ -111,6 +111,7 @@ async def _build_catalog_documents(
                 for name in stage.publish
                 if name not in tables
             },
+            has_uniform_statistics=True,
         )
         return documents | {SETTINGS_PATH: layout.encode_json(settings)}
 

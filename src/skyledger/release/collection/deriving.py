@@ -68,8 +68,7 @@ class TableDeriver:
             rows = _concatenate_rows(map(self._decode_leaf, contents))
             if self._table.is_partition_file[leaves[0]]:
                 return rows, contents[0]
-            rows = rows.combine_chunks()
-            return rows, parquet.encode_table(rows)
+            return rows, parquet.encode_table(rows, statistics_columns=self._table.statistics_columns)
 
         return await asyncio.to_thread(merge_leaves)
 

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import CATALOG_OUTPUT, decode_table
+from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_COLUMN, decode_table
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.formats.rows_header import Records
 from skyledger.plan.arrays import BoolArray, IntArray
@@ -37,6 +37,7 @@ class CollectionSettings(StoredMap, frozen=True):
     converted_tables: tuple[str, ...] = ()  # The tables whose leaves have several schemas.
     # The file name suffixes of the other published outputs. The default is ".bin".
     output_suffixes: dict[str, str] = {}
+    has_uniform_statistics: bool = False  # True from release format 4. See `Table.statistics_columns`.
 
     def format_output_path(self, name: str, patch: int) -> str:
         """Return the path of a published output, unless it is a leaf in an archive."""
@@ -92,6 +93,19 @@ class Table:
         leaf_counts = np.diff(self.patches.searchsorted(self.partitions.stops), prepend=0)
         is_converted = self.name in self.settings.converted_tables
         return np.repeat((leaf_counts == 1) & (not is_converted), leaf_counts)
+
+    @cached_property
+    def statistics_columns(self) -> list[str] | None:
+        """The columns that have statistics in a merged partition, or None for all.
+
+        Readers aggregate whichever statistics _metadata has, so a column has them in all row groups or none.
+        """
+        if not self.settings.has_uniform_statistics:
+            return None
+        if self.is_partition_file.any():
+            return [INDEX_COLUMN]
+        # Parquet omits the bounds of long text.
+        return [field.name for field in self.schema if pa.types.is_primitive(field.type)]
 
     @cached_property
     def _archived_totals(self) -> IntArray:

@@ -2,21 +2,33 @@
 
 import functools
 import hashlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import choose_encodings, decode_table
+from skyledger.formats.catalog import choose_encodings
 from skyledger.formats.columns import convert_to_arrow
 
 WRITER_KEY = b"skyledger.writer"
 
 _GROUP_ROWS = 1 << 17
+_CHUNK_ATTRIBUTES = (
+    "file_path",
+    "path_in_schema",
+    "num_values",
+    "has_column_index",
+    "has_offset_index",
+    "bloom_filter_offset",
+)
+_STATISTICS_ATTRIBUTES = ("distinct_count", "min_raw", "max_raw")
 
 
-def encode_table(table: pa.Table, writer_id: str | None = None) -> bytes:
+def encode_table(
+    table: pa.Table, writer_id: str | None = None, *, statistics_columns: list[str] | None = None
+) -> bytes:
+    """By default, every column has statistics."""
     sink = pa.BufferOutputStream()
     with pq.ParquetWriter(
         sink,
@@ -24,9 +36,11 @@ def encode_table(table: pa.Table, writer_id: str | None = None) -> bytes:
         use_dictionary=False,
         column_encoding=choose_encodings(table.schema),
         compression="zstd",
+        write_statistics=statistics_columns or True,
         store_schema=False,
     ) as writer:
-        writer.write_table(table.combine_chunks(), row_group_size=_GROUP_ROWS)  # Chunks would end pages.
+        for part in _combine_chunks(table):
+            writer.write_table(part, row_group_size=_GROUP_ROWS)
         writer.add_key_value_metadata({WRITER_KEY: writer_id or get_writer_id()})
     return bytes(sink.getvalue())
 
@@ -56,25 +70,49 @@ def merge_footers(schema: pa.Schema, footers: Sequence[tuple[str, bytes]]) -> by
 
 
 def is_other_encoding(actual: bytes, expected: bytes) -> bool:
-    """Return whether another build of pyarrow wrote `actual` from the same values as `expected`."""
+    """Return whether `actual` names another build of pyarrow, and gives readers the same as `expected`."""
     try:
-        footer, expected_footer = (pq.read_metadata(pa.BufferReader(file)) for file in (actual, expected))
+        files = [pq.ParquetFile(pa.BufferReader(file), pre_buffer=False) for file in (actual, expected)]
+        footer, expected_footer = (file.metadata for file in files)
         if (footer.metadata or {})[WRITER_KEY] == (expected_footer.metadata or {})[WRITER_KEY]:
             return False
-        chunks = list(zip(_iterate_chunks(footer), _iterate_chunks(expected_footer), strict=True))
-        if all(expected_chunk.file_path for _, expected_chunk in chunks):  # _metadata has no values.
-            return footer.schema.equals(expected_footer.schema) and all(a.equals(b) for a, b in chunks)
-        # Readers skip row groups by their statistics.
-        has_equal_bounds = all(_has_equal_bounds(a.statistics, b.statistics) for a, b in chunks)
-        return has_equal_bounds and encode_table(decode_table(actual)) == expected
+        if _describe_footer(files[0]) != _describe_footer(files[1]):
+            return False
+        indexes = range(footer.num_row_groups)
+        if indexes and footer.row_group(0).column(0).file_path:  # _metadata has no values.
+            return footer.schema.equals(expected_footer.schema) and all(
+                footer.row_group(index).equals(expected_footer.row_group(index)) for index in indexes
+            )
+        return all(
+            len({encode_table(file.read_row_group(index, use_threads=False)) for file in files}) == 1
+            for index in indexes
+        )
     except (KeyError, OSError, ValueError, pa.ArrowException):
         return False
 
 
-def _iterate_chunks(footer: pq.FileMetaData) -> Iterator[pq.ColumnChunkMetaData]:
+def _describe_footer(file: pq.ParquetFile) -> list[object]:
+    """Return what readers use to count, skip or convert rows, none of which depends on the encoding."""
+    footer = file.metadata
+    facts = [file.schema_arrow, list(footer.metadata), footer.num_rows]
     for group in map(footer.row_group, range(footer.num_row_groups)):
-        yield from map(group.column, range(group.num_columns))
+        facts += [group.num_rows, group.sorting_columns]
+        for index in range(group.num_columns):
+            chunk = group.column(index)
+            # A chunk may have no statistics, and an earlier pyarrow has fewer of these attributes.
+            facts += [getattr(chunk, name, None) for name in _CHUNK_ATTRIBUTES]
+            statistics = chunk.statistics
+            facts += [getattr(statistics, name, None) for name in _STATISTICS_ATTRIBUTES]
+            if not footer.schema.column(
+                index
+            ).max_repetition_level:  # Builds count a list's nulls differently.
+                facts.append(getattr(statistics, "null_count", None))
+    return facts
 
 
-def _has_equal_bounds(*statistics: pq.Statistics | None) -> bool:
-    return len({(item.min_raw, item.max_raw) for item in statistics if item and item.has_min_max}) <= 1
+def _combine_chunks(table: pa.Table) -> list[pa.Table]:
+    """Return `table` in parts of whole row groups. Chunks would end pages."""
+    try:
+        return [table.combine_chunks()]
+    except pa.ArrowInvalid:  # A nested column exceeds 32-bit offsets, as it would in a reader's row group.
+        return [pa.Table.from_batches([batch]) for batch in table.to_batches() if batch.num_rows]

@@ -44,6 +44,9 @@ class ReleaseFiles(Protocol):
     def iterate_exclusions(self) -> AsyncGenerator[bytes, None]:
         """Yield exclusions.jsonl in chunks."""
 
+    async def open_exclusions(self) -> CatalogFile:
+        """Open the whole result of `iterate_public_exclusions`."""
+
     async def open_document(self, path: str) -> CatalogFile:
         """Open the plan or another document that the root digest covers."""
 

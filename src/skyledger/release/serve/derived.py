@@ -1,14 +1,10 @@
 """Derives the files of a collection on request, for a server that reads the stores."""
 
 import asyncio
-import hashlib
-import os
-import tempfile
-import weakref
 from collections.abc import Awaitable, Callable, Hashable
 from functools import partial
 
-from skyledger.release import hats
+from skyledger.release import hats, layout
 from skyledger.release.collection.deriving import (
     METADATA_NAME,
     STATISTICS_NAME,
@@ -19,9 +15,9 @@ from skyledger.release.collection.deriving import (
 from skyledger.release.collection.descriptions import describe_margin, list_descriptions
 from skyledger.release.collection.model import Collection, Table
 from skyledger.release.serve.cache import LoadingCache
-from skyledger.release.serve.catalog import CatalogFile
+from skyledger.release.serve.catalog import CatalogFile, ReleaseFiles, iterate_public_exclusions
+from skyledger.release.serve.spooling import spool_chunks, spool_contents
 from skyledger.system.disk import Buffer
-from skyledger.system.errors import SkyledgerError
 
 MAX_SPOOLED_BYTES = 1 << 30
 MIN_SPOOLED_FILE_BYTES = 1 << 20  # Bounds the number of open files.
@@ -44,16 +40,23 @@ class DerivedFiles:
             lambda files: max(MIN_SPOOLED_FILE_BYTES, sum(file.size for file in files.values())),
         )
 
+    async def open_exclusions(self, release: ReleaseFiles) -> CatalogFile:
+        async def spool_exclusions() -> dict[str, CatalogFile]:
+            return {path: await spool_chunks(iterate_public_exclusions(release))}
+
+        path = layout.EXCLUSIONS_PATH
+        return (await self._files.get_value((release.root_digest, path), spool_exclusions))[path]
+
     async def open_file(
         self, release_key: Hashable, collection: Collection, path: str, read_leaves: LeafReader
     ) -> CatalogFile | None:
         async def spool_description() -> dict[str, CatalogFile]:
-            return {path: await asyncio.to_thread(lambda: _spool_file(descriptions[path]()))}
+            return {path: await spool_contents(await asyncio.to_thread(descriptions[path]))}
 
         async def spool_files(build: _Builder) -> dict[str, CatalogFile]:
             async with self._builds:
                 files = await build()
-                return {name: await asyncio.to_thread(_spool_file, files[name]) for name in files}
+                return {name: await spool_contents(files[name]) for name in files}
 
         if path in (descriptions := list_descriptions(collection)):
             return (await self._files.get_value((release_key, path), spool_description))[path]
@@ -102,18 +105,3 @@ def _find_builder(table: Table, path: str, read_leaves: LeafReader) -> tuple[str
 
 def _skip_write(_path: str, contents: bytes) -> bytes:
     return contents
-
-
-def _spool_file(contents: Buffer) -> CatalogFile:
-    async def read_range(offset: int, size: int) -> bytes:
-        return await asyncio.to_thread(os.pread, descriptor, size, offset)
-
-    try:
-        with tempfile.TemporaryFile() as file:
-            file.write(contents)
-            file.flush()
-            descriptor = os.dup(file.fileno())
-    except OSError as error:
-        raise SkyledgerError(f"cannot write a temporary file: {error.strerror}") from error
-    weakref.finalize(read_range, os.close, descriptor)  # A download may outlive the cache entry.
-    return CatalogFile(len(contents), read_range, hashlib.sha256(contents).digest())

@@ -17,7 +17,8 @@ from skyledger.release import layout
 from skyledger.release.checksums import read_checksums
 from skyledger.release.collection.descriptions import COLLECTION_PATH
 from skyledger.release.collection.model import Collection, is_collection_document, load_collection
-from skyledger.release.serve.catalog import CatalogFile
+from skyledger.release.serve.catalog import CatalogFile, iterate_public_exclusions
+from skyledger.release.serve.spooling import spool_chunks
 from skyledger.system.errors import InputError, SkyledgerError
 
 MAX_STARTUP_HASH_BYTES = 256 << 20  # Later files are hashed when they are first requested.
@@ -33,6 +34,8 @@ class ExportedRelease:
     def __init__(self, directory: Path) -> None:
         self._verified: LRUCache[str, tuple[int, ...]] = LRUCache(MAX_VERIFIED_FILES)
         self._hashing: dict[str, asyncio.Future[tuple[int, ...]]] = {}
+        self._exclusions: CatalogFile | None = None
+        self._exclusions_lock = asyncio.Lock()
         with contextlib.ExitStack() as cleanup:
             try:
                 self._descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
@@ -68,6 +71,12 @@ class ExportedRelease:
         file = await self.open_document(layout.EXCLUSIONS_PATH)
         for offset in range(0, file.size, _CHUNK_BYTES):
             yield bytes(await file.read_range(offset, _CHUNK_BYTES))
+
+    async def open_exclusions(self) -> CatalogFile:
+        await self.open_document(layout.EXCLUSIONS_PATH)  # Raises if the file has changed.
+        async with self._exclusions_lock:
+            self._exclusions = self._exclusions or await spool_chunks(iterate_public_exclusions(self))
+            return self._exclusions
 
     async def open_document(self, path: str) -> CatalogFile:
         with self._open_file(path) as file:

@@ -17,7 +17,7 @@ from skyledger.release import hats, layout
 from skyledger.release.collection.descriptions import COLLECTION_PATH, encode_collection
 from skyledger.release.serve import cone, responses, votable
 from skyledger.release.serve.cache import LoadingCache
-from skyledger.release.serve.catalog import Catalog, ReleaseFiles, iterate_public_exclusions, load_catalog
+from skyledger.release.serve.catalog import Catalog, ReleaseFiles, load_catalog
 from skyledger.release.serve.pages.handlers import PageHandlers, accepts_html, send_page
 from skyledger.release.serve.pages.release import render_index
 from skyledger.release.serve.row_cache import RowCache
@@ -203,8 +203,9 @@ class _Handlers:
 
     async def get_exclusions(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])
-        response = web.StreamResponse(headers={hdrs.CONTENT_TYPE: "application/jsonl"})
-        return await responses.send_chunks(request, response, iterate_public_exclusions(catalog.files))
+        file = await catalog.files.open_exclusions()
+        etag = f"{catalog.files.root_digest}-{file.digest.hex()[:16]}"  # Another build may redact more.
+        return await responses.stream_file(request, file, etag, "application/jsonl")
 
     async def search_cone(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])

@@ -105,6 +105,9 @@ class StoredRelease:
                 is_patch_block = self._spec.graph.is_patch_block(block)
                 yield await asyncio.to_thread(encoder.encode_lines, manifest, is_patch_block)
 
+    async def open_exclusions(self) -> CatalogFile:
+        return await self._caches.derived_files.open_exclusions(self)
+
     async def open_document(self, path: str) -> CatalogFile:
         file = self._spec.plan if path == PLAN_PATH else self._documents[path]
         return self._open_file(file, tuple(self._client.cluster.sites))
