@@ -61,10 +61,10 @@ class SiteHarness:
     def copy_ledger(self):
         self.apply_entry(self.ledger.machine.ledger.build_delta(self.machine.ledger.sequence))
 
-    def complete_jobs(self, block, jobs, epoch=1):
+    def complete_jobs(self, block, jobs, epoch=1, **fields):
         digest = hash_manifests(self.campaign.get_inputs(block) or [])
         return self.apply_entry(
-            Completion(CAMPAIGN, block, epoch, BitMap(jobs).serialize(), digest, len(jobs), [], b"")
+            Completion(CAMPAIGN, block, epoch, BitMap(jobs).serialize(), digest, len(jobs), [], b"", **fields)
         )
 
     def fail_jobs(self, block, jobs, attempt, message="OSError: bad\ntrace", **fields):

@@ -95,7 +95,7 @@ def test_exclusion_covers_running_and_exhausted_jobs_but_not_done_ones():
     assert describe_failed_jobs(site.campaign) == (0, [])
     for _ in range(2):  # The first reply is lost.
         assert describe_leases(site.poll_work("b", 1, problem="no module")) == [([0, 2, 3], "trailed")]
-    site.complete_jobs(I1, [0, 2, 3])
+    site.complete_jobs(I1, [0, 2, 3], excluded_jobs=(0, 2, 3))
     assert site.scheduler.cancel_leases(site.leases.workers["a"], 0.0) == [running.lease_id]
 
 

@@ -77,7 +77,7 @@ def format_exclusion(answer: Mapping[str, Any]) -> Iterator[str]:
         yield f"{job_count:,} selected job(s) were already excluded"
     if job_count := answer["unconfirmed_job_count"]:
         yield (
-            f"{job_count:,} more job(s) are running or at a silent site, and will be excluded unless they "
+            f"{job_count:,} more job(s) are at a silent or lagging site, and will be excluded unless they "
             "finish first; repeat the command to find out"
         )
 

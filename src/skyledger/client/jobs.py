@@ -29,7 +29,7 @@ class ExclusionCounts(msgspec.Struct):
     excluded_job_count: int = 0  # By this call.
     already_excluded_job_count: int = 0
     done_job_count: int = 0  # Selected jobs that are already done keep their outcomes.
-    unconfirmed_job_count: int = 0  # Running, or at a site that did not answer, so a result may come first.
+    unconfirmed_job_count: int = 0  # Their owner may lack the exclusion, so a result may come first.
 
 
 class JobsClient:
@@ -94,7 +94,7 @@ class JobsClient:
 
     async def exclude_jobs(self, jobs: Jobs, reason: str, *, is_dry_run: bool = False) -> ExclusionCounts:
         """Request the exclusion of the jobs that have no outcome, and report what became of each job."""
-        counts, new_groups = ExclusionCounts(), []
+        counts, new_groups, revocable_groups = ExclusionCounts(), [], []
         for group in await self.explain_jobs(jobs):
             result = _classify_exclusion(group)
             if result == "done":
@@ -105,11 +105,14 @@ class JobsClient:
                 counts.unconfirmed_job_count += _count_group_jobs(group)
             else:
                 counts.already_excluded_job_count += _count_group_jobs(group)
+                # An exclusion by the pipeline or policy ends with its epoch.
+                if group.exclusion_reason is None:
+                    revocable_groups.append(group)
         new_jobs = merge_job_sets(new_groups)
         if is_dry_run:
             counts.excluded_job_count = count_jobs(new_jobs)
             return counts
-        for job_sets in _split_jobs(new_jobs):
+        for job_sets in _split_jobs(merge_job_sets(new_groups + revocable_groups)):
             await self.client.commit_action(self.campaign.name, ExcludeJobs(job_sets), reason)
         await self._confirm_exclusion(new_jobs, counts)
         return counts
@@ -169,7 +172,7 @@ def merge_job_sets(job_sets: Iterable[JobSet | JobGroup]) -> dict[int, BitMap]:
 def _classify_exclusion(group: JobGroup) -> Literal["excluded", "done", "unconfirmed"]:
     if group.state in protocol.DONE_STATES:
         return "excluded" if group.is_excluded else "done"
-    may_finish = group.exclusion_reason is None or group.state in ("running", "unknown")
+    may_finish = group.exclusion_reason is None or group.state == "unknown"
     return "unconfirmed" if may_finish else "excluded"
 
 

@@ -246,6 +246,7 @@ class CompletionStatus(enum.IntEnum):
     DONE = 0  # Every job of the completion is now done.
     REVOKED = 1  # The site no longer produces the block under this epoch and from these inputs.
     SCHEMA_CONFLICT = 2  # Report the jobs again with leaves of `expected_schema`.
+    EXCLUDED = 3  # It has a result for a job that an operator has excluded. Its other jobs run again.
 
 
 class CompletionResult(Message, frozen=True):
@@ -257,7 +258,7 @@ class CompletionResult(Message, frozen=True):
 
     @property
     def is_revoked(self) -> bool:
-        """Whether the registry discarded the completion, for either cause."""
+        """Whether the registry discarded the completion, for any cause."""
         return self.status != CompletionStatus.DONE
 
 

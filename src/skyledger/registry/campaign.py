@@ -206,7 +206,9 @@ class SiteCampaign:
     def describe_move(self, block: int, owner: str) -> Move:
         return Move(block, self.ledger.records[block].epoch, owner)
 
-    def record_completion(self, completion: Completion, location: RowsLocation) -> CompletionResult:
+    def record_completion(
+        self, completion: Completion, location: RowsLocation, *, enforces_exclusions: bool = True
+    ) -> CompletionResult:
         block, usage = completion.block, self.state.slot_seconds
         record, inputs = self.ledger.records[block], self.get_inputs(block)
         if record.seal is not None and (record.owner, record.epoch) == (self.site, completion.epoch):
@@ -216,6 +218,9 @@ class SiteCampaign:
         if not (self.is_assigned(block, completion.epoch) and has_current_inputs):
             usage.redone += completion.slot_seconds
             return CompletionResult(CompletionStatus.REVOKED)
+        if enforces_exclusions and self._violates_exclusion(completion):
+            usage.redone += completion.slot_seconds
+            return CompletionResult(CompletionStatus.EXCLUDED)
         progress, final_schema = self._open_block(block), self.ledger.catalog_schema
         if refusal := self.state.schemas.admit_completion(completion, final_schema):
             return refusal
@@ -231,6 +236,14 @@ class SiteCampaign:
             duplicate_jobs=serialize_jobs(duplicates),
             is_schema_final=final_schema is not None,
         )
+
+    def _violates_exclusion(self, completion: Completion) -> bool:
+        """Return whether `completion` would give a result to a job that an operator has excluded (R3)."""
+        if completion.block not in self.ledger.exclusions:
+            return False
+        succeeded = BitMap.deserialize(completion.jobs) - BitMap(completion.excluded_jobs)
+        jobs = self.select_needed_jobs(completion.block, completion.epoch, succeeded)
+        return self.remove_excluded_jobs(completion.block, jobs) != jobs
 
     def record_failure(self, failure: Failure) -> None:
         self.state.slot_seconds.redone += failure.slot_seconds

@@ -58,7 +58,7 @@ class RegistryMachine:
         match entry := ENTRY_CODEC.decode(data):
             case Completion():
                 result = self.campaigns[entry.campaign].record_completion(
-                    entry, RowsLocation(index, len(data))
+                    entry, RowsLocation(index, len(data)), enforces_exclusions=read_version(data) > 3
                 )
                 if read_version(data) > 1:
                     store_bytes = self.campaigns[entry.campaign].state.store_bytes

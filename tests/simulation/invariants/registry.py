@@ -6,6 +6,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from skyledger.formats.rows_header import decode_rows, get_record_dtype
+from skyledger.protocol.control import ExcludeJobs
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.records import CampaignSpec
 from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus
@@ -116,6 +117,13 @@ class RegistryChecker:
             )
             return
         check_rule("P2", is_owned, "%s recorded %s under %s", site, key, record)
+        results = set(BitMap.deserialize(completion.jobs)) - {*completion.excluded_jobs, *self.outcomes[key]}
+        is_excluded = not results.isdisjoint(_find_excluded_jobs(view, completion.block))
+        is_refused = verdict.status == CompletionStatus.EXCLUDED
+        check_rule("R3", is_excluded == is_refused, "%s: exclusions contradict %s", key, verdict)
+        if is_refused:
+            self.entry_counts["result of an excluded job"] += 1
+            return
         self.schemas.check_verdict(view, completion, verdict)
         if verdict.is_revoked:
             return
@@ -163,3 +171,9 @@ class RegistryChecker:
         copy_count = self._files.count_synced_copies(file)[site]
         rule = "R16" if f"{site}-storage" in self._files.disks else "R2"
         check_rule(rule, copy_count >= self._pack_copies, "%s is registered with %d copies", file, copy_count)
+
+
+def _find_excluded_jobs(view: CampaignFacts, block: int) -> BitMap:
+    actions = [record.action for record in view.actions if isinstance(record.action, ExcludeJobs)]
+    job_sets = [item for action in actions for item in action.jobs if item.block == block]
+    return BitMap().union(*(BitMap.deserialize(item.jobs) for item in job_sets))

@@ -67,7 +67,7 @@ class JobExplainer:
     def _classify_jobs(
         self, campaign: SiteCampaign, block: int, jobs: BitMap, is_excluded: bool
     ) -> Iterator[_Part]:
-        record, scheduler = campaign.ledger.records[block], self.dispatcher.scheduler
+        record = campaign.ledger.records[block]
         match campaign.get_block_state(block):
             case BlockState.CANCELLED:
                 yield _Part(jobs, "cancelled", f"campaign {campaign.name} was {campaign.ledger.closed_state}")
@@ -81,21 +81,21 @@ class JobExplainer:
                 yield _Part(jobs, "moving", f"waits for the ledger to move it to {owner}")
             case BlockState.SEALED:
                 yield _Part(jobs, "sealed", self.checkpointer.describe_sealed_block(campaign, block))
-            case _ if scheduler:
-                yield from self._classify_owned_jobs(scheduler, block, jobs, is_excluded)
             case _:
-                yield _Part(jobs, "waiting", f"{campaign.site} is fetching the plan")
+                yield from self._classify_owned_jobs(campaign, block, jobs, is_excluded)
 
     def _classify_owned_jobs(
-        self, scheduler: Scheduler, block: int, jobs: BitMap, is_excluded: bool
+        self, campaign: SiteCampaign, block: int, jobs: BitMap, is_excluded: bool
     ) -> Iterator[_Part]:
-        campaign = scheduler.campaign
         progress = campaign.progress.get(block)
         if progress:
             remaining_count = campaign.graph.job_counts[block] - len(progress.done)
             awaited = f"{remaining_count:,} more job(s)" if remaining_count else "a store to seal it"
             yield _Part(jobs & progress.done, "done", f"its block waits for {awaited}")
             jobs = jobs - progress.done
+        if (scheduler := self.dispatcher.scheduler) is None or scheduler.campaign is not campaign:
+            yield _Part(jobs, "waiting", f"{campaign.site} is fetching the plan")
+            return
         for lease in self.dispatcher.leases.list_leases(block, campaign.ledger.records[block].epoch):
             if leased := jobs & lease.jobs:
                 age_s = get_time() - lease.granted_at

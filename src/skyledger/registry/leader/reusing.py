@@ -7,14 +7,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.net.rpc import Identity, RpcError
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.reuse import MatchRequest, MatchSource, SourceBlock, SourceQuery
-from skyledger.protocol.work import Completion
+from skyledger.protocol.work import Completion, CompletionStatus
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHeld
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
@@ -171,11 +171,13 @@ class Reuser:
         stage = campaign.ledger.pipeline.stages[campaign.graph.get_stage_name(request.block)]
         if stage.external_inputs:
             request = await self._file_checks.confirm_files(request, len(stage.external_inputs))
-        jobs = BitMap.deserialize(request.jobs)
+        jobs = campaign.remove_excluded_jobs(request.block, BitMap.deserialize(request.jobs))
         for start in range(0, len(jobs), MAX_MATCH_JOBS):
             page = replace(request, jobs=serialize_jobs(jobs[start : start + MAX_MATCH_JOBS]))
             for completion in await self._context.stores.match_block(page, shard):
-                await self._context.commit_entry(self._declare_schema(campaign, completion))
+                result = await self._context.commit_entry(self._declare_schema(campaign, completion))
+                if result and result.status == CompletionStatus.EXCLUDED:
+                    raise RpcError(ErrorCode.REVOKED, "an operator excluded one of its jobs during the match")
 
     def _build_request(self, campaign: SiteCampaign, block: int) -> MatchRequest:
         ledger, stage = campaign.ledger, campaign.graph.get_stage_name(block)
