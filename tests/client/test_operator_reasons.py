@@ -11,4 +11,4 @@ def test_reason_loses_the_operators_secret_variables(monkeypatch):
     monkeypatch.setattr(redaction, "_list_secret_values", redaction._list_secret_values.__wrapped__)
     client = mock.AsyncMock()
     asyncio.run(OperatorClient.commit_action(client, None, ExcludeJobs([]), "correct-horse is refused"))
-    assert client.call_leader.call_args.args[1].record.reason == "[redacted] is refused"
+    assert client._request_change.call_args.args[1].record.reason == "[redacted] is refused"

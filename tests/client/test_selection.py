@@ -36,35 +36,3 @@ def test_criteria_intersect():
 def test_unknown_value_is_refused(job_filter):
     with pytest.raises(InputError, match="is not in the"):
         select_jobs(build_small_plan(0), job_filter, None)
-
-
-@pytest.mark.parametrize(
-    "text",
-    [
-        "# trailed\n12\n\n13  4 \n",
-        '\ufeffBad images\r\nNote;Detector;Exposure_ID\r\n"a, b";;12\r\n;;\r\nc;4;13\r\n',
-        "id,EXPNUM,CCDNUM\n1,12,\n2,13,4",
-        "visit\tdetector\n12\t\n13\t4",
-    ],
-)
-def test_forms_of_an_id_file_are_equivalent(tmp_path, text):
-    path, job_filter = tmp_path / "ids.csv", JobFilter()
-    path.write_text(text, encoding="utf-8")
-    job_filter.add_ids(path)
-    assert job_filter == JobFilter([("12", None), ("13", "4")])
-
-
-@pytest.mark.parametrize(
-    ("text", "message"),
-    [
-        ("patch\nx\n", "line 2"),
-        ("1,2,3", "line 1"),
-        ("visit,expnum\n1,2", "several columns"),
-        ("patch\n", "no jobs"),
-    ],
-)
-def test_invalid_id_file_names_the_cause(tmp_path, text, message):
-    path = tmp_path / "ids.csv"
-    path.write_text(text)
-    with pytest.raises(InputError, match=message):
-        JobFilter().add_ids(path)

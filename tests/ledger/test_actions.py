@@ -130,3 +130,20 @@ def test_another_site_cannot_end_a_drain_even_by_fencing_first():
     assert ledger.commit_action(control.ResumeSite(NORTHMOOR)) is None
     assert "may end its drain" in ledger.commit_action(control.ResumeSite(NORTHMOOR))
     assert ledger.machine.ledger.site_modes == SiteModes(drained=(NORTHMOOR,))
+
+
+def test_first_decision_on_a_request_survives_a_snapshot():
+    ledger = LedgerHarness()
+    refused, accepted = (
+        CreateCampaign(build_spec(name="dr2"), [LYRA] * 5, request_id=request_id)
+        for request_id in (b"1", b"2")
+    )
+    refusal = ledger.apply_command(LYRA, refused).refusal
+    ledger.commit_action(control.Cancel())
+    snapshot, ledger.machine = ledger.machine.take_snapshot(), LedgerMachine()
+    ledger.machine.restore(snapshot)
+    assert refusal and ledger.apply_command(LYRA, refused).refusal == refusal
+    assert ledger.apply_command(LYRA, accepted).refusal is None
+    ledger.apply_command(LYRA, CommitAction("dr2", control.AuditRecord(0.5, LYRA, "", "", control.Cancel())))
+    assert ledger.apply_command(LYRA, accepted).refusal is None
+    assert "is cancelled" in ledger.apply_command(LYRA, replace(accepted, request_id=b"3")).refusal

@@ -59,7 +59,7 @@ async def test_publishers_with_different_audit_logs_return_one_release(cluster: 
     with delay_ledger_copy(NORTHMOOR, 4 * COPY_TIMEOUT_S):
         await cluster.operators[LYRA].commit_action(CAMPAIGN, Pause())
         release = await publish_release(cluster.operators[LYRA])
-        assert await publish_release(cluster.operators[NORTHMOOR]) == release
+        assert await publish_release(cluster.operators[NORTHMOOR], CAMPAIGN) == release
 
 
 @simulate_cluster()
@@ -69,7 +69,7 @@ async def test_cancel_needs_confirmation_for_a_campaign_that_the_site_lacks(
     operator = cluster.operators[NORTHMOOR]
     with delay_ledger_copy(NORTHMOOR, 1.5):
         await cluster.submit_campaign()
-        with pytest.raises(InputError, match="knows no campaign"):
+        with pytest.raises(InputError, match=f"confirm with --campaign {CAMPAIGN}"):
             await cancel_confirmed_campaign(operator, None, "", is_confirmed=False)
     assert not cluster.campaign.is_cancelled
 
@@ -111,7 +111,7 @@ async def test_a_stale_status_reflects_a_repeated_publication(cluster: Simulated
         await asyncio.sleep(STALE_AFTER_S / 4)
         cluster.isolate_site(NORTHMOOR)
         await asyncio.sleep(3 * STALE_AFTER_S)
-    release = await publish_release(cluster.operators[NORTHMOOR])
+    release = await publish_release(cluster.operators[NORTHMOOR], CAMPAIGN)
     status = await cluster.operators[NORTHMOOR].get_status()
     assert (status.stale, status.release) == (True, release.root_digest.hex())
 

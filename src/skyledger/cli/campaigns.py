@@ -12,6 +12,7 @@ from skyledger.cli.common import (
     SiteOption,
     print_json,
     run_as_operator,
+    warn_if_stale,
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.protocol.control import Prune
@@ -24,7 +25,12 @@ def list_campaigns(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH, site: SiteOption = None, as_json: JsonOption = False
 ) -> None:
     """List every campaign, oldest first, with its state and the campaigns that it reuses."""
-    campaigns = run_as_operator(cluster_path, site, OperatorClient.list_campaigns)
+
+    async def read_campaigns(client: OperatorClient) -> list[CampaignListing]:
+        await warn_if_stale(client)
+        return await client.list_campaigns()
+
+    campaigns = run_as_operator(cluster_path, site, read_campaigns)
     if as_json:
         print_json({"campaigns": campaigns})
         return

@@ -129,8 +129,18 @@ async def open_operator(
     cluster = load_cluster(cluster_path)
     async with open_operator_network(cluster, cluster_path.parent, site, role) as network:
         client = OperatorClient(network, cluster)
-        async with client.explain_outage(), watch_cluster_id(cluster, network):
+        async with (
+            client.report_partial_effect(),
+            client.explain_outage(),
+            watch_cluster_id(cluster, network),
+        ):
             yield client
+
+
+async def warn_if_stale(client: "OperatorClient") -> None:
+    """For a query that also works at a cut-off site, where it shows that site's copy of the ledger."""
+    if (await client.get_status()).stale:
+        print_diagnostic(f"warning: {client.site} has no ledger quorum, so this answer may be out of date")
 
 
 def run_as_operator(

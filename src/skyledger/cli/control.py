@@ -17,6 +17,7 @@ from skyledger.cli.common import (
     print_json,
     reject_nan,
     run_as_operator,
+    warn_if_stale,
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.audit_log import AuditEntry, build_audit_log
@@ -86,8 +87,9 @@ def raise_exclusion_limit(
     """Allow a larger fraction of each stage's jobs to be excluded from the release."""
 
     async def commit_limit(client: OperatorClient) -> Status:
-        await client.commit_action(campaign, RaiseExclusionLimit(max_excluded_fraction), reason)
-        return await client.get_status(campaign)
+        name = await client.resolve_campaign(campaign)
+        await client.commit_action(name, RaiseExclusionLimit(max_excluded_fraction), reason)
+        return await client.get_status(name)
 
     _print_state(run_as_operator(cluster_path, site, commit_limit), as_json=as_json)
 
@@ -101,6 +103,7 @@ def show_audit_log(
     """List the submission, operators' actions, reassignments, rejoins and the publication."""
 
     async def read_audit_log(client: OperatorClient) -> tuple[str, list[AuditEntry]]:
+        await warn_if_stale(client)
         records = await client.get_records(campaign)
         return records.spec.name, build_audit_log(records, client.site)
 
@@ -114,17 +117,15 @@ def show_audit_log(
 async def cancel_confirmed_campaign(
     client: OperatorClient, campaign: str | None, reason: str, *, is_confirmed: bool
 ) -> Status:
-    """Always name the campaign to the ledger, whose latest one may be unknown to this site."""
-    status = await client.get_status(campaign)
-    if status.campaign is None:
-        raise InputError(f"site {client.site} knows no campaign")
+    name = await client.resolve_campaign(campaign)
+    status = await client.get_status(name)
     if not (campaign or is_confirmed or status.state in CLOSED_STATES):
         raise InputError(
             f"cancelling deletes the results of {status.done_job_count:,} done jobs; "
-            f"confirm with --campaign {status.campaign} or --yes"
+            f"confirm with --campaign {name} or --yes"
         )
-    await client.commit_action(status.campaign, Cancel(), reason)
-    return await client.get_status(status.campaign)
+    await client.commit_action(name, Cancel(), reason)
+    return await client.get_status(name)
 
 
 def _set_pause(
@@ -142,9 +143,10 @@ def _set_pause(
     async def commit_pause(client: OperatorClient) -> Status:
         if is_local:
             await client.set_site_pause(is_paused=is_paused, reason=reason)
-        else:
-            await client.commit_action(campaign, Pause() if is_paused else Resume(), reason)
-        return await client.get_status(campaign)
+            return await client.get_status()
+        name = await client.resolve_campaign(campaign)
+        await client.commit_action(name, Pause() if is_paused else Resume(), reason)
+        return await client.get_status(name)
 
     return run_as_operator(cluster_path, site, commit_pause)
 

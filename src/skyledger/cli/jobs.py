@@ -25,6 +25,7 @@ from skyledger.cli.common import (
 )
 from skyledger.client import lookup, triage
 from skyledger.client.explanations import explain_exposure, explain_patch_job
+from skyledger.client.ids_file import read_ids_file
 from skyledger.client.jobs import Jobs, JobsClient, count_jobs, merge_job_sets
 from skyledger.client.listing import list_jobs
 from skyledger.client.operator import OperatorClient
@@ -145,7 +146,9 @@ def retry_jobs(
         answer = {**await _describe_dry_run(client, jobs, is_dry_run), "retried_job_count": count_jobs(jobs)}
         return answer if jobs else _add_error(answer, "no selected job has exhausted its attempts")
 
-    _run_command(build_answer, jobs_output.format_retry, cluster_path, site, campaign, as_json)
+    _run_command(
+        build_answer, jobs_output.format_retry, cluster_path, site, campaign, as_json, is_write=not is_dry_run
+    )
 
 
 def exclude_jobs(
@@ -180,7 +183,15 @@ def exclude_jobs(
             )
         return answer if jobs else _add_error(answer, "no job matches the selection")
 
-    _run_command(build_answer, jobs_output.format_exclusion, cluster_path, site, campaign, as_json)
+    _run_command(
+        build_answer,
+        jobs_output.format_exclusion,
+        cluster_path,
+        site,
+        campaign,
+        as_json,
+        is_write=not is_dry_run,
+    )
 
 
 def _run_command(
@@ -190,8 +201,12 @@ def _run_command(
     site: str | None,
     campaign: str | None,
     as_json: bool,
+    *,
+    is_write: bool = False,
 ) -> None:
     async def query_cluster(operator: OperatorClient) -> Answer:
+        if is_write:
+            await operator.confirm_ledger()
         client = await JobsClient.connect(operator, campaign)
         answer = await build_answer(client)
         return {"campaign": client.campaign.name, **answer, "silent_sites": client.silent_sites}
@@ -217,10 +232,8 @@ def _build_filter(
     exposures: Exposures, detectors: Detectors, bands: Bands, patches: Patches, ids_path: IdsPath
 ) -> JobFilter:
     whole_exposures: list[tuple[str, str | None]] = [(exposure, None) for exposure in exposures or ()]
-    job_filter = JobFilter(whole_exposures, detectors or (), bands or (), patches or [])
-    if ids_path:
-        job_filter.add_ids(ids_path)
-    return job_filter
+    ids_file = read_ids_file(ids_path) if ids_path else None
+    return JobFilter(whole_exposures, detectors or (), bands or (), patches or [], ids_file)
 
 
 def _require_selection(job_filter: JobFilter, causes: Causes, all_failed: bool) -> None:
@@ -249,4 +262,5 @@ async def _apply_filter(client: JobsClient, job_filter: JobFilter, within: Jobs 
     if not job_filter:
         return within or {}
     plan = await load_plan(client.client, client.campaign)
+    job_filter = await asyncio.to_thread(job_filter.resolve_ids_file, plan, client.campaign.key_columns)
     return await asyncio.to_thread(select_jobs, plan, job_filter, within)

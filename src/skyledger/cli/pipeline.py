@@ -37,6 +37,7 @@ def update_pipeline(
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
 
     async def commit_update(client: OperatorClient) -> tuple[str, str]:
+        await client.confirm_ledger()
         if not is_pipeline_only and (sections := await list_changed_sections(client, config)):
             raise InputError(
                 f"{campaign_path} differs from campaign {config.name} in [{'], ['.join(sections)}], and only "

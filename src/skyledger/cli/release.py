@@ -31,7 +31,7 @@ from skyledger.protocol.records import Release
 from skyledger.release.audit.release import VerificationReport
 from skyledger.release.export import export_release
 from skyledger.release.layout import ReleaseSummary
-from skyledger.release.publish import check_release, publish_release
+from skyledger.release.publish import check_release, publish_release, resolve_release_campaign
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import Progress, verify_stored_release
 from skyledger.release.waiting import publish_when_complete
@@ -95,16 +95,17 @@ def run_publish(
     if timeout_s is not None and not wait:
         raise InputError("--timeout requires --wait")
 
-    async def publish_campaign(client: OperatorClient) -> Release:
+    async def publish_campaign(client: OperatorClient) -> tuple[str, Release]:
         if wait:
             return await publish_when_complete(client, campaign, print_diagnostic, timeout_s)
-        return await publish_release(client, campaign)
+        name = await resolve_release_campaign(client, campaign)
+        return name, await publish_release(client, name)
 
-    release = run_as_operator(cluster_path, site, publish_campaign)
+    name, release = run_as_operator(cluster_path, site, publish_campaign)
     if as_json:
-        print_json({"root_digest": release.root_digest.hex()})
+        print_json({"campaign": name, "root_digest": release.root_digest.hex()})
     else:
-        print(f"Published with root digest {release.root_digest.hex()}")
+        print(f"Published {name} with root digest {release.root_digest.hex()}")
 
 
 def run_export(

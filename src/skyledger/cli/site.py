@@ -56,6 +56,7 @@ def fence_site(
     """Show the cost of revoking SITE's unaccepted work. With --yes, fence SITE until `site resume`."""
 
     async def commit_fence(client: OperatorClient) -> FenceCost:
+        await client.confirm_ledger()
         cost = await client.call_leader(PREVIEW_FENCE, FenceSite(target))
         if is_confirmed:
             await client.commit_action(None, FenceSite(target), reason)

@@ -66,11 +66,13 @@ def submit_campaign(
         return ancestry, plan, request, contents
 
     async def estimate_submission(client: OperatorClient) -> ReuseEstimate:
+        await client.confirm_ledger()
         ancestry, plan, request, _ = await prepare_submission(client)
         return await asyncio.to_thread(estimate_reuse, ancestry, plan, request)
 
     async def submit_plan(client: OperatorClient) -> tuple[int, int]:
-        """Return the campaign's job count, and the number of done jobs that were discarded."""
+        """Return the campaign's job count, and an upper bound on the done jobs that were discarded."""
+        await client.confirm_ledger()
         for campaign in await client.list_campaigns():
             if campaign.name == config.name and campaign.state not in ("cancelled", "superseded"):
                 await _check_same_campaign(client, config, campaign_path)
@@ -103,7 +105,7 @@ def submit_campaign(
             }
         )
     else:
-        loss = f", and discarded {discarded_job_count:,} done jobs" if discarded_job_count else ""
+        loss = f", and discarded up to {discarded_job_count:,} done jobs" if discarded_job_count else ""
         print(f"submitted campaign {config.name} with {job_count:,} jobs{loss}")
 
 

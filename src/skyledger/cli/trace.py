@@ -25,6 +25,7 @@ from skyledger.cli.common import (
     print_text,
     run_as_operator,
     run_coroutine,
+    warn_if_stale,
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.release.trace.model import Trace, TracedImage, TracedPatch
@@ -96,6 +97,7 @@ def show_trace(
 
     async def query_cluster(client: OperatorClient) -> None:
         name = campaign or (None if object_id is None else await find_object_campaign(client))
+        await warn_if_stale(client)
         await print_trace(await connect_tracer(client, name))
 
     if release_directory is None:

@@ -5,9 +5,12 @@ import contextlib
 import getpass
 import os
 import time
+import uuid
 from collections.abc import AsyncIterator
 from functools import cached_property
 from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
 
 from skyledger.client.quorums import find_quorum_problems
 from skyledger.config.campaign import CampaignConfig
@@ -34,7 +37,7 @@ from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import CampaignSpec
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import get_time
-from skyledger.system.errors import InputError
+from skyledger.system.errors import InputError, SkyledgerError
 
 # Modules that import numpy or pyarrow are imported on use, so that `status` starts quickly.
 if TYPE_CHECKING:
@@ -78,6 +81,7 @@ class OperatorClient:
         self.site = network.identity.site
         self.cluster = cluster
         self._network = network
+        self.change_count = 0  # The requests that took effect, or whose outcome is unknown.
         self._registries = {
             site: LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)) for site in cluster.sites
         }
@@ -110,6 +114,45 @@ class OperatorClient:
                 raise UnknownCampaignError(error.code, str(error)) from error
             raise
 
+    async def _request_change(
+        self,
+        method: Method[RequestT, None],
+        request: RequestT,
+        call_timeout_s: float | None = COMMAND_TIMEOUT_S,
+    ) -> None:
+        self.change_count += 1
+        try:
+            await self.call_leader(method, request, call_timeout_s=call_timeout_s)
+        except InputError:  # A refusal is final, also for delayed copies of `request`.
+            self.change_count -= 1
+            raise
+
+    @contextlib.asynccontextmanager
+    async def report_partial_effect(self) -> AsyncIterator[None]:
+        """Exit code 2 promises that a command had no effect, so replace it after any change."""
+        try:
+            yield
+        except SkyledgerError as error:
+            if error.exit_code == InputError.exit_code and self.change_count:
+                raise SkyledgerError(
+                    f"{error}; an earlier step of this command took effect: see `skyledger audit`"
+                ) from error
+            raise
+
+    async def confirm_ledger(self) -> str | None:
+        """Wait until the site has every committed decision, and return the latest campaign's name.
+
+        Raise an `RpcError` with the code UNAVAILABLE if the site has no ledger quorum.
+        """
+        reply = await self.call_leader(operator.CONFIRM_LEDGER, None, call_timeout_s=LEADER_TIMEOUT_S)
+        return reply.campaign
+
+    async def resolve_campaign(self, campaign: str | None) -> str:
+        """Return `campaign`, or else the ledger's latest. A command uses that name in all its requests."""
+        if name := campaign or await self.confirm_ledger():
+            return name
+        raise UnknownCampaignError(ErrorCode.NOT_FOUND, "no campaign exists yet")
+
     async def submit_campaign(
         self, config: CampaignConfig, plan: "Plan", ancestry: "Ancestry | None" = None
     ) -> None:
@@ -119,7 +162,7 @@ class OperatorClient:
         await self.create_campaign(request)
 
     async def create_campaign(self, request: operator.SubmitRequest) -> None:
-        await self.call_leader(operator.SUBMIT_CAMPAIGN, request, call_timeout_s=COMMAND_TIMEOUT_S)
+        await self._request_change(operator.SUBMIT_CAMPAIGN, replace(request, request_id=uuid.uuid4().bytes))
 
     async def upload_plan(self, file: FileRef, contents: bytes) -> None:
         """Retry for STORES_TIMEOUT_S: a new site's stores take seconds to create its storage's marker."""
@@ -163,28 +206,36 @@ class OperatorClient:
             config.shares,
             get_operator_name(),
             reuse,
+            {
+                key: name
+                for key, name in config.exposures.columns.items()
+                if key in ("id", "detector") and name
+            },
         )
         return operator.SubmitRequest(spec, owners, succession, ancestry.campaign_count), contents
 
     async def list_campaigns(self) -> list[operator.CampaignListing]:
         return await self.call_leader(operator.LIST_CAMPAIGNS, None)
 
-    async def commit_action(self, campaign: str | None, action: Action, reason: str = "") -> None:
+    async def commit_action(
+        self, campaign: str | None, action: Action, reason: str = "", *, aborts_supersession: bool = False
+    ) -> None:
         """Raise `InputError` if the ledger refuses `action`. After an `RpcError` the result is unknown."""
         record = AuditRecord(time.time(), self.site, get_operator_name(), redact_job_text(reason), action)
-        await self.call_leader(
-            COMMIT_ACTION, CommitAction(campaign, record), call_timeout_s=COMMAND_TIMEOUT_S
-        )
+        request = CommitAction(campaign, record, uuid.uuid4().bytes, aborts_supersession)
+        await self._request_change(COMMIT_ACTION, request)
 
     async def set_site_pause(self, *, is_paused: bool, reason: str = "") -> None:
         """Pause or resume the operator's own site, with or without a ledger quorum."""
-        await self.call_leader(PAUSE_SITE, SitePause(is_paused, time.time(), get_operator_name(), reason))
+        pause = SitePause(is_paused, time.time(), get_operator_name(), reason)
+        await self._request_change(PAUSE_SITE, pause, call_timeout_s=None)
 
     async def update_pipeline(self, campaign: str, pipeline: PipelineSpec, reason: str = "") -> str:
         """Return the previous version. A repeated update commits nothing, so it resets no attempts."""
-        is_stale = (await self.get_status(campaign)).stale  # The ledger may then have another version.
+        await self.confirm_ledger()
+        is_abandoned = (await self.get_status(campaign)).state in ("cancelled", "superseded")
         current = (await self.get_outline(campaign)).pipeline
-        if is_stale or pipeline != current:
+        if is_abandoned or pipeline != current:  # The ledger refuses an abandoned campaign's update.
             await self.commit_action(campaign, UpdatePipeline(pipeline), reason)
         return current.version
 

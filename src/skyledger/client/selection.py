@@ -1,32 +1,23 @@
 """Resolves an operator's description of jobs against the plan."""
 
-import csv
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
-from pathlib import Path
+from dataclasses import dataclass, field, replace
+from typing import Self
 
 import numpy as np
 from pyroaring import BitMap
 
+from skyledger.client.ids_file import IdsFile, parse_ids_file
 from skyledger.client.lookup import find_detector, find_exposure, find_images, find_patch_job
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.plan.ranks import find_job_numbers
-from skyledger.plan.tables.selection import COLUMN_NAMES
 from skyledger.system.errors import InputError
-from skyledger.tables.columns import normalize_name
 
 MAX_SELECTED_JOBS = 5_000_000  # Without a restriction to failed jobs. Every registry node keeps exclusions.
 _MAX_LOCATED_IMAGES = 100_000  # A larger selection is tested against the failed jobs' blocks instead.
-_HEADER_KEYS = {"patch": "patch"} | {
-    normalize_name(name): key
-    for key, groups in (("exposure", COLUMN_NAMES["id"]), ("detector", COLUMN_NAMES["detector"]))
-    for names in groups
-    for name in names
-    if name != "id"  # A column named "id" may hold row numbers.
-}
 
 
 @dataclass
@@ -37,36 +28,23 @@ class JobFilter:
     detectors: Sequence[str] = ()
     bands: Sequence[str] = ()
     patches: list[int] = field(default_factory=list)
+    ids_file: IdsFile | None = None
 
     def __bool__(self) -> bool:
-        return bool(self.patches) or self.has_image_criteria
+        return bool(self.patches or self.ids_file) or self.has_image_criteria
 
     @property
     def has_image_criteria(self) -> bool:
         return bool(self.exposures or self.detectors or self.bands)
 
-    def add_ids(self, path: Path) -> None:
-        """Read rows of an exposure id and optionally a detector, or the columns that a header names."""
-        rows, columns = _read_rows(path), ["exposure", "detector"]
-        for index, (_, cells) in enumerate(rows):
-            names = _parse_header(path, cells)
-            if "exposure" in names or "patch" in names:
-                rows, columns = rows[index + 1 :], names
-                break
-        if not rows:
-            raise InputError(f"{path} lists no jobs")
-        for line_number, cells in rows:
-            row = {name: cell for name, cell in zip(columns, cells, strict=False) if cell}
-            try:
-                if any(cells[len(columns) :]):
-                    raise ValueError("too many columns")
-                if "patch" in row:
-                    self.patches.append(int(row["patch"]))
-                else:
-                    self.exposures.append((row["exposure"], row.get("detector")))
-            except (KeyError, ValueError):
-                expected = "an exposure id with an optional detector, or an integer patch"
-                raise InputError(f"{path}, line {line_number}: got {cells}; expected {expected}") from None
+    def resolve_ids_file(self, plan: Plan, key_columns: Mapping[str, str]) -> Self:
+        """Return the filter with the rows of `ids_file` in `exposures` and `patches`."""
+        if self.ids_file is None:
+            return self
+        exposures, patches = parse_ids_file(self.ids_file, plan, key_columns)
+        return replace(
+            self, exposures=self.exposures + exposures, patches=self.patches + patches, ids_file=None
+        )
 
 
 def select_jobs(plan: Plan, job_filter: JobFilter, within: Mapping[int, BitMap] | None) -> dict[int, BitMap]:
@@ -165,30 +143,3 @@ def _match_bands(plan: Plan, bands: Sequence[str]) -> BoolArray:
         if band not in names:
             raise InputError(f"band {band!r} is not in the plan, whose bands are {list(names)}")
     return np.array([name in bands or not bands for name in names]).take(plan.exposures.band_codes)
-
-
-def _parse_header(path: Path, cells: list[str]) -> list[str]:
-    """Return each column's key, or "". The names are those of an exposure table."""
-    keys = [_HEADER_KEYS.get(normalize_name(cell), "") for cell in cells]
-    for key in filter(None, keys):
-        if keys.count(key) > 1:
-            raise InputError(f"{path}: the header {cells} has several columns for the {key}; keep one")
-    return keys
-
-
-def _read_rows(path: Path) -> list[tuple[int, list[str]]]:
-    """Return the line number and the cells of each line that is neither empty nor a comment."""
-    try:
-        lines = path.read_text(encoding="utf-8-sig").splitlines()
-        rows = [
-            (number, _split_line(line)) for number, line in enumerate(lines, 1) if not line.startswith("#")
-        ]
-    except (OSError, UnicodeError, csv.Error) as error:
-        raise InputError(f"cannot read {path}: {error}") from error
-    return [(number, cells) for number, cells in rows if any(cells)]
-
-
-def _split_line(line: str) -> list[str]:
-    delimiter = next((character for character in "\t;," if character in line), " ")
-    reader = csv.reader([line.strip(" ")], delimiter=delimiter, skipinitialspace=True)
-    return [cell.strip() for cell in next(reader)]

@@ -20,39 +20,57 @@ PROGRESS_TIMEOUT_S = 60.0
 async def save_done_work(
     client: OperatorClient, campaign: str, max_discarded_job_count: int | None, notify: Callable[[str], None]
 ) -> AsyncIterator[int]:
-    """Pause `campaign`, wait for its finished blocks, and yield the count of done jobs that stay unaccepted.
+    """Pause `campaign`, wait for its finished blocks, and yield a bound on its unaccepted done jobs.
 
-    Raise `InputError` if that count is not confirmed. The campaign resumes unless the body succeeds.
+    Raise `InputError` if that bound is not confirmed. The pause is undone unless the body succeeds.
     """
     status = await client.get_status(campaign)
     if status.accepted_job_count == status.total_job_count:
         yield 0
         return
-    undo_action, undo_command = (Pause(), "pause") if status.state == "paused" else (Resume(), "resume")
+    was_paused = status.state == "paused"
+    change_count = client.change_count
     notify(f"pausing campaign {campaign} until its finished blocks are accepted")
     try:
         await client.commit_action(campaign, PrepareSupersession(), "submit --supersede")
+        was_paused = await _has_operator_pause(client, campaign)  # One may have followed `status`.
         yield _confirm_loss(await _wait_for_acceptance(client, campaign), max_discarded_job_count)
     except BaseException:
         try:
-            await client.commit_action(campaign, undo_action, "submit --supersede did not succeed")
-        except (RpcError, InputError):
+            with contextlib.suppress(InputError):  # Another command has already replaced the pause.
+                action, reason = Pause() if was_paused else Resume(), "submit --supersede did not succeed"
+                await client.commit_action(campaign, action, reason, aborts_supersession=True)
+            client.change_count = change_count
+        except RpcError:
+            undo_command = "pause" if was_paused else "resume"
             notify(f"warning: if campaign {campaign} is still open, run `skyledger {undo_command}`")
         raise
 
 
+async def _has_operator_pause(client: OperatorClient, campaign: str) -> bool:
+    actions = (record.action for record in reversed((await client.get_records(campaign)).actions))
+    return next((action == Pause() for action in actions if isinstance(action, Pause | Resume)), False)
+
+
 async def _wait_for_acceptance(client: OperatorClient, campaign: str) -> Status:
-    """The counts must stay constant for STALE_AFTER_S, so that every live site has reported since."""
+    """Every live site must report that the counts have stayed constant for STALE_AFTER_S."""
     counts, byte_count = None, None
     changed_at = copied_at = get_time()
     while True:
         status = await client.get_status(campaign)
+        if status.state == "running":
+            raise InputError(
+                f"another command resumed campaign {campaign} during the submission; submit again"
+            )
         if counts != (status.done_job_count, status.accepted_job_count):
             counts, changed_at = (status.done_job_count, status.accepted_job_count), get_time()
         if byte_count != (byte_count := _count_copied_bytes(status)):  # One block may take many minutes.
             copied_at = get_time()
         is_stalled = get_time() - max(changed_at, copied_at) > PROGRESS_TIMEOUT_S
-        if is_stalled or (not _count_acceptable_jobs(status) and get_time() - changed_at > STALE_AFTER_S):
+        reported_at = get_time() - max(
+            (site.age_s for site in status.sites.values() if not site.stale), default=0
+        )
+        if is_stalled or (not _count_acceptable_jobs(status) and reported_at - changed_at > STALE_AFTER_S):
             return status
         await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -67,18 +85,23 @@ def _count_acceptable_jobs(status: Status) -> int:
 
 def _confirm_loss(status: Status, max_discarded_job_count: int | None) -> int:
     job_count = status.done_job_count - status.accepted_job_count
-    silent_sites = [
-        name
+    # A cut-off site does not receive the pause, and may finish every job that it owns.
+    unreported_counts = {
+        name: site.owned_job_count - site.done_job_count
         for name, site in status.sites.items()
-        if site.stale and site.accepted_job_count < site.owned_job_count
-    ]
-    is_confirmed = max_discarded_job_count is not None and job_count <= max_discarded_job_count
-    if is_confirmed or not (job_count or silent_sites):
-        return job_count
+        if site.stale or status.stale
+    }
+    max_job_count = job_count + sum(unreported_counts.values())
+    if max_job_count <= (max_discarded_job_count or 0):
+        return max_job_count
     lines = [
         f"superseding campaign {status.campaign} would discard {job_count:,} done jobs that are not accepted"
     ]
-    lines += [f"{site} is silent, and may have done more jobs" for site in silent_sites]
+    lines += [
+        f"{site} is silent, and may have done up to {count:,} more; restore its links to keep them"
+        for site, count in unreported_counts.items()
+        if count
+    ]
     if acceptable_count := _count_acceptable_jobs(status):
         lines.append(f"{acceptable_count:,} wait for a second site; see `skyledger status`, and submit again")
     if job_count > acceptable_count:
@@ -86,4 +109,4 @@ def _confirm_loss(status: Status, max_discarded_job_count: int | None) -> int:
             "a block is accepted only whole; to keep its jobs, let the campaign run, and use "
             "`skyledger jobs exclude` on jobs that fail or that the successor omits"
         )
-    raise InputError("\n  ".join([*lines, f"to discard them, repeat with --discard-done {job_count}"]))
+    raise InputError("\n  ".join([*lines, f"to discard them, repeat with --discard-done {max_job_count}"]))

@@ -28,6 +28,7 @@ from skyledger.system.version import INITIAL_CLUSTER_VERSION
 PROPOSAL_CODEC = Codec[Proposal]("ledger entry", Proposal)
 SNAPSHOT_CODEC = Codec[LedgerDelta]("ledger snapshot", LedgerDelta)
 FIRST_EPOCH = 1
+MAX_REMEMBERED_REQUESTS = 10_000
 
 
 class _RefusalError(Exception):
@@ -45,6 +46,7 @@ class LedgerMachine:
     def __init__(self) -> None:
         self.ledger = Ledger()
         self.cluster_version = INITIAL_CLUSTER_VERSION  # The latest version of any entry.
+        self._request_refusals: dict[bytes, str | None] = {}
         self.on_change: Callable[[], None] = lambda: None
         self.on_upgrade: Callable[[int], None] = lambda _: None
 
@@ -52,22 +54,20 @@ class LedgerMachine:
         proposal = PROPOSAL_CODEC.decode(data)
         self._raise_version(read_version(data))
         self.ledger.sequence = index
-        try:
-            self._execute_proposal(proposal)
-            decision = Decision(index)
-        except _RefusalError as refusal:
-            decision = Decision(index, str(refusal), refusal.blocks)
+        decision = self._decide_proposal(index, proposal)
         if campaign := self.ledger.latest_campaign:
             campaign.header = replace(campaign.header, write_count=campaign.header.write_count + 1)
         self.on_change()
         return decision
 
     def take_snapshot(self) -> bytes:
-        return SNAPSHOT_CODEC.encode(self.ledger.build_delta(0), self.cluster_version)
+        delta = replace(self.ledger.build_delta(0), request_refusals=self._request_refusals)
+        return SNAPSHOT_CODEC.encode(delta, self.cluster_version)
 
     def restore(self, snapshot: bytes) -> None:
-        self.ledger = Ledger()
-        self.ledger.apply_delta(SNAPSHOT_CODEC.decode(snapshot))
+        delta = SNAPSHOT_CODEC.decode(snapshot)
+        self.ledger, self._request_refusals = Ledger(), delta.request_refusals
+        self.ledger.apply_delta(delta)
         self._raise_version(read_version(snapshot))
         self.on_change()
 
@@ -75,6 +75,23 @@ class LedgerMachine:
         if version > self.cluster_version:
             self.cluster_version = version
             self.on_upgrade(version)
+
+    def _decide_proposal(self, index: int, proposal: Proposal) -> Decision:
+        """The first decision on an operator's request is final, because a delayed copy may follow a retry."""
+        command, refusals = proposal.command, self._request_refusals
+        request_id = command.request_id if isinstance(command, CommitAction | CreateCampaign) else b""
+        if request_id in refusals:
+            return Decision(index, refusals[request_id])
+        try:
+            self._execute_proposal(proposal)
+            decision = Decision(index)
+        except _RefusalError as refusal:
+            decision = Decision(index, str(refusal), refusal.blocks)
+        if request_id:
+            refusals[request_id] = decision.refusal and decision.refusal[: actions.MAX_TEXT_LENGTH]
+            if len(refusals) > MAX_REMEMBERED_REQUESTS:
+                del refusals[next(iter(refusals))]
+        return decision
 
     def _execute_proposal(self, proposal: Proposal) -> None:
         match command := proposal.command:
@@ -202,6 +219,8 @@ class LedgerMachine:
             return
         if refusal := actions.find_refusal(self.ledger, campaign, record):
             raise _RefusalError(refusal)
+        if command.aborts_supersession and not campaign.awaits_supersession:
+            raise _RefusalError(f"campaign {campaign.name!r} is not paused for a supersession")
         campaign.append_action(record, self.ledger.sequence)
         match record.action:
             case control.Cancel():

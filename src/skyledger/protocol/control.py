@@ -1,9 +1,12 @@
 """Operators' actions. All but `SitePause` are ledger facts, so they reach every site."""
 
+from typing import Annotated
+
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import Message
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stored import AddedIn
 
 
 class JobSet(Message, frozen=True):
@@ -111,6 +114,10 @@ class AuditRecord(Message, frozen=True):
 class CommitAction(Message, frozen=True, tag="action"):
     campaign: str | None  # None: the latest.
     record: AuditRecord
+    # Every copy of a request gets the ledger's first decision. Empty before version 4.
+    request_id: Annotated[bytes, AddedIn(4)] = b""
+    # The action undoes a `PrepareSupersession`, so it is refused after any later `Pause` or `Resume`.
+    aborts_supersession: Annotated[bool, AddedIn(4)] = False
 
 
 class SitePause(Message, frozen=True, tag="pause"):

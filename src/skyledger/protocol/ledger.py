@@ -39,6 +39,7 @@ class CreateCampaign(Message, frozen=True, tag="create"):
     succession: Annotated[Succession, AddedIn(2)] = Succession()
     # The number of campaigns whose `rerun` rules the submitter has read (R18.5). 0 without sources.
     campaign_count: Annotated[int, AddedIn(3)] = 0
+    request_id: Annotated[bytes, AddedIn(4)] = b""  # See `CommitAction`.
 
 
 class CheckpointBlock(Message, frozen=True):
@@ -159,6 +160,8 @@ class LedgerDelta(Message, frozen=True, tag="ledger"):
     sequence: int
     site_modes: SiteModes
     campaigns: list[CampaignDelta]
+    # Only in the ledger's own snapshots. By request id, oldest first: the refusal, or None after a success.
+    request_refusals: Annotated[dict[bytes, str | None], AddedIn(4)] = {}
 
 
 _REGISTRY = (Role.REGISTRY,)

@@ -29,6 +29,7 @@ class SubmitRequest(Message, frozen=True):
     owners: list[str]  # The first owner of each block.
     succession: Succession = Succession()
     campaign_count: int = 0  # See `CreateCampaign`.
+    request_id: bytes = b""
 
 
 class CampaignQuery(Message, frozen=True):
@@ -176,6 +177,7 @@ class CampaignOutline(Message, frozen=True):
     root_digest: bytes | None
     published_campaigns: list[str] = []  # All published campaigns of the cluster, oldest first.
     origins: list[Origin] = []
+    key_columns: dict[str, str] = {}  # See `CampaignSpec`.
 
 
 class CampaignListing(msgspec.Struct, kw_only=True):
@@ -234,6 +236,10 @@ GET_RECORDS = Method(
     "campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR, allows_readers=True
 )
 LIST_CAMPAIGNS = Method("campaign.list", type(None), list[CampaignListing], _OPERATOR, allows_readers=True)
+# A linearizable read of the ledger. It returns the latest campaign's name once the site's copy is current.
+CONFIRM_LEDGER: Method[None, CampaignQuery] = Method(
+    "ledger.confirm_copy", type(None), CampaignQuery, _OPERATOR, allows_readers=True
+)
 PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERATOR)
 PREVIEW_FENCE = Method("site.preview_fence", FenceSite, FenceCost, _OPERATOR)
 # Every registry node answers this one, leader or not.

@@ -24,6 +24,7 @@ class CampaignSpec(Message, frozen=True):
     shares: dict[str, float]
     submitted_by: str = ""
     reuse: Annotated[ReuseSpec | None, AddedIn(2)] = None
+    key_columns: Annotated[dict[str, str], AddedIn(4)] = {}  # `exposures.columns.id` and `.detector`, if set.
 
     def list_sources(self) -> list[str]:
         return [source.campaign for source in self.reuse.sources] if self.reuse else []

@@ -76,6 +76,7 @@ class RegistryServer:
         self._route_to_leader(control.COMMIT_ACTION, lambda services: services.controller.commit_action)
         self._route_to_leader(operator.PREVIEW_FENCE, lambda services: services.queries.preview_fence)
         self._route_to_leader(operator.GET_STATUS, lambda services: services.queries.get_status)
+        self._route_to_leader(operator.CONFIRM_LEDGER, lambda services: services.queries.confirm_ledger)
         self._route_to_leader(operator.LIST_CAMPAIGNS, lambda services: services.queries.list_campaigns)
         self._route_to_leader(operator.GET_OUTLINE, lambda services: services.queries.get_outline)
         self._route_to_leader(operator.GET_RECORDS, lambda services: services.queries.get_records)

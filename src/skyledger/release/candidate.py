@@ -36,7 +36,7 @@ async def load_release_root(
     client: OperatorClient, campaign: str | None, candidate: CandidateSelection | None
 ) -> ReleaseRoot:
     """Build `candidate`, or without one, read the published release."""
-    records = await client.get_records(campaign)
+    records = await client.get_records(await client.resolve_campaign(campaign))
     stale_sites = await client.avoid_stale_peers()
     if candidate is None:
         files = dict(sorted(get_release(records).documents.items()))

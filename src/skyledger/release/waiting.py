@@ -7,7 +7,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.operator import CLOSED_STATES
 from skyledger.protocol.records import Release
-from skyledger.release.publish import publish_release
+from skyledger.release.publish import publish_release, resolve_release_campaign
 from skyledger.system.backoff import Backoff
 from skyledger.system.errors import ReleaseRefusedError
 
@@ -43,14 +43,16 @@ async def publish_when_complete(
     campaign: str | None,
     report_message: Callable[[str], object],
     timeout_s: float | None = None,
-) -> Release:
-    """Raises `ReleaseRefusedError` if the refusal is permanent, or after `timeout_s`."""
+) -> tuple[str, Release]:
+    """Return the campaign's name and release. Raise a permanent refusal, or any after `timeout_s`."""
     retries = RetryPolicy(report_message)
     try:
         async with asyncio.timeout(timeout_s):
+            name = campaign or await _resolve_latest_campaign(client, retries)
             while True:
                 try:
-                    return await publish_release(client, await _wait_for_final_state(client, campaign))
+                    await _wait_for_final_state(client, name)
+                    return name, await publish_release(client, name)
                 except (RpcError, ReleaseRefusedError) as error:
                     await retries.handle_failure("publication", error)
     except TimeoutError:
@@ -60,12 +62,29 @@ async def publish_when_complete(
         raise ReleaseRefusedError(reasons, is_permanent=False) from None
 
 
-async def _wait_for_final_state(client: OperatorClient, campaign: str | None) -> str | None:
-    """Return the campaign's name."""
+async def _resolve_latest_campaign(client: OperatorClient, retries: RetryPolicy) -> str:
+    """After an outage, the latest campaign may be one that did not exist when the command started."""
+    first_name = None
+    while True:
+        expected_name = first_name
+        try:
+            first_name = first_name or (await client.get_status()).campaign
+            name = await resolve_release_campaign(client, None)
+            break
+        except (RpcError, ReleaseRefusedError) as error:
+            await retries.handle_failure("publication", error)
+    if expected_name not in (None, name):
+        reason = (
+            f"the latest campaign at {client.site} changed from {expected_name} to {name}; pass --campaign"
+        )
+        raise ReleaseRefusedError([reason], is_permanent=True)
+    return name
+
+
+async def _wait_for_final_state(client: OperatorClient, campaign: str) -> None:
     while (status := await client.get_status(campaign)).state not in FINAL_STATES:
         is_near_end = status.done_job_count > FINAL_PROGRESS * status.total_job_count
         await asyncio.sleep(FINAL_POLL_INTERVAL_S if is_near_end else POLL_INTERVAL_S)
-    return status.campaign
 
 
 def _list_reasons(error: RpcError | ReleaseRefusedError) -> list[str]:

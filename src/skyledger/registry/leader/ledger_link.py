@@ -68,8 +68,8 @@ class LedgerLink:
             await attempt_step(self.confirm_copy)
         return decision
 
-    async def confirm_copy(self) -> None:
-        """Compare the site's copy with a linearizable read of the ledger."""
+    async def confirm_copy(self) -> bool:
+        """Return whether the site's copy has caught up with a linearizable read of the ledger."""
         started_at = get_time()
         timeout_s = self._max_age_s if self.is_fresh else MAX_READ_S
         sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=timeout_s)
@@ -81,6 +81,7 @@ class LedgerLink:
             self._confirmed_at = max(self._confirmed_at, started_at)
         if self.is_fresh and not was_fresh:
             self.changed.emit()
+        return is_confirmed
 
     async def _renew_confirmation(self) -> float:
         await attempt_step(self.confirm_copy)

@@ -71,7 +71,9 @@ class Publisher:
                 ErrorCode.UNAVAILABLE, f"the plan is at {holder_count} site(s); expected {REQUIRED_SITES}"
             )
         decision = await self._link.commit_operator_command(
-            CreateCampaign(request.spec, request.owners, request.succession, request.campaign_count)
+            CreateCampaign(
+                request.spec, request.owners, request.succession, request.campaign_count, request.request_id
+            )
         )
         if decision.refusal:
             raise RpcError(ErrorCode.INVALID, decision.refusal)

@@ -66,6 +66,12 @@ class QueryHandler:
             context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
         )
 
+    async def confirm_ledger(self, _caller: Identity, _request: None) -> CampaignQuery:
+        if not (self._link.is_fresh and await attempt_step(self._link.confirm_copy)):
+            raise RpcError(ErrorCode.UNAVAILABLE, f"site {self._context.site} has no ledger quorum")
+        campaign = self._context.machine.latest_campaign
+        return CampaignQuery(campaign.name if campaign else None)
+
     async def list_campaigns(self, _caller: Identity, _request: None) -> list[CampaignListing]:
         await self._context.group.confirm_leadership()
         if self._link.is_fresh:  # A submission is about to rely on the list.
@@ -86,6 +92,7 @@ class QueryHandler:
             root_digest,
             published,
             campaign.spec.list_origins(),
+            campaign.spec.key_columns,
         )
 
     async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:
