@@ -6,7 +6,7 @@ TEST_PROCESSES ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) + 1)
 MAX_TEST_PROCESSES ?= 8
 PYTEST = $(BIN)/pytest --numprocesses $(TEST_PROCESSES) --maxprocesses $(MAX_TEST_PROCESSES) --dist loadgroup
 
-.PHONY: demo demo-lowest test test-slow test-examples lint
+.PHONY: demo demo-lowest test test-slow test-known-bugs test-examples lint
 
 demo: .venv/installed
 	$(BIN)/skyledger demo
@@ -20,7 +20,10 @@ test: .venv/installed-test
 	$(PYTEST) -m "not slow"
 
 test-slow: .venv/installed-test
-	$(PYTEST) -m slow
+	$(PYTEST) -m "slow and not known_bug"
+
+test-known-bugs: .venv/installed-test
+	$(PYTEST) -m known_bug -rsX tests/known_bugs
 
 test-examples: .venv/installed-test
 	$(BIN)/pytest examples
