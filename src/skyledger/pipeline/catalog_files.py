@@ -1,5 +1,6 @@
 """Turns the table that a program wrote into a catalog: names its positions, and types its text columns."""
 
+import re
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import replace
@@ -10,13 +11,16 @@ import pyarrow as pa
 from skyledger.pipeline.catalog_types import cast_column, check_cast
 from skyledger.tables.arrow import build_arrow_table
 from skyledger.tables.columns import NULL_TEXTS, Column, Request, normalize_name
+from skyledger.tables.frames import check_position_name
 from skyledger.tables.reader import read_requested_table
-from skyledger.tables.units import DEGREES_PER_UNIT
+from skyledger.tables.units import is_unit
 
 # In descending priority.
 _POSITION_NAMES = {"ra": ("ra", "ALPHA_J2000", "coord_ra"), "dec": ("dec", "DELTA_J2000", "coord_dec")}
 _REQUEST = Request(
-    frozenset(normalize_name(name) for names in _POSITION_NAMES.values() for name in names),
+    frozenset(
+        normalize_name(name) for names in (*_POSITION_NAMES.values(), ["catalog_row"]) for name in names
+    ),
     table_name=None,
     read_all=True,
     allow_short_rows=False,  # In a program's output, a short row means truncation.
@@ -33,16 +37,20 @@ _OTHER_TYPES = (
 
 def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None = None) -> pa.Table:
     """`text_types` are column types for delimited text. Raises `ValueError` or `OSError`."""
-    table = read_requested_table(Path(path), _REQUEST)
+    types = text_types or {}
+    text_names = frozenset(name for name in types if types[name] == pa.string())
+    table = read_requested_table(Path(path), replace(_REQUEST, text_names=text_names))
     columns = list(table.columns)
     for name, aliases in _POSITION_NAMES.items():
         matches = next(filter(None, (table.find_columns([alias]) for alias in aliases)), [])
         if name not in table.names and len(matches) == 1:
             [match] = matches
-            unit = match.declared_unit or (match.unit if match.unit in DEGREES_PER_UNIT else "")
+            check_position_name(match.name)
+            unit = match.declared_unit or (
+                match.unit if is_unit(match.unit) and not re.fullmatch(r"J?2000[.0]*", match.unit) else ""
+            )
             columns[table.names.index(match.name)] = replace(match, name=name, declared_unit=unit)
     if table.delimiter:
-        types = text_types or {}
         columns = [
             replace(column, data=_parse_texts(column, types.get(column.name), table.delimiter))
             for index, column in enumerate(columns)

@@ -44,6 +44,7 @@ def extract_columns(table: pa.Table) -> list[Column]:
     if _has_serialized_columns(table.column_names, metadata):
         from skyledger.tables.astropy_formats import read_serialized_columns
 
+        table = table.replace_schema_metadata(metadata | _measure_texts(table))
         pq.write_table(table, file := io.BytesIO(), compression="none")  # astropy reads only files.
         file.seek(0)
         return read_serialized_columns(file)
@@ -103,6 +104,18 @@ def _convert_to_array(data: Any) -> pa.Array | pa.ChunkedArray:
     return array
 
 
+def _measure_texts(table: pa.Table) -> dict[bytes, bytes]:
+    """astropy cuts text to the length in the metadata, which after a concatenation is the first table's."""
+    import pyarrow.compute as pc
+
+    lengths = {}
+    for name, data in zip(table.column_names, table.columns, strict=True):
+        if (key := f"table::len::{name}".encode()) in table.schema.metadata:
+            texts = pc.list_flatten(data) if pa.types.is_nested(data.type) else data
+            lengths[key] = b"%d" % (pc.max(pc.binary_length(texts)).as_py() or 1)
+    return lengths
+
+
 def _has_serialized_columns(names: Sequence[str], metadata: _Metadata) -> bool:
     """astropy names the parts of an object "NAME.PART"."""
     return b"__serialized_columns__" in metadata.get(_ASTROPY_KEY, b"") and any("." in name for name in names)
@@ -160,8 +173,14 @@ def _parse_voparquet_header(metadata: _Metadata) -> _Annotations:
         system.get("ID"): (system.get("system"), system.get("equinox"))
         for system in document.iterfind(".//{*}COOSYS")
     }
-    references = {field.get("ref") for field in fields if "pos.eq" in field.get("ucd", "pos.eq")}
-    check_coordinate_systems(systems, {field.get("ref") for field in fields}, references)
+    groups = {
+        entry.get("ref"): group.get("ref")
+        for group in document.iterfind(".//{*}GROUP[@ref]")
+        for entry in group.iterfind(".//{*}FIELDref")
+    }
+    references = {field: {field.get("ref"), groups.get(field.get("ID"))} for field in fields}
+    positions = [references[field] for field in fields if "pos.eq" in field.get("ucd", "pos.eq")]
+    check_coordinate_systems(systems, set().union(*references.values()), set().union(*positions))
     return {
         field.attrib["name"]: field.attrib | {"description": field.findtext("{*}DESCRIPTION", "").strip()}
         for field in fields

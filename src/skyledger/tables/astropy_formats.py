@@ -12,8 +12,10 @@ from astropy.io import fits, votable
 from astropy.time import Time, TimeDelta
 
 from skyledger.tables.columns import Column, Request, TableChoiceError, check_query_status
+from skyledger.tables.fits_checks import check_fits_columns
 from skyledger.tables.frames import check_coordinate_systems, check_frame_keywords
 from skyledger.tables.strict_warnings import raise_warnings
+from skyledger.tables.text_checks import check_lines
 
 # Archives' files often break their standard in these ways, none of which changes a value.
 _HARMLESS_WARNINGS = "(?s).*({})".format(
@@ -42,6 +44,7 @@ def read_columns(path: Path, file_format: str, request: Request) -> list[Column]
             lines = path.read_text(encoding="utf-8-sig").split("\n")
             if file_format == "sextractor" and all(line.strip()[:1] in "#" for line in lines):
                 return []  # No source was detected. astropy cannot read such a file.
+            check_lines(lines, file_format)
             table = astropy.table.Table.read(lines, format=f"ascii.{file_format}", guess=False)
             if file_format == "ipac":
                 _check_ipac_keywords(table)
@@ -91,6 +94,8 @@ def _read_fits(path: Path, request: Request) -> Any:
             selected = [tables[request.choose_table({key: hdu.columns.names for key, hdu in tables.items()})]]
         if len({(*hdu.columns.names, *hdu.columns.formats, *hdu.columns.units) for hdu in selected}) > 1:
             raise ValueError(f"the {_LDAC_TABLE} tables differ in their columns, types or units")
+        for hdu in selected:
+            check_frame_keywords(hdu.header, hdus[0].header)
         return astropy.table.vstack(list(map(_read_hdu, selected)), metadata_conflicts="silent")
 
 
@@ -100,7 +105,7 @@ def _read_hdu(hdu: Any) -> Any:
         raise ValueError(
             "tiled table compression (ZTABLE) is not supported; decompress the file with funpack"
         )
-    check_frame_keywords(header)
+    check_fits_columns(hdu)
     # astropy ignores the conventional keywords for UCDs and descriptions.
     annotations = {
         name: (header.get(f"TUCD{number}"), header.get(f"TCOMM{number}") or header.comments[f"TTYPE{number}"])
@@ -115,9 +120,15 @@ def _read_hdu(hdu: Any) -> Any:
         column.meta = {"ucd": ucd, **column.meta}
         if column.dtype.kind in "SU":  # Trailing spaces are padding.
             np.asarray(column)[...] = np.char.rstrip(np.asarray(column))
+        if re.match(r"1?[PQ]A", hdu.columns[name].format):  # astropy returns arrays of characters.
+            table[name] = column.copy(data=np.array([_join_characters(each) for each in column], str))
         if np.any(masks[name]):
             table[name] = astropy.table.MaskedColumn(column, mask=masks[name])
     return table
+
+
+def _join_characters(characters: Any) -> str:
+    return "".join(np.asarray(characters).astype(str)).rstrip()  # Iterating over a chararray drops spaces.
 
 
 def _extract_null_mask(hdu: Any, column: Any) -> Any:
@@ -156,9 +167,13 @@ def _read_votable(path: Path, request: Request) -> Any:
     element = tables[
         request.choose_table({key: [field.name for field in table.fields] for key, table in tables.items()})
     ]
-    references = {field.ref for field in element.fields if request.count_matches([field.name])}
+    references = {field.ID: {field.ref} for field in element.fields}
+    for group in (*element.iter_groups(), *document.iter_groups()):
+        for entry in group.entries:
+            references.get(entry.ref, set()).add(group.ref)
+    positions = [references[field.ID] for field in element.fields if request.count_matches([field.name])]
     systems = {system.ID: (system.system, system.equinox) for system in document.iter_coosys()}
-    check_coordinate_systems(systems, {field.ref for field in element.fields}, references)
+    check_coordinate_systems(systems, set().union(*references.values()), set().union(*positions))
     table = element.to_table(use_names_over_ids=True)  # An ID is often "col1".
     _check_float_overflow(table, path)
     return table

@@ -16,7 +16,7 @@ from skyledger.config.credentials import (
     may_name_secret,
 )
 from skyledger.system.errors import InputError
-from skyledger.tables.units import DEGREES_PER_UNIT, compute_unit_scale
+from skyledger.tables.units import DEGREES_PER_UNIT, compute_unit_scale, find_unit_in_name
 
 ValueT = TypeVar("ValueT")
 
@@ -26,6 +26,7 @@ _UNIT_SUFFIX = re.compile(r"[(\[]([^()\[\]]*)[)\]]$")
 NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "-", "--"))
 # How a Virtual Observatory service marks an incomplete result.
 _INCOMPLETE_STATUS = re.compile(r"QUERY_STATUS\W+(?:value\W+)?(OVERFLOW|ERROR)", re.IGNORECASE)
+_VIZIER_TRUNCATION = re.compile(r"Warning\W+(?:value\W+)?truncated result", re.IGNORECASE)
 
 
 def normalize_name(name: str) -> str:
@@ -51,6 +52,8 @@ def check_query_status(metadata: str) -> None:
             f"QUERY_STATUS is {match[1]}, so the service truncated the result; "
             "repeat the query with a higher MAXREC, or in parts"
         )
+    if _VIZIER_TRUNCATION.search(metadata):
+        raise ValueError("the service warns of a truncated result; repeat the query with a higher row limit")
 
 
 @dataclass(frozen=True)
@@ -61,6 +64,7 @@ class Request:
     table_name: str | None
     read_all: bool
     allow_short_rows: bool
+    text_names: frozenset[str] = frozenset()  # Columns that are declared as text.
 
     def count_matches(self, names: Iterable[str]) -> int:
         return sum(normalize_name(name) in self.known_names for name in names)
@@ -103,7 +107,10 @@ class Column:
         if isinstance(self.data, list):
             return self.data
         if hasattr(self.data, "dtype"):
-            return list(self.data.tolist())
+            values = list(self.data.tolist())
+            if self.data.dtype.hasobject:  # Variable-length arrays.
+                return [value.tolist() if hasattr(value, "dtype") else value for value in values]
+            return values
         import pyarrow as pa
 
         data = self.data
@@ -115,7 +122,7 @@ class Column:
     def unit(self) -> str:
         """The unit from the file's metadata or the name's suffix, or "" if there is none."""
         suffix = _UNIT_SUFFIX.search(self.name)
-        unit = (self.declared_unit or (suffix[1] if suffix else "")).strip()
+        unit = (self.declared_unit or find_unit_in_name(self.name) or (suffix[1] if suffix else "")).strip()
         return unit.lower() if unit.lower() in DEGREES_PER_UNIT else unit
 
 

@@ -3,41 +3,40 @@
 import csv
 import itertools
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
-from skyledger.tables.columns import Column, Request, Table, check_query_status
-from skyledger.tables.units import DEGREES_PER_UNIT
+from skyledger.tables.columns import Column, Request, Table, check_query_status, clean_value
+from skyledger.tables.decimal_marks import check_decimal_marks
+from skyledger.tables.header import Header, find_header, is_numeric, is_other_header, is_unit_row, split_line
 
 # The csv module reads a smaller file in less time than pyarrow's import takes.
 MIN_VECTORIZED_BYTES = 1 << 20
 
-_DELIMITERS = ",;\t| "
 _MAX_HEADER_LINE = 1000
 _SPREADSHEET_ERROR = re.compile(r"#N/A|#[A-Z/0]+[!?]")
 _NUMBER = re.compile(r"[+-]?[.,]?\d[\d.,:eE+-]*")
 
 
-class _Header(NamedTuple):
-    line_number: int
-    delimiter: str
-    names: list[str]
-
-
 def read_delimited_text(path: Path, request: Request) -> Table:
-    """Skip the lines above the header. The first row below it may hold units, as in VizieR's tables."""
+    """Skip titles above the header. The first row below it may hold units, as in VizieR's tables."""
     with path.open(encoding="utf-8-sig", newline="") as file:
-        header = _Header(*_find_header(itertools.islice(file, _MAX_HEADER_LINE), request))
-        if not header.names:
-            raise ValueError("the file is empty or has no header line")
-        if path.stat().st_size >= MIN_VECTORIZED_BYTES and (table := _read_plain_rows(path, header, request)):
-            return table
-        file.seek(0)
-        return _read_rows(path, itertools.islice(file, header.line_number, None), header, request)
+        header = find_header(itertools.islice(file, _MAX_HEADER_LINE + 1), request)
+        table = (
+            _read_plain_rows(path, header, request) if path.stat().st_size >= MIN_VECTORIZED_BYTES else None
+        )
+        if table is None:
+            file.seek(0)
+            table = _RowReader(header, request).read_table(
+                path, itertools.islice(file, header.line_number, None)
+            )
+    if header.delimiter != "," and all(map(path.read_bytes().__contains__, b".,")):
+        check_decimal_marks(column for column in table.columns if column.name not in request.text_names)
+    return table
 
 
-def _read_plain_rows(path: Path, header: _Header, request: Request) -> Table | None:
+def _read_plain_rows(path: Path, header: Header, request: Request) -> Table | None:
     """Read without a Python object per value. Return None unless each line is one complete row of data."""
     import pyarrow as pa
     import pyarrow.compute as pc
@@ -59,11 +58,15 @@ def _read_plain_rows(path: Path, header: _Header, request: Request) -> Table | N
     line_numbers = range(header.line_number + 1, contents.count(b"\n", 0, -1) + 2)
     if not data.num_rows or data.num_rows != len(line_numbers):
         return None
-    special_field = rf'^\s*(#.*|".*|-*|{re.escape(header.names[0])})\s*$'
+    special_field = rf'(?i)^\s*(#.*|".*|-*|{"|".join(map(re.escape, header.names))})\s*$'
     if pc.any(pc.match_substring_regex(data[0], special_field)).as_py():
         return None
-    if _is_unit_row([values[0].as_py().strip() for values in data.columns]):
+    first_row = [values[0].as_py().strip() for values in data.columns]
+    if is_unit_row(first_row, header, request, is_comment=False):
         return None
+    for index in header.list_numeric_indexes(first_row)[:1]:
+        if pc.any(pc.match_substring_regex(data[index], r"^\s*\pL")).as_py():  # Possibly another header.
+            return None
     columns = [
         Column(name, pc.utf8_trim_whitespace(values))
         for name, values in zip(header.names, data.columns, strict=True)
@@ -72,76 +75,145 @@ def _read_plain_rows(path: Path, header: _Header, request: Request) -> Table | N
     return Table(path, header.names, columns, line_numbers, header.delimiter)
 
 
-def _read_rows(path: Path, lines: Iterable[str], header: _Header, request: Request) -> Table:
-    names = header.names
-    values: dict[int, list[str]] = {
-        index: [] for index, name in enumerate(names) if request.select_names([name])
-    }
-    min_field_count = len(names)
-    if request.allow_short_rows:
-        min_field_count = max(
-            (index + 1 for index in values if request.count_matches([names[index]])), default=1
-        )
-    units = [""] * len(names)
-    line_numbers: list[int] = []
-    commented_row_line, is_first_column_numeric, line_number = 0, False, header.line_number
-    # Only an unterminated quote consumes the added empty line.
-    reader = csv.reader(itertools.chain(lines, ["\n"]), delimiter=header.delimiter, skipinitialspace=True)
-    for row in reader:
-        start_line, line_number = line_number + 1, header.line_number + reader.line_num
-        fields = [field.strip() for field in row]
-        if not "".join(fields).strip("-") or fields == names:
-            continue
-        if not line_numbers and min_field_count <= len(fields) <= len(names) and _is_unit_row(fields):
-            units[: len(fields)] = [field.strip("#[]() ") for field in fields]
-            continue
-        if fields[0].startswith("#") and not _SPREADSHEET_ERROR.fullmatch(fields[0]):
+class _RowReader:
+    """Accounts for each line below the header as a row, a comment, units or the same header again."""
+
+    def __init__(self, header: Header, request: Request) -> None:
+        self._header = header
+        self._request = request
+        self._min_field_count = len(header.names)
+        if request.allow_short_rows:
+            self._min_field_count = max(header.known_indexes, default=0) + 1
+        self._units: list[str] | None = None  # None until the first row or unit row.
+        self._follows_header = True
+        self._last_line = ""
+        self._commented_row_line = 0
+        self._short_rows: dict[int, int] = {}  # Their field counts, by row index.
+
+    def read_table(self, path: Path, lines: Iterable[str]) -> Table:
+        names, delimiter = self._header.names, self._header.delimiter
+        selected = [index for index, name in enumerate(names) if self._request.select_names([name])]
+        checked = range(self._min_field_count - 1, len(names)) if delimiter == " " else ()
+        values: dict[int, list[str]] = {index: [] for index in (0, *selected, *checked)}
+        line_numbers: list[int] = []
+        for line_number, fields in self._split_records(lines):
+            if self._is_row(line_number, fields):
+                if len(fields) < len(names):
+                    self._record_short_row(len(line_numbers), line_number, len(fields))
+                    fields += [""] * (len(names) - len(fields))
+                line_numbers.append(line_number)
+                for index, column_values in values.items():
+                    column_values.append(fields[index])
+        if self._commented_row_line and not _is_numeric_column(values[0]):
+            raise ValueError(
+                f"line {self._commented_row_line} starts with '#', and could be a comment or a value of "
+                f"{names[0]!r}; delete the line, or put a numeric column first"
+            )
+        if delimiter == " " and self._short_rows:
+            self._check_omitted_fields(values, line_numbers)
+        units = self._units or [""] * len(names)
+        columns = [Column(names[index], values[index], units[index]) for index in selected]
+        return Table(path, names, columns, line_numbers, delimiter)
+
+    def _split_records(self, lines: Iterable[str]) -> Iterator[tuple[int, list[str]]]:
+        """Yield each record's first line number and fields."""
+        delimiter, line_number = self._header.delimiter, self._header.line_number + 1
+        record_lines: list[str] = []
+
+        def feed_lines() -> Iterator[str]:
+            for line in lines:
+                is_comment = not record_lines and line.lstrip().startswith("#")
+                record_lines.append(line)
+                has_open_quote = is_comment and "\n" in "".join(next(create_reader([line.rstrip() + "\n"])))
+                yield line.replace('"', "") if has_open_quote else line
+            if record_lines:
+                raise ValueError(f"line {line_number} has an unterminated quote")
+
+        create_reader = partial(csv.reader, delimiter=delimiter, skipinitialspace=True)
+        for row in create_reader(feed_lines()):
+            fields, self._last_line = [field.strip() for field in row], record_lines[-1]
+            if any(
+                self._header.resembles_row(split_line(line, delimiter), fields) for line in record_lines[1:]
+            ):
+                raise ValueError(f"a quote in line {line_number} encloses the following rows")
+            if delimiter == " " and (text := self._last_line.rstrip("\r\n")).endswith(" "):
+                # Unless spaces align the columns, each trailing one is an empty cell, as for a pandas NaN.
+                is_aligned = "  " in f" {text.rstrip()}"
+                fields[-1:] = [""] * (0 if is_aligned else len(text) - len(text.rstrip()))
+            yield line_number, fields
+            line_number += len(record_lines)
+            record_lines.clear()
+
+    def _is_row(self, line_number: int, fields: list[str]) -> bool:
+        names = self._header.names
+        if not "".join(fields).strip("-"):
+            return False
+        is_comment = fields[0].startswith("#") and not _SPREADSHEET_ERROR.fullmatch(fields[0])
+        if not self._header.list_numeric_indexes(fields) and self._read_header_line(
+            line_number, fields, is_comment
+        ):
+            return False
+        has_row_width = len(fields) >= self._min_field_count and not any(fields[len(names) :])
+        if is_comment:
             check_query_status(" ".join(fields))
-            if min_field_count <= len(fields) <= len(names) and fields[1:] != names[1:]:
-                commented_row_line = line_number
-            continue
-        if any(fields[len(names) :]) or len(fields) < min_field_count:
-            raise ValueError(f"line {start_line} has {len(fields)} fields, but the header has {len(names)}")
-        fields += [""] * (len(names) - len(fields))
-        if not line_numbers:
-            is_first_column_numeric = bool(_NUMBER.fullmatch(fields[0]))
-        line_numbers.append(start_line)
-        for index, column_values in values.items():
-            column_values.append(fields[index])
-    if row:
-        raise ValueError(f"line {start_line} has an unterminated quote")
-    if commented_row_line and not is_first_column_numeric:
-        raise ValueError(
-            f"line {commented_row_line} starts with '#', and could be a comment or a value of {names[0]!r}; "
-            "delete the line, or put a numeric column first"
-        )
-    columns = [Column(names[index], values[index], units[index]) for index in values]
-    return Table(path, names, columns, line_numbers, header.delimiter)
+            self._commented_row_line = line_number if has_row_width else self._commented_row_line
+            return False
+        if not has_row_width:
+            raise ValueError(f"line {line_number} has {len(fields)} fields, but the header has {len(names)}")
+        self._follows_header, self._units = False, self._units or [""] * len(names)
+        return True
+
+    def _read_header_line(self, line_number: int, fields: list[str], is_comment: bool) -> bool:
+        """Return whether the line repeats the header or gives units."""
+        header, names = self._header, self._header.names
+        if is_comment:
+            fields = [fields[0].lstrip("# "), *fields[1:]]
+        if header.delimiter == " ":
+            fields = fields[1:] if is_comment and not fields[0] else fields
+            fields = fields[:-1] if fields and not fields[-1] and len(fields) > len(names) else fields
+        if list(map(str.casefold, fields)) == list(map(str.casefold, names)):
+            self._follows_header = True
+            return True
+        if self._follows_header and is_unit_row(fields, header, self._request, is_comment=is_comment):
+            if any(fields[len(names) :]) or (header.delimiter == " " and len(fields) < len(names)):
+                raise ValueError(
+                    f"line {line_number} has {len(fields)} units for {len(names)} columns; "
+                    "write '-' for no unit"
+                )
+            units = [field.strip("[]() ") if field.strip("-") else "" for field in fields + [""] * len(names)]
+            if self._units not in (None, units[: len(names)]):
+                raise ValueError(f"the units in line {line_number} differ from those of the lines above")
+            self._units = units[: len(names)]
+            return True
+        if is_other_header(fields, header, self._request, is_comment=is_comment):
+            raise ValueError(
+                f"the header in line {line_number} differs from that in line {header.line_number}; "
+                "give all rows one header"
+            )
+        return False
+
+    def _record_short_row(self, row_index: int, line_number: int, field_count: int) -> None:
+        if not self._last_line.endswith(("\n", "\r")):
+            earlier_counts = list(self._short_rows.values())
+            if not row_index or earlier_counts != [field_count] * row_index:
+                raise ValueError(f"the table is truncated inside line {line_number}")
+        self._short_rows[row_index] = field_count
+
+    def _check_omitted_fields(self, values: dict[int, list[str]], line_numbers: list[int]) -> None:
+        """Spaces do not mark an empty cell, so a row may omit only text columns that follow a number."""
+        column_count = min_field_count = len(self._header.names)
+        while min_field_count > self._min_field_count:
+            if not any(texts := values[min_field_count - 1]) or any(map(is_numeric, texts)):
+                break
+            min_field_count -= 1
+        for row_index, field_count in self._short_rows.items():
+            if field_count < min_field_count or not is_numeric(values[field_count - 1][row_index]):
+                raise ValueError(
+                    f"line {line_numbers[row_index]} has {field_count} fields, but the header has "
+                    f"{column_count}; write '-' for an empty cell, and quote a name that has a space"
+                )
 
 
-def _is_unit_row(fields: list[str]) -> bool:
-    has_unit = any(field.strip("[]()").lower() in (*DEGREES_PER_UNIT, "h:m:s", "mm") for field in fields)
-    return has_unit and not any(field.lstrip("+-.")[:1].isdigit() for field in fields)
-
-
-def _find_header(lines: Iterable[str], request: Request) -> tuple[int, str, list[str]]:
-    """Return the line number, delimiter and names of the first line with the most requested names.
-
-    A space is the delimiter only if no other one matches two names, since a title can contain names too.
-    """
-    candidates: list[tuple[int, str, list[str]]] = []
-    for line_number, line in enumerate(lines, start=1):
-        check_query_status(line)
-        letters = re.sub(r"[\W_]+", "", line).casefold()
-        if candidates and not any(name in letters for name in request.known_names):
-            continue
-        for delimiter in _DELIMITERS:
-            fields = next(csv.reader([line.removeprefix("#")], delimiter=delimiter, skipinitialspace=True))
-            candidates.append((line_number, delimiter, [field.strip() for field in fields]))
-
-    def rank_candidate(candidate: tuple[int, str, list[str]]) -> tuple[bool, int]:
-        _, delimiter, names = candidate
-        match_count = request.count_matches(names)
-        return match_count >= 2 and delimiter != " ", match_count
-
-    return max(candidates, key=rank_candidate, default=(0, ",", []))
+def _is_numeric_column(texts: list[str]) -> bool:
+    values = list(filter(None, map(clean_value, texts)))
+    return bool(values) and all(map(_NUMBER.fullmatch, values))

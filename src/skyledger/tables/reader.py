@@ -62,7 +62,7 @@ def read_table(
 ) -> Table:
     """Read those of `column_names` that a user's file has, or all. Raises `InputError`."""
     request = Request(
-        frozenset(map(normalize_name, column_names)), table_name, read_all, allow_short_rows=True
+        frozenset(map(normalize_name, column_names)) - {""}, table_name, read_all, allow_short_rows=True
     )
     try:
         return read_requested_table(path, request)

@@ -7,12 +7,15 @@ from pathlib import Path
 
 from skyledger.tables.columns import Column, Request, Table
 
+# Unlike table_info, this lists generated columns. 1 marks a virtual table's hidden ones.
+_COLUMNS_QUERY = "SELECT name FROM pragma_table_xinfo(?) WHERE hidden != 1"
+
 
 def read_sqlite(path: Path, request: Request) -> Table:
     with closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as connection:
         tables = connection.execute("SELECT name FROM sqlite_master WHERE type IN ('table', 'view')")
         schemas = {
-            name: [row[0] for row in connection.execute("SELECT name FROM pragma_table_info(?)", (name,))]
+            name: [row[0] for row in connection.execute(_COLUMNS_QUERY, (name,))]
             for (name,) in tables.fetchall()
         }
         # Related tables of a database share columns, so only an equal match is ambiguous.

@@ -1,6 +1,7 @@
 """Conversion factors between the units that tables declare."""
 
 import math
+import re
 from functools import lru_cache
 
 DEGREES_PER_UNIT = {
@@ -23,3 +24,23 @@ def compute_unit_scale(unit: str, target_unit: str) -> float:
     import astropy.units  # The import takes 0.2 s, which the common units above avoid.
 
     return float(astropy.units.Unit(unit).to(target_unit))
+
+
+def is_unit(text: str) -> bool:
+    """Return whether `text` is a unit, or a unit row's mark for none."""
+    if text.lower() in DEGREES_PER_UNIT or re.fullmatch(r"-*|[hd]+:m+:s+", text):
+        return True
+    import astropy.units
+
+    return not isinstance(astropy.units.Unit(text, parse_strict="silent"), astropy.units.UnrecognizedUnit)
+
+
+def find_unit_in_name(name: str) -> str:
+    """Return the angular unit of a name such as "RA (decimal hours)", "rotation_rad" or "raDeg", or ""."""
+    stem, *suffixes = re.split(r"[(\[]", name)
+    words = [
+        *re.findall(r"[A-Z]?[a-z]+|[A-Z]+|°", stem)[1:][-1:],
+        *re.findall(r"[A-Za-z]+|°", " ".join(suffixes)),
+    ]
+    units = [word.lower() for word in words if word.lower() in DEGREES_PER_UNIT]
+    return units[-1] if units else "deg" if stem.lower().endswith("deg") else ""

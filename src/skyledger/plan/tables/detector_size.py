@@ -1,5 +1,8 @@
 """Infers the detector of a table in which each row is one image: Rubin's CcdVisit, or ObsCore."""
 
+import re
+from dataclasses import replace
+
 import numpy as np
 
 from skyledger.plan.arrays import FloatArray
@@ -14,18 +17,21 @@ from skyledger.tables.columns import Column, Table, parse_number
 _MIN_FIELD_FRACTION = 0.4  # A 2 x 2 mosaic has detectors of 0.35 diagonals, and a side of 0.71.
 
 
-def find_size_columns(table: Table, has_detector_rows: bool) -> list[Column]:
+def find_size_columns(table: Table, has_detector_rows: bool, has_rotation: bool = False) -> list[Column]:
     """Return the columns that give the size of each row's image, if there are any."""
     matches = [table.find_columns([name]) for name in selection.DETECTOR_SIZE_NAMES]
-    if has_detector_rows and all(matches):
+    footprints = [column for name in selection.FOOTPRINT_NAMES for column in table.find_columns([name])[:1]]
+    # Without a rotation, only a footprint encloses a rotated image.
+    if has_detector_rows and all(matches) and (has_rotation or not footprints):
         return [found[0] for found in matches]
-    return [column for name in selection.FOOTPRINT_NAMES for column in table.find_columns([name])[:1]]
+    return footprints
 
 
 def infer_detector_size(table: Table, columns: list[Column], exposures: Exposures) -> tuple[float, float]:
     """Return the width and height in degrees that enclose every row's image."""
     if len(columns) == len(selection.DETECTOR_SIZE_NAMES):
         width, height, scale = (max(table.parse_column(column, parse_number, 0.0)) for column in columns)
+        scale *= _get_arcseconds_per_unit(table, columns[-1])
         size_deg = width * scale / 3600, height * scale / 3600
     else:
         # ObsCore defines s_fov as a diameter, but some archives give the side, which a rotated image exceeds.
@@ -42,6 +48,11 @@ def infer_detector_size(table: Table, columns: list[Column], exposures: Exposure
             f"{', '.join(column.name for column in columns)}; set camera.detector_size_deg"
         )
     return size_deg
+
+
+def _get_arcseconds_per_unit(table: Table, pixel_scale: Column) -> float:
+    unit = re.sub(r"\s*/\s*pix(el)?$|[ .]pix(el)?(\*\*)?-1$", "", pixel_scale.declared_unit)
+    return table.get_unit_scale(replace(pixel_scale, declared_unit=unit), "arcsec") or 1
 
 
 def check_field_size(table: Table, exposures: Exposures, camera: Camera) -> None:

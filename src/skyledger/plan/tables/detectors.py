@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.plan.camera import parse_detector_name
+from skyledger.plan.tables.values import normalize_integers
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table
 
@@ -21,7 +22,7 @@ class Detectors(NamedTuple):
 
 def parse_detectors(table: Table, column: Column) -> Detectors:
     """An integer name is its own number. Other names follow, in order of first appearance."""
-    labels = table.parse_column(column, parse_detector_name)
+    labels = table.parse_column(normalize_integers(table, column), parse_detector_name)
     integers = sorted({label for label in labels if isinstance(label, int)})
     texts = dict.fromkeys(label for label in labels if isinstance(label, str))
     numbers: dict[int | str, int] = {number: number for number in integers}

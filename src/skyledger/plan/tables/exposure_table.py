@@ -1,6 +1,6 @@
 """Interprets a survey's exposure table."""
 
-import math
+import re
 from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.config.campaign import COLUMN_KEYS, CameraConfig, ExposuresConfig
-from skyledger.plan.arrays import IntArray
+from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.plan.camera import Camera, build_lsstcam, parse_detector_name
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.rows import ExposureRows, compress_rows
@@ -32,6 +32,7 @@ from skyledger.plan.tables.readability import parse_site_sets
 from skyledger.plan.tables.values import (
     convert_to_scalars,
     find_angle_unit,
+    normalize_integers,
     parse_angles,
     parse_ids,
     parse_times,
@@ -40,6 +41,11 @@ from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table
 
 _ANGLE_KEYS = ("ra", "dec", "rotation")
+_MAX_RADIANS = {"ra": 7, "dec": 1.7, "rotation": 7}  # Rounding and dithering can exceed 2 pi and pi / 2.
+# A name's suffix that says nothing about the unit.
+_NEUTRAL_SUFFIX = re.compile(
+    r"(?i)(J?2000(\.0)?|ICRS|FK5|decimal|cent(er|re)|boresight|pointing|sky|e(ast)? of n(orth)?|\W)*"
+)
 
 
 class TableSummary(msgspec.Struct):
@@ -77,7 +83,9 @@ def read_exposure_table(
     if rule := config.readability_rule:
         columns["readable_at"] = selection.get_named_column(table, rule.column, "readable_at.column")
     size_columns = find_size_columns(
-        table, "detector" in columns or bool(table.find_columns(selection.DETECTOR_ID_NAMES))
+        table,
+        "detector" in columns or bool(table.find_columns(selection.DETECTOR_ID_NAMES)),
+        "rotation" in columns,
     )
     camera = load_camera(camera_config) if camera_config.is_specified else None
     # Like [exposures.synthetic], bare pointings with [pipeline.synthetic] describe no real image.
@@ -98,6 +106,7 @@ def read_exposure_table(
     camera = camera or load_camera(CameraConfig(detector_size_deg=size_deg))
     row_ids = rows.ids
     if "detector" in columns:
+        columns["detector"] = normalize_integers(table, columns["detector"])
         row_ids = combine_ids(rows.ids, table.parse_column(columns["detector"], parse_detector_name))
     if mosaic:
         check_instrument(table, columns, mosaic)
@@ -173,16 +182,21 @@ def _sort_images(
     indexes = _find_exposure_rows(table, rows, row_ids)
     indexes = indexes[np.lexsort((codes[indexes], rows.ids[indexes]))]
     images = replace(rows, detector_codes=codes).select_rows(indexes)
-    is_same_exposure = images.ids[1:] == images.ids[:-1]
-    if (
-        is_same_exposure.any()
-        and not np.diff([images.ra, images.dec, images.band_codes])[:, is_same_exposure].any()
-    ):
+    if _has_only_pointings(images):
         raise InputError(
             f"{table.path}: all detectors of an exposure have one position, which must be its pointing; "
             "set camera.path to a corner table, or exposures.columns.ra and .dec to the detectors' positions"
         )
     return replace(camera, detector_names=names, detector_numbers=numbers), images, indexes[:, None]
+
+
+def _has_only_pointings(images: Exposures) -> bool:
+    """`images` are ordered by id."""
+    if (is_same_exposure := images.ids[1:] == images.ids[:-1]).any():
+        return not np.diff([images.ra, images.dec, images.band_codes])[:, is_same_exposure].any()
+    # Each image has its own id, so only positions that several detectors share reveal the exposures.
+    detector_positions = np.unique(np.array([images.ra, images.dec, images.detector_codes]), axis=1)
+    return bool(np.unique(detector_positions[:2], axis=1, return_counts=True)[1].min() > 1)
 
 
 def _get_angle_unit(column: Column, config: ExposuresConfig) -> str:
@@ -195,6 +209,28 @@ def _parse_degrees(
     if key not in columns:
         return np.zeros(table.row_count)
     return parse_angles(table, key, columns[key], _get_angle_unit(columns[key], config))
+
+
+def _check_angle_units(
+    table: Table, columns: dict[str, Column], config: ExposuresConfig, angles: dict[str, FloatArray]
+) -> None:
+    """Refuse to assume degrees for a column if anything suggests another unit."""
+    units = {key: find_angle_unit(columns[key]) for key in _ANGLE_KEYS if key in columns}
+    if config.angle_unit or all(units.values()):
+        return
+    remedy = 'set exposures.angle_unit to "deg" or "rad"'
+    for key, unit in units.items():
+        if not unit and not _NEUTRAL_SUFFIX.fullmatch((column := columns[key]).unit):
+            raise InputError(
+                f"{table.path}: column {column.name!r} has the unknown unit {column.unit!r}; {remedy}"
+            )
+    small_keys = [key for key in units if np.abs(angles[key]).max() <= _MAX_RADIANS[key]]
+    uncertain_keys = ["ra", "dec"] if not units["dec"] and small_keys[:2] == ["ra", "dec"] else []
+    if any(unit and unit.startswith("rad") for unit in units.values()):
+        uncertain_keys = [key for key in small_keys if not units[key] and angles[key].any()]
+    if uncertain_keys:
+        names = " and ".join(columns[key].name for key in uncertain_keys)
+        raise InputError(f"{table.path}: {names} could be in degrees or radians; {remedy}")
 
 
 def _check_rotation_frame(value: Any) -> bool:
@@ -210,12 +246,7 @@ def _parse_exposures(table: Table, columns: dict[str, Column], config: Exposures
     if columns.get("rotation") in table.find_columns(["boresight_rotation_angle"]):
         for column in table.find_columns([selection.ROTATION_FRAME_NAME]):
             table.parse_column(column, _check_rotation_frame)
-    has_unit = config.angle_unit or find_angle_unit(columns["dec"])
-    if not has_unit and np.abs(ra).max() <= math.tau and np.abs(dec).max() <= math.pi / 2:
-        raise InputError(
-            f"{table.path}: {columns['ra'].name} and {columns['dec'].name} could be in degrees or radians; "
-            'set exposures.angle_unit to "deg" or "rad"'
-        )
+    _check_angle_units(table, columns, config, dict(zip(_ANGLE_KEYS, (ra, dec, rotation), strict=True)))
     bands = table.parse_column(columns.get("band", nulls), str, default="")
     band_names, band_codes = np.unique(bands, return_inverse=True)
     if len(band_names) > np.iinfo(np.uint16).max:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping
+from dataclasses import replace
 from functools import cache, partial
 from typing import Any
 
@@ -17,9 +18,16 @@ def parse_site_sets(
     resolve_sites = cache(partial(_resolve_sites, shares))
 
     def parse_value(value: Any) -> tuple[str, ...]:
-        return resolve_sites(find_sites(str(value)))
+        return resolve_sites(value if isinstance(value, tuple) else find_sites(str(value)))
 
-    return table.parse_column(column, parse_value, rule.default and resolve_sites(rule.default))
+    # Matched before nulls are, since "NA" may be a region.
+    exact_sites = rule.values if rule.values or rule.prefixes else {site: (site,) for site in shares}
+    values = [
+        exact_sites.get(value.strip(), value) if isinstance(value, str) else value for value in column.values
+    ]
+    return table.parse_column(
+        replace(column, data=values), parse_value, rule.default and resolve_sites(rule.default)
+    )
 
 
 def _match_rule(rule: ReadabilityRule, text: str) -> tuple[str, ...]:

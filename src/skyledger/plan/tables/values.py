@@ -4,21 +4,27 @@ import math
 import re
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
 from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table, clean_value, parse_number
-from skyledger.tables.units import DEGREES_PER_UNIT
+from skyledger.tables.frames import check_position_name
+from skyledger.tables.units import DEGREES_PER_UNIT, compute_unit_scale
 
 _SEXAGESIMAL = re.compile(
     r"([+-]?)(\d{1,3})([:hd° ])\s*([0-5]?\d)(?:[:m' ]\s*([0-5]?\d(?:[.,]\d*)?|60(?:[.,]0*)?))?[ms'\"]?",
     re.IGNORECASE,
 )
 _INTEGER = re.compile(r"([+-]?\d{1,19})(?:[.,]00?)?")
+_DECIMAL_INTEGER = re.compile(r"([+-]?\d+)[.,]0{3,}")
+_FLOAT32_NAMES = ("float32", ">f4", "float")  # In numpy and in Arrow.
 _FORMATTED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[eE]\+\d+|\d{1,3}(?:[,'\s]\d{3})+(?:[.,]00?)?")
 # Neither matches leading zeros, long digit strings or a bare exponent, which occur in checksums.
 _PLAIN_INTEGER = re.compile(r"[+-]?(?:0|[1-9][0-9]{0,18})")
@@ -34,13 +40,18 @@ def find_angle_unit(column: Column) -> str | None:
     """Return the unit that the column's values, metadata or name state, if any."""
     if _SEXAGESIMAL.fullmatch(str(clean_value(column.values[0]))):
         return "sexagesimal"
-    if column.declared_unit or column.unit in DEGREES_PER_UNIT:
-        return column.unit
-    return "deg" if column.name.lower().endswith("deg") else None
+    with suppress(ValueError):
+        if column.declared_unit or (column.unit and compute_unit_scale(column.unit, "deg")):
+            return column.unit
+    return None
 
 
 def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[np.float64]:
     """Return degrees. `key` is "ra", "dec" or "rotation"."""
+    try:
+        check_position_name(column.name)
+    except ValueError as error:
+        raise InputError(f"{table.path}: {error}") from None
     if unit == "sexagesimal":  # The column's declared unit may be a format, such as "h:m:s".
         scale = DEGREES_PER_UNIT.get(column.unit, 1)
     else:
@@ -48,7 +59,7 @@ def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[n
     degrees = _parse_numbers(column) * scale
     if (np.abs(degrees) <= _ANGLE_LIMITS[key]).all():
         return degrees
-    parse_value = partial(_parse_angle, key, scale)
+    parse_value = partial(_parse_angle, key, scale, DEGREES_PER_UNIT.get(column.unit) == 1)
     return np.array(table.parse_column(column, parse_value))
 
 
@@ -59,11 +70,13 @@ def _parse_numbers(column: Column) -> NDArray[np.float64]:
     return np.array([math.nan])
 
 
-def _parse_angle(key: str, degrees_per_unit: float, value: Any) -> float:
+def _parse_angle(key: str, degrees_per_unit: float, states_degrees: bool, value: Any) -> float:
     if isinstance(value, str) and (match := _SEXAGESIMAL.fullmatch(value)):
         sign, whole, separator, minutes, seconds = match.groups()
         degrees = int(whole) + int(minutes) / 60 + parse_number(seconds or 0) / 3600
         if key == "ra" and separator not in "dD°":
+            if states_degrees and separator not in "hH":
+                raise ValueError("would be hours, but the column states degrees; correct the unit")
             degrees *= 15
         degrees = -degrees if sign == "-" else degrees
     else:
@@ -97,12 +110,39 @@ def _parse_mjd(days_per_unit: float, value: Any) -> float:
 
 def parse_ids(table: Table, column: Column) -> NDArray[Any]:
     """Return int64 if every id is an integer, and otherwise text."""
-    ids = table.parse_column(column, parse_id)
+    ids = table.parse_column(column := normalize_integers(table, column), parse_id)
     if all(isinstance(value, int) for value in ids):
         return np.array(ids, np.int64)
     if table.delimiter == ";":  # Saved in a locale that may group digits with points.
         table.parse_column(column, lambda text: parse_id(text.replace(".", ",")))
     return np.array(table.parse_column(column, str))
+
+
+def normalize_integers(table: Table, column: Column) -> Column:
+    """Remove the zero decimals of a column of integers, as a database's NUMBER or "%f" gives them."""
+    value_types = set(map(type, column.values))
+    if float in value_types:
+        is_single = str(getattr(column.data, "dtype", getattr(column.data, "type", ""))) in _FLOAT32_NAMES
+        table.parse_column(column, partial(_check_exact_integer, 24 if is_single else 53))
+    if value_types.isdisjoint((str, Decimal)):
+        return column
+    texts = (
+        format(value, "f") if isinstance(value, Decimal) else str(value).strip() for value in column.values
+    )
+    # Three zeros after the other mark may group digits.
+    grouped_suffix = ".000" if table.delimiter == ";" else ",000"
+    integers = []
+    for text in texts:
+        if text.endswith(grouped_suffix) or not (match := _DECIMAL_INTEGER.fullmatch(text)):
+            return column
+        integers.append(match[1])
+    return replace(column, data=integers)
+
+
+def _check_exact_integer(bit_count: int, value: Any) -> bool:
+    if isinstance(value, float) and abs(value) >= 1 << bit_count:
+        raise ValueError("may have been rounded by its floating-point type; save the column as integers")
+    return True
 
 
 def parse_id(value: Any) -> int | str:
@@ -120,14 +160,25 @@ def convert_to_scalars(table: Table, column: Column) -> Sequence[Any]:
         table.check_credentials(column)
         return [_convert_to_scalar(value) for value in column.values]
     texts = [clean_value(value) for value in column.values]
-    if all(_PLAIN_INTEGER.fullmatch(text) and abs(int(text)) < 1 << 63 for text in texts if text):
+    if all(_PLAIN_INTEGER.fullmatch(text) and _is_storable(text) for text in texts if text):
         return [text and int(text) for text in texts]
     if table.delimiter != ",":
         texts = [text and text.replace(",", ".") for text in texts]
-    if all(_PLAIN_NUMBER.fullmatch(text) for text in texts if text):
-        return [text and float(text) for text in texts]
+    if all(_PLAIN_NUMBER.fullmatch(text) and _is_storable(text) for text in texts if text):
+        return [text and _parse_exact_number(text) for text in texts]
     table.check_credentials(column)
     return [text or None for text in column.values]
+
+
+def _is_storable(number: str) -> bool:
+    """MessagePack holds every other integer of up to 19 digits."""
+    return len(number) < 20 or not _PLAIN_INTEGER.fullmatch(number) or int(number) >= -(1 << 63)
+
+
+def _parse_exact_number(text: str) -> float:
+    """Return an integer only where a float would round it."""
+    number = float(text)
+    return int(text) if abs(number) >= 1 << 53 and _PLAIN_INTEGER.fullmatch(text) else number
 
 
 def _convert_to_scalar(value: Any) -> Any:

@@ -1,0 +1,84 @@
+"""An exposure table's units, frames and values are applied exactly, or refused."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from skyledger.config.campaign import CameraConfig, ExposuresConfig, ReadabilityRule
+from skyledger.plan.sphere import convert_to_degrees
+from skyledger.plan.survey import load_survey
+from skyledger.plan.tables.readability import parse_site_sets
+from skyledger.system.errors import InputError
+from skyledger.tables.columns import Column, Table
+
+DETECTOR = CameraConfig(detector_size_deg=(0.1, 0.1))
+
+
+@pytest.fixture
+def load_table(tmp_path_factory):
+    def load_contents(contents, camera=DETECTOR, **columns):
+        path = tmp_path_factory.mktemp("table") / "visits"
+        if isinstance(contents, str):
+            path.write_text(contents)
+        else:
+            pq.write_table(pa.table(contents), path)
+        return load_survey(ExposuresConfig(str(path), columns), camera, {"lyra": 1})
+
+    return load_contents
+
+
+@pytest.mark.parametrize(
+    ("contents", "message"),
+    [
+        ("id,ra,dec\n1,2.618,-0.473\n2,6.2832,-1.5708\n", "degrees or radians"),
+        ("id,ra (rad),dec\n1,2.618,-0.473\n", "dec could be in degrees or radians"),
+        ("id,ra (rad),dec (rad),rotation\n1,2.618,-0.473,1\n", "rotation could be in degrees or radians"),
+        ("id,RA (turns),Dec (deg)\n1,0.5,20\n", "unknown unit 'turns'"),
+        ("id,RA (deg),Dec (deg)\n1,10:30:00,20:00:00\n", "states degrees"),
+        ("id,RA (B1950),Dec (B1950)\n1,150,20\n", "B1950"),
+        ("ccdExposureId,ccd,ra,dec\n11,1,150,20\n12,2,150,20\n", "must be its pointing"),
+        ({"id": np.float32([2**24 + 1]), "ra": [150], "dec": [20]}, "may have been rounded"),
+    ],
+)
+def test_uncertain_values_are_refused(load_table, contents, message):
+    with pytest.raises(InputError, match=message):
+        load_table(contents)
+
+
+@pytest.mark.parametrize("rotation_name", ["rotation_rad", "rotRad", "PA (radians E of N)"])
+def test_units_in_names_are_applied(load_table, rotation_name):
+    text = f'id,RA (decimal hours),"Dec (deg, J2000)",{rotation_name}\n1,10,20,1.5707963\n'
+    exposures = load_table(text, rotation=rotation_name).exposures
+    assert convert_to_degrees(np.r_[exposures.ra, exposures.rotation]) == pytest.approx([150, 90])
+
+
+def test_pixel_scale_has_its_stated_unit(load_table):
+    text = "ccdVisitId,ra,dec,xSize,ySize,pixelScale\n,deg,deg,,,arcmin / pix\n1,150,20,60,120,1\n"
+    assert load_table(text, CameraConfig()).table.inferred_detector_size_deg == pytest.approx((1, 2))
+
+
+def test_footprint_gives_the_size_of_an_image_without_a_rotation(load_table):
+    text = "ccdVisitId,ra,dec,xSize,ySize,pixelScale,s_fov\n1,150,20,3600,3600,1,1.42\n"
+    assert load_table(text, CameraConfig()).table.inferred_detector_size_deg == (1.42, 1.42)
+
+
+@pytest.mark.parametrize("is_text", [False, True])
+def test_integers_with_zero_decimals_keep_their_numbers(load_table, is_text):
+    numbers = {"id": [9, 9], "ccd": [35, 0]}
+    contents = {name: pa.array(values).cast(pa.decimal128(38, 10)) for name, values in numbers.items()}
+    text = "id,ccd,ra,dec\n9.000000,35.000000,150,20\n9.000000,0.000000,151,20\n"
+    survey = load_table(text if is_text else contents | {"ra": [150, 151], "dec": [20, 20]})
+    assert (survey.exposures.ids.tolist(), survey.camera.detector_numbers) == ([9, 9], (0, 35))
+
+
+@pytest.mark.parametrize("values", [[2**62 + 1, 2**63 + 3], [2**62 + 1, 0.5]])
+def test_large_integers_of_a_row_are_exact(load_table, values):
+    rows = load_table("id,ra,dec,seed\n1,150,20,{}\n2,151,20,{}\n".format(*values)).rows
+    assert [rows.get_row(index, 0)["seed"] for index in range(2)] == values
+
+
+def test_readability_value_that_spells_a_null_is_matched(tmp_path):
+    table = Table(tmp_path, ["region"], [column := Column("region", ["NA", ""])])
+    rule = ReadabilityRule("region", values={"NA": ("a",)}, default=("b",))
+    assert parse_site_sets(table, column, rule, {"a": 1, "b": 1}) == [("a",), ("b",)]
