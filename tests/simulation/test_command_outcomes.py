@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from pyroaring import BitMap
 
+from skyledger import ExcludeJob
 from skyledger.client.jobs import ExclusionCounts, JobsClient
 from skyledger.client.supersession import save_done_work
 from skyledger.config.campaign import Policy
@@ -19,8 +20,8 @@ from skyledger.release.waiting import publish_when_complete
 from skyledger.store.client import StoreClient
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
 from tests.simulation.cluster import CAMPAIGN
-from tests.simulation.scripting import count_done_jobs, simulate_cluster
-from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+from tests.simulation.scripting import count_done_jobs, simulate_cluster, wait_until_blocked
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN, build_shared_expander
 from tests.simulation.successors import build_variant_plan, submit_plan
 from tests.simulation.test_successors import FAST, start_first_campaign
 
@@ -170,3 +171,25 @@ async def test_exclusion_during_a_match_holds_and_the_other_results_are_reused(c
     await cluster.publish_release()
     status = await cluster.operators[LYRA].get_status()
     assert (status.excluded_job_count, status.reused_job_count) == (1, status.total_job_count - 1)
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_request_covers_a_job_that_only_the_pipeline_has_excluded(cluster):
+    def exclude_job(key):
+        if key == excluded_image:
+            raise ExcludeJob("clouds")
+
+    block = max(
+        range(cluster.plan.graph.shard_count, cluster.plan.graph.block_count),
+        key=cluster.plan.graph.job_counts.__getitem__,
+    )
+    images = build_shared_expander(cluster.plan).expand_image_block(block)
+    exposure_ids = cluster.plan.exposures.ids[images.exposure_index].tolist()
+    excluded_image, failed_image, *_ = zip(exposure_ids, images.detector.tolist(), strict=True)
+    cluster.pipeline.on_start, cluster.pipeline.failing_jobs = exclude_job, {failed_image: "no WCS"}
+    await cluster.submit_campaign()
+    await wait_until_blocked(cluster)
+    client = await JobsClient.connect(cluster.operators[LYRA], CAMPAIGN)
+    counts = await client.exclude_jobs({block: BitMap([0])}, "trailed")
+    assert counts == ExclusionCounts(already_excluded_job_count=1)
+    assert cluster.campaign.actions[-1].reason == "trailed"

@@ -1,0 +1,21 @@
+# 3.3: `--ids-from` excluded whole exposures
+
+Found by an independent tester (a model) of operations.
+
+**Symptom.** Two rows copied from a table with `exposures.columns.detector = "chip"` excluded all 16 images of two exposures.
+
+**Cause.** The parser knew only the default names, ignored other columns, and took a row without a detector for a whole exposure.
+
+**Fix.** The campaign stores its own id and detector column names, and the file is parsed against those and the plan. A file with two readings is refused:
+
+- It has no detector column, and an unknown column has a detector's name. This also covers campaigns of earlier builds, which stored no names.
+- It has a default name where the campaign has its own, or both `id` and `exposure`.
+- A row has both an exposure and a patch, precedes the header, or lacks a cell so that the others may have shifted.
+
+A commented header was ignored, so `# detector,visit` swapped the columns. It now counts if all its names are known.
+
+**Test.** `tests/client/test_ids_file.py`.
+
+**Rejected.** Refusing every unknown column, which breaks files with notes.
+
+**Cost.** `CampaignSpec.key_columns`. A list of whole exposures with a column of small integers, such as `exptime`, is refused until that column is removed.
