@@ -103,6 +103,16 @@ def test_named_pandas_index_is_published():
     assert publish_table(pa.Table.from_pandas(frame))["source"].to_pylist() == [7]
 
 
+def test_range_index_that_may_predate_a_sort_is_refused():
+    frame = pd.DataFrame(
+        {"ra": [1.0, 1.0], "dec": [0.0, 0.0], "flux": [9, 3]}, pd.RangeIndex(2, name="source")
+    )
+    with pytest.raises(ValueError, match=r"index 'source'.*preserve_index=True"):
+        publish_table(pa.Table.from_pandas(frame).sort_by("flux"))
+    table = publish_table(pa.Table.from_pandas(frame, preserve_index=True).sort_by("flux"))
+    assert table.sort_by("source")["flux"].to_pylist() == [9, 3]
+
+
 @pytest.mark.parametrize(
     ("table", "message"),
     [

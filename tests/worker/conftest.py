@@ -1,4 +1,5 @@
 import sys
+import textwrap
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -7,8 +8,26 @@ from msgspec import structs
 
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
+from skyledger.worker.processes import runner
 from tests.worker.pipelines import calibrate_image, concatenate_inputs
 from tests.worker.site import PIPELINE_MODULE, FakeSite, build_one_shard_plan
+
+SOURCE = """
+import asyncio, errno, mmap, multiprocessing, os, pathlib, subprocess, tempfile, time
+import skyledger
+import pyarrow as pa
+{imports}
+
+def image(job): return {{"image": b"pixels", "mask": b""}}
+def patch(job): return {{"coadd": b"", "catalog": pa.table({{"ra": [job.ra], "dec": [job.dec]}})}}
+
+DIRECTORY, run_stage = pathlib.Path(__file__).parent, {stage}
+{header}
+
+{definition} {stage}(job):
+{body}
+    return run_stage(job)
+"""
 
 
 @pytest.fixture
@@ -50,4 +69,15 @@ def install_pipeline(create_site, tmp_path, monkeypatch):
         return FakeSite(replace(plan, pipeline=pipeline), tmp_path)
 
     monkeypatch.syspath_prepend(tmp_path)
+    return install
+
+
+@pytest.fixture
+def install_function(install_pipeline, monkeypatch):
+    def install(body, definition="def", header="", stage="image", imports="", **keys):
+        body = textwrap.indent(textwrap.dedent(body), "    ")
+        source = SOURCE.format(body=body, definition=definition, header=header, stage=stage, imports=imports)
+        return install_pipeline(source, **{stage: keys})
+
+    monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)
     return install

@@ -4,7 +4,6 @@ import asyncio
 import os
 import signal
 import tempfile
-import textwrap
 from pathlib import Path
 
 import pyarrow as pa
@@ -16,34 +15,7 @@ from skyledger.protocol.resources import Resources
 from skyledger.worker.processes import runner
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, wait_until
 
-SOURCE = """
-import asyncio, errno, mmap, multiprocessing, os, pathlib, subprocess, tempfile, time
-import skyledger
-import pyarrow as pa
-{imports}
-
-def image(job): return {{"image": b"pixels", "mask": b""}}
-def patch(job): return {{"coadd": b"", "catalog": pa.table({{"ra": [job.ra], "dec": [job.dec]}})}}
-
-DIRECTORY, run_stage = pathlib.Path(__file__).parent, {stage}
-{header}
-
-{definition} {stage}(job):
-{body}
-    return run_stage(job)
-"""
 parametrize_definitions = pytest.mark.parametrize("definition", ["def", "async def"])
-
-
-@pytest.fixture
-def install_function(install_pipeline, monkeypatch):
-    def install(body, definition="def", header="", stage="image", imports="", **keys):
-        body = textwrap.indent(textwrap.dedent(body), "    ")
-        source = SOURCE.format(body=body, definition=definition, header=header, stage=stage, imports=imports)
-        return install_pipeline(source, **{stage: keys})
-
-    monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)
-    return install
 
 
 def build_command_keys(script):
@@ -86,6 +58,12 @@ def test_each_job_has_its_own_directory_and_parameters(install_function, definit
         assert pathlib.Path("image.tmp").read_text() == str(job.detector)
         os.chdir(DIRECTORY)"""
     assert_jobs_succeed(install_function(body, definition), 100)
+
+
+@parametrize_definitions
+def test_directory_is_emptied_although_a_job_restores_its_modification_time(install_function, definition):
+    body = "assert not os.listdir(); pathlib.Path('image.dat').touch(); os.utime('.', (0, 0))"
+    assert_jobs_succeed(install_function(body, definition), 6)
 
 
 @pytest.mark.parametrize("statement", ["os.umask(0o777)", "os.chmod('.', 0o500)"])
@@ -277,6 +255,10 @@ def test_wrapped_kill_and_shared_pages_get_more_memory(install_function, body, k
         ("numpy.random.default_rng()", False),
         ("open(__file__)", False),
         ("os.environ.get('TMPDIR')", False),
+        ("{'paths': (os.environ['TMPDIR'] + '/work',)}", False),
+        ("type('Defaults', (), {'directory': os.getcwdb()})", False),
+        ("lambda directory=os.path.abspath('work'): None", False),
+        ("os.environ.update(OPTICS_CACHE=os.environ['TMPDIR'])", False),
         ("numpy.random.seed(1)", False),
     ],
 )

@@ -147,9 +147,20 @@ def test_generator_cannot_skip_a_job_or_finish_it_twice(create_site):
 
     site = create_site(calibrate, batch_stages=["image"])
     run_images(site)
-    ((skipped_job, message),) = site.get_failure_messages().items()
-    assert "without yielding" in message
-    assert site.list_done_jobs() == [job for job in range(189) if job != skipped_job]
+    messages = site.get_failure_messages()
+    assert site.list_done_jobs() == [job for job in range(189) if job not in messages]
+    assert "without yielding" in messages.pop(list_detectors(site).index(3))
+    assert all("already yielded" in message for message in messages.values())
+
+
+def test_error_after_the_last_yield_fails_the_attempt(create_site):
+    async def calibrate(batch):
+        yield {"image": [b"i"] * len(batch), "mask": [b""] * len(batch)}
+        raise ValueError("wrong checksum")
+
+    run_images(site := create_site(calibrate, batch_stages=["image"]), range(3))
+    assert not site.completions and site.get_failure_messages().keys() == {0, 1, 2}
+    assert "ValueError: wrong checksum" in site.get_failure_messages()[0]
 
 
 def test_catalog_becomes_a_leaf_and_an_invalid_one_fails_its_job(create_site):

@@ -155,6 +155,7 @@ class PatchBatch:
 
     def select_jobs(self, indexes: IntArray) -> "PatchBatch":
         """Return a copy that has only the jobs at `indexes`."""
+        indexes = np.arange(len(self))[indexes]  # A boolean mask must select the same `inputs` as columns.
         patch, ra, dec = self.patch[indexes], self.ra[indexes], self.dec[indexes]
         return replace(self, patch=patch, ra=ra, dec=dec, inputs=[self.inputs[index] for index in indexes])
 

@@ -1,6 +1,5 @@
 """Groups of jobs, and the state of one call that runs a group."""
 
-import logging
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,8 +12,6 @@ from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import convert_to_mib
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.results import ResultConverter, Results
-
-logger = logging.getLogger(__name__)
 
 ResultsCallback = Callable[[Results], None]
 
@@ -79,12 +76,9 @@ class SlotCall(ABC):
     def _isolate_error(self, error: BaseException) -> list[IntArray]:
         """Bisect a batch that raised. Only a job that raises in a batch of its own gets the error."""
         pending = self.group.indexes[self._is_pending]
-        if not len(pending):
-            logger.warning("the batch function raised after yielding all its jobs", exc_info=error)
-        elif len(self.group.indexes) == 1:
-            self._emit_error(np.arange(1), error)
-        else:
+        if len(self.group.indexes) > 1:
             return np.array_split(pending, min(2, len(pending)))
+        self._emit_error(np.arange(1), error)
         return []
 
     def _emit_error(self, rows: IntArray, error: BaseException) -> None:

@@ -36,6 +36,9 @@ class JobHooks:
     def report_error(self, error: BaseException) -> None:
         """The function raised `error`."""
 
+    def check_outcome(self) -> None:
+        """Raise `InfrastructureError` if a fault may have caused what the function has returned or raised."""
+
     def end_job(self) -> bool:
         """Clean up after a job of a `function`, and return whether the next one may start."""
         return True
@@ -59,6 +62,7 @@ class FunctionCall(SlotCall):
                 await self._run_generator()
             elif self._stage.config.is_batch:
                 returned = await self._call_batch() if self._is_async else self._call_batch()
+                self._hooks.check_outcome()
                 self._emit_prefix(await self._run_conversion(self._convert_batch, returned))
             else:
                 self._emit_prefix(await self._run_conversion(self._convert_jobs, await self._call_jobs()))
@@ -66,6 +70,7 @@ class FunctionCall(SlotCall):
             raise
         except BaseException as error:
             self._report_error(error)
+            self._hooks.check_outcome()
             return self._isolate_error(error)
         finally:
             self._remove_copies(self.group.indexes)
@@ -89,21 +94,31 @@ class FunctionCall(SlotCall):
             except BaseException as error:
                 self._report_error(error)
                 returned.append(error)
-                if not isinstance(error, ExcludeJob):
-                    break  # The call's log then ends with this job's.
+            self._hooks.check_outcome()
+            if isinstance(returned[-1], BaseException) and not isinstance(returned[-1], ExcludeJob):
+                break  # The call's log then ends with this job's.
             self._remove_copies((index,))
             if not self._hooks.end_job() or get_time() >= deadline:
                 break
         return returned
 
     async def _run_generator(self) -> None:
+        """Hold the last results until the generator ends, so that an error after them belongs to a job."""
+        is_expected, last_yield = self._is_pending.copy(), None
         async with aclosing(self._call_batch()) as generator:
             async for returned in generator:
-                result, rows = parse_batch_result(returned, self._is_pending)
+                result, rows = parse_batch_result(returned, is_expected)
                 if len(rows):
-                    self._emit_results(rows, await self._run_conversion(self._convert_yield, rows, result))
-        if self._is_pending.any():
+                    self._hooks.check_outcome()
+                    results = await self._run_conversion(self._convert_yield, rows, result)
+                    is_expected[rows] = False
+                    if is_expected.any():
+                        self._emit_results(rows, results)
+                    else:
+                        last_yield = rows, results
+        if last_yield is None:
             raise OutputError("the batch function ended without yielding a result for this job")
+        self._emit_results(*last_yield)
 
     async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
         # Encoding catalogs as Parquet takes too long for the event loop.

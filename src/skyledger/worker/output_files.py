@@ -20,6 +20,8 @@ def read_output_file(config: StageSpec, stage_name: str, name: str, path: Path) 
             raise ValueError(f"{subject}, but wrote no file {path.name!r}")
         if (size := path.stat().st_size) > MAX_OUTPUT_BYTES:
             raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
+        if size == config.max_file_bytes + 1:  # The writer has ignored the error of `RLIMIT_FSIZE`.
+            raise ValueError(f"the file exceeds max_file_bytes = {config.max_file_bytes}")
         if stage_name == "patch" and name in (CATALOG_OUTPUT, *config.tables):
             return read_catalog(path, resolve_column_types(config, name))
         return path.read_bytes()

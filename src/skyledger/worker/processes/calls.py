@@ -30,6 +30,7 @@ class ChildCall(IsolatedCall):
     async def _check_reply(self, reply: Reply) -> None:
         if reply.error:
             raise reply.error
+        self._context.space_monitor.check_interval(self._interval_start)
         errors = reply.results.failures | reply.results.exclusions if reply.results else {}
         await self._check_failure("\n".join(dict.fromkeys(errors.values())))
 

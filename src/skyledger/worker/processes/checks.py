@@ -2,19 +2,21 @@
 
 import asyncio
 import re
-import shutil
 import tempfile
 
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError
 from skyledger.worker.processes.functions import ProcessContext
 from skyledger.worker.processes.memory import count_oom_kills
+from skyledger.worker.processes.space import check_free_space
 
 SIGNAL_GRACE_S = 1.0  # A batch system may signal a job this long before its worker.
-MIN_FREE_BYTES = 64 << 10  # With less, TMPDIR counts as full.
 
 # A wrapper such as a shell or `subprocess.run` passes on only the text of these causes.
-_NO_SPACE = re.compile("No space left on device|Disk quota exceeded")
+_NO_SPACE = re.compile(
+    "No space left on device|Disk quota exceeded"
+    "|Not enough free space to write|Not enough space on disk"  # From numpy and astropy.
+)
 _SIGKILL = re.compile(r"Signals\.SIGKILL|(exited with code|exit status) 137\b")
 _PILOT_SIGNAL = re.compile(
     r"Signals\.SIG(HUP|INT|USR1|TERM)|by signal (1|2|10|15)\b|(with code|exit status) (129|130|138|143)\b"
@@ -30,6 +32,11 @@ class IsolatedCall(SlotCall):
         super().__init__(group, on_results)
         self._context = context
         self._oom_kill_count = count_oom_kills() if group.can_get_more_memory else 0
+        self._interval_start = context.space_monitor.start_interval()
+
+    def _check_space(self) -> None:
+        self._context.space_monitor.check_interval(self._interval_start)
+        check_free_space(tempfile.gettempdir())
 
     async def _check_failure(self, error: Exception | str) -> None:
         """`error` describes the failures and exclusions of the jobs that have just ended."""
@@ -40,7 +47,7 @@ class IsolatedCall(SlotCall):
             await asyncio.sleep(SIGNAL_GRACE_S)
         if self._context.is_draining.is_set():
             raise InfrastructureError(f"the worker was told to stop, and then a job ended: {cause}")
-        check_free_space()
+        self._check_space()
         if match := _NO_SPACE.search(text):
             raise InfrastructureError(f"{match[0]}, with TMPDIR = {tempfile.gettempdir()}: {cause}")
         if self.group.can_get_more_memory and (
@@ -49,9 +56,3 @@ class IsolatedCall(SlotCall):
             or count_oom_kills() > self._oom_kill_count
         ):
             raise OutOfMemoryError(cause)
-
-
-def check_free_space() -> None:
-    usage = shutil.disk_usage(directory := tempfile.gettempdir())
-    if usage.total and usage.free < MIN_FREE_BYTES:  # ramfs and some FUSE filesystems report no size.
-        raise InfrastructureError(f"TMPDIR = {directory} is full; set TMPDIR to a larger disk")

@@ -12,7 +12,7 @@ import socket
 import subprocess
 import sys
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -59,10 +59,17 @@ class ChildProcess:
     def scratch_directory(self) -> Path:
         return self.directory / supervisor.SCRATCH_NAME
 
-    def start_program(self, arguments: list[str], max_file_bytes: int, *, is_shared: bool = False) -> None:
+    def start_program(
+        self,
+        arguments: list[str],
+        max_file_bytes: int,
+        *,
+        is_shared: bool = False,
+        output_names: Sequence[str] = (),
+    ) -> None:
         memory_mib = self.resources.memory_mib
         environment = {"SKYLEDGER_MEMORY_MIB": str(memory_mib)} if memory_mib else {}
-        launch = Launch(arguments, environment, max_file_bytes, memory_mib << 20, not is_shared)
+        launch = Launch(arguments, environment, max_file_bytes, memory_mib << 20, not is_shared, output_names)
         self._writer.write(json.dumps(launch).encode() + b"\n")
 
     async def wait_for_exit(self) -> Exit:

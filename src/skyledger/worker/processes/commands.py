@@ -12,10 +12,10 @@ from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
 from skyledger.system.clock import get_time
-from skyledger.worker.failures import OutputError, ProcessError
+from skyledger.worker.failures import InfrastructureError, OutputError, ProcessError
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
-from skyledger.worker.processes.checks import IsolatedCall, check_free_space
+from skyledger.worker.processes.checks import IsolatedCall
 from skyledger.worker.processes.child import ChildProcess
 from skyledger.worker.results import ResultConverter, Results
 
@@ -34,7 +34,7 @@ class CommandCall(IsolatedCall):
             except (ProcessError, ExcludeJob) as error:
                 await self._check_failure(error)
                 return self._isolate_error(error)
-            check_free_space()  # A program may ignore a failed write, and leave a truncated output.
+            self._check_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
             async with self._context.reserve_capacity(_measure_outputs(config, child)):
                 results = await asyncio.to_thread(_read_results, config, batch, child.scratch_directory, log)
@@ -55,7 +55,8 @@ async def _run_program(
     config = stage.config
     timeout_s = config.timeout_s or DEFAULT_TIMEOUT_S
     arguments = await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory))
-    child.start_program(arguments, config.max_file_bytes)
+    output_names = [config.get_file_name(name) for name in config.outputs if name != LOG_OUTPUT]
+    child.start_program(arguments, config.max_file_bytes, output_names=output_names)
     started_at = get_time()
     try:
         async with asyncio.timeout(timeout_s):
@@ -70,6 +71,14 @@ async def _run_program(
         if outcome.code == config.exclude_exit_code:
             raise ExcludeJob(last_line or f"{child.name} exited with code {outcome.code}")
         raise child.build_exit_error(outcome, log, last_line)
+    if outcome.was_signalled:  # The program may have ignored the end of one of its steps.
+        raise InfrastructureError(f"a termination signal reached the processes of {child.name}")
+    if outcome.unfinished_output:
+        raise child.build_error(
+            f"exited while a background process was still writing {outcome.unfinished_output!r}; "
+            "wait for that process",
+            log,
+        )
     return log, get_time() - started_at, outcome.peak_memory_mib
 
 

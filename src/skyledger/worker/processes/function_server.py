@@ -31,6 +31,7 @@ from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
+from skyledger.worker.processes.supervisor import SignalFlag
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
 from skyledger.worker.results import Results
 
@@ -59,7 +60,7 @@ class ReplyBatch(NamedTuple):
 
 def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
-    signal.signal(signal.SIGTERM, lambda *_: None)
+    signal.signal(signal.SIGTERM, SignalFlag.record_signal)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     numpy.random.seed()  # Every child inherits the same state.
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
@@ -161,9 +162,16 @@ class _Server(JobHooks):
             if self._uses_debugger:
                 pdb.post_mortem(error.__traceback__)
 
-    def end_job(self) -> bool:
+    def check_outcome(self) -> None:
+        self._exit_if_forked()
+        self._workspace.check_faults()
+
+    def _exit_if_forked(self) -> None:
         if os.getpid() != self._pid:  # The function forked, and returned in both processes.
             os._exit(0)
+
+    def end_job(self) -> bool:
+        self._exit_if_forked()
         if self._is_shared:
             return True
         if self._tasks and len(asyncio.all_tasks()) > len(self._tasks) + 1:  # The job left a task running.

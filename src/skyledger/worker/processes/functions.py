@@ -20,6 +20,7 @@ from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
 from skyledger.worker.processes.replies import Reply
+from skyledger.worker.processes.space import SpaceMonitor
 from skyledger.worker.processes.workspace import SharedWorkspaceError
 
 # A process is replaced once its memory between calls exceeds twice that after its first call, plus this.
@@ -39,6 +40,7 @@ class ProcessContext(NamedTuple):
     slot_count: int
     keeps_logs: bool  # Whether the results of a successful command have its log.
     is_draining: asyncio.Event
+    space_monitor: SpaceMonitor
 
 
 class ProcessKey(NamedTuple):

@@ -17,6 +17,7 @@ import sysconfig
 import tempfile
 from collections.abc import Callable
 from functools import cache, partial
+from itertools import filterfalse
 from pathlib import Path, PurePath
 from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
@@ -27,6 +28,8 @@ from skyledger.worker.processes.function_server import serve_calls
 from skyledger.worker.processes.supervisor import Program, fork_process, has_children
 
 _LIBRARY_PATH = re.compile(f"/(site|dist)-packages/|^{re.escape(sysconfig.get_path('stdlib'))}/")
+# Compiled code may keep TMPDIR where `_holds_text` cannot see it. In a child, this names its own directory.
+_IMPORT_TMPDIR = "/proc/thread-self/cwd"
 # Executing these nodes can neither change nor read a library's state. `ImportFrom` is checked separately.
 _INERT_STATEMENTS = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | ast.Expr | ast.If | ast.Try
 _INERT_OPERANDS = ast.Constant | ast.Name | ast.Tuple | ast.List | ast.Dict | ast.alias | ast.arg
@@ -43,7 +46,7 @@ class Preload(NamedTuple):
         def serve_with_libraries() -> None:
             with tempfile.TemporaryDirectory(prefix="skyledger-import-", dir=self.parent_directory) as path:
                 os.chdir(path)
-                os.environ["TMPDIR"], tempfile.tempdir = path, None
+                os.environ["TMPDIR"], tempfile.tempdir = _IMPORT_TMPDIR, None
                 can_share = _import_libraries(self._list_libraries(), Path(path).name)
             os.chdir("/")
             if can_share:
@@ -160,18 +163,34 @@ def _import_libraries(names: list[str], directory_name: str) -> bool:
     """Return False if the imports left state that forks would lose or must not share."""
     gc.freeze()  # `gc.get_objects` then returns only new objects.
     resources = _list_process_resources()
-    values: list[object] = []
+    values: list[object] = [sys.path]
     for name in names:
         with contextlib.suppress(Exception):  # A child imports the module again.
             values += vars(importlib.import_module(name)).values()
     # OpenBLAS stops its threads before a fork, and restarts them on demand.
     os.waitpid(fork_process(partial(os._exit, 0)), 0)
+    values += gc.get_objects()
+    values += [value for name, value in os.environ.items() if name != "TMPDIR"]
     new_types = set(map(type, gc.get_objects())) - {random.SystemRandom}
     return not (
         _list_process_resources() != resources
         or any(issubclass(kind, random.Random | numpy.random.BitGenerator) for kind in new_types)
-        or any(directory_name in str(value) for value in values if issubclass(type(value), str | PurePath))
+        or _holds_text(values, (directory_name, _IMPORT_TMPDIR))
     )
+
+
+def _holds_text(values: list[Any], texts: tuple[str, ...]) -> bool:
+    """Search and consume `values`, with their referents that the garbage collector does not track."""
+    visited_ids: set[int] = set()
+    while values:
+        value = values.pop()
+        if issubclass(type(value), str | bytes | PurePath):
+            if any(map(os.fsdecode(value).__contains__, texts)):
+                return True
+        elif id(value) not in visited_ids:
+            visited_ids.add(id(value))
+            values += filterfalse(gc.is_tracked, gc.get_referents(value))
+    return False
 
 
 def _list_process_resources() -> list[object]:

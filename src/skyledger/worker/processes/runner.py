@@ -13,6 +13,7 @@ from skyledger.worker.processes.commands import CommandCall
 from skyledger.worker.processes.functions import ProcessContext, ReserveCapacity
 from skyledger.worker.processes.in_worker import InWorkerCall, LoopGuard
 from skyledger.worker.processes.pool import FunctionPool
+from skyledger.worker.processes.space import SpaceMonitor
 
 MAX_UNSHARED_SLOTS = 64  # With more slots, the calls of an async function try to share one child.
 CHILD_MEMORY_MIB = 20  # About twice what a child and its supervisor use before their first job.
@@ -35,7 +36,7 @@ class AttemptRunner:
         self._hasher = FileHasher()
         fork_server = ForkServer(is_interactive=is_interactive)
         self._context = ProcessContext(
-            fork_server, reserve_capacity, tasks, slot_count, keeps_logs, asyncio.Event()
+            fork_server, reserve_capacity, tasks, slot_count, keeps_logs, asyncio.Event(), SpaceMonitor()
         )
         self._pool = FunctionPool(
             self._context,
@@ -46,6 +47,7 @@ class AttemptRunner:
     def close(self) -> None:
         """Call this after `tasks` has ended."""
         self._context.fork_server.close()
+        self._context.space_monitor.close()
         self._guard.close()
 
     def start_drain(self) -> None:

@@ -5,12 +5,14 @@
 1. It sends its pid and the path of a new directory, in which the worker then writes the job's inputs.
 2. It receives a `Launch`, and starts the program with its own stdin, stdout and stderr.
 3. When the program exits or exceeds its memory, it kills the remaining descendants and sends an `Exit`.
+   After a success, it first waits for those that write an output.
 4. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
 """
 
 import contextlib
 import ctypes
 import json
+import mmap
 import os
 import resource
 import select
@@ -18,16 +20,22 @@ import signal
 import socket
 import sys
 import tempfile
+import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
+from skyledger.system.file_versions import FileSnapshot
 from skyledger.worker.processes.memory import do_descendants_exceed
+from skyledger.worker.processes.writers import find_open_output
 
 SCRATCH_NAME = "scratch"
 EXEC_FAILURE_EXIT_CODE = 127
 MEMORY_CHECK_INTERVAL_S = 0.05
+WRITER_START_TIMEOUT_S = 0.2  # A background process has this long to open an output,
+WRITER_TIMEOUT_S = 10.0  # and this long to close it.
+WRITER_CHECK_INTERVAL_S = 0.01
 MAX_TMPDIR_BYTES = 64  # A socket's path has at most 107 bytes, and `multiprocessing` appends 32 to TMPDIR.
 # A batch system signals every process of a pilot, and this one must still clean up.
 IGNORED_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
@@ -46,12 +54,35 @@ class Launch(NamedTuple):
     # Linux's autogroup scheduling gives each session an equal share of the CPU. A shared child must not
     # get one, because its many calls would then starve its worker and the machine's other nodes.
     starts_session: bool = True
+    output_names: Sequence[str] = ()  # A command's output files, in its working directory.
 
 
 class Exit(NamedTuple):
     code: int  # The exit code, or the negated number of the signal that ended the process.
     peak_memory_mib: int = 0  # The largest resident set of the program, or of a process that it waited for.
     has_exceeded_memory: bool = False
+    was_signalled: bool = False  # The value of `SignalFlag`.
+    unfinished_output: str = ""  # One of `output_names` whose writer was killed.
+
+
+class SignalFlag:
+    """Whether a batch system has signalled this supervisor's processes. They all share the value."""
+
+    _memory: mmap.mmap
+
+    @classmethod
+    def install_handlers(cls) -> None:
+        cls._memory = mmap.mmap(-1, 1)
+        for signal_number in IGNORED_SIGNALS:
+            signal.signal(signal_number, cls.record_signal)
+
+    @classmethod
+    def record_signal(cls, *_: object) -> None:
+        cls._memory[0] = 1
+
+    @classmethod
+    def is_set(cls) -> bool:
+        return bool(cls._memory[0])
 
 
 def fork_process(run: Callable[[], object]) -> int:
@@ -96,6 +127,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
     connection = socket.socket(fileno=descriptors[3])
     os.setpgrp()
     adopt_orphans()
+    SignalFlag.install_handlers()
     signal.signal(signal.SIGCHLD, lambda *_: None)
     with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
         os.mkdir(scratch_directory := os.path.join(directory, SCRATCH_NAME))
@@ -110,9 +142,11 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
             os.close(descriptor)
         try:
             outcome = _wait_for_exit(pid, launch.max_memory_bytes, connection)
+            if outcome and outcome.code == 0 and launch.output_names:
+                outcome = outcome._replace(unfinished_output=_finish_writers(launch.output_names, connection))
         finally:
             _kill_descendants()
-        send_message(outcome)
+        send_message(outcome and outcome._replace(was_signalled=SignalFlag.is_set()))
         connection.recv(1)
 
 
@@ -124,7 +158,8 @@ def _prepare_process(launch: Launch) -> None:
         signal.signal(signal_number, signal.SIG_DFL)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would be deleted with the directory.
     with contextlib.suppress(ValueError):  # The site's own limit is lower.
-        resource.setrlimit(resource.RLIMIT_FSIZE, (launch.max_file_bytes, launch.max_file_bytes))
+        # The extra byte distinguishes a file that the limit has truncated.
+        resource.setrlimit(resource.RLIMIT_FSIZE, (launch.max_file_bytes + 1, launch.max_file_bytes + 1))
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
         file.write("1000")  # When memory runs out, the kernel kills a job rather than the worker.
     is_short = len(os.getcwdb()) <= MAX_TMPDIR_BYTES
@@ -152,6 +187,29 @@ def _wait_for_exit(pid: int, max_memory_bytes: int, connection: socket.socket) -
             return None
         with contextlib.suppress(BlockingIOError):
             os.read(signal_reader, select.PIPE_BUF)
+
+
+def _finish_writers(output_names: Sequence[str], connection: socket.socket) -> str:
+    """Kill all descendants once they have closed the outputs. Return an output that may be truncated."""
+    started_at = time.monotonic()
+    while _reap_child():
+        snapshot, open_name = FileSnapshot(output_names), find_open_output(output_names)
+        is_overdue = time.monotonic() - started_at > (
+            WRITER_TIMEOUT_S if open_name else WRITER_START_TIMEOUT_S
+        )
+        if is_overdue and not open_name and snapshot.find_changed_path():  # A writer has just finished.
+            is_overdue = time.monotonic() - started_at > WRITER_TIMEOUT_S
+        if is_overdue or select.select([connection], [], [], WRITER_CHECK_INTERVAL_S)[0]:
+            _kill_descendants()
+            return open_name or snapshot.find_changed_path() or ""
+    return ""
+
+
+def _reap_child() -> bool:
+    """Return whether another child remains."""
+    with contextlib.suppress(ChildProcessError):
+        os.waitpid(-1, os.WNOHANG)
+    return has_children()
 
 
 def _kill_descendants() -> None:

@@ -3,13 +3,16 @@
 import concurrent.futures.thread
 import contextlib
 import os
+import resource
 import signal
 import socket
 import sys
 import threading
 import time
 
-from skyledger.worker.processes.supervisor import adopt_orphans, has_children
+from skyledger.worker.failures import InfrastructureError
+from skyledger.worker.processes.space import check_free_space
+from skyledger.worker.processes.supervisor import SignalFlag, adopt_orphans, has_children
 
 # An executor's thread sets its result shortly before it becomes idle.
 THREAD_CHECK_COUNT = 20
@@ -47,6 +50,9 @@ class Workspace:
         self._directory = os.getcwd()
         self._mode, self._umask = os.stat(".").st_mode, 0
         self._import_threads: set[threading.Thread] = set()
+        self._worker_tmpdir = os.path.dirname(os.path.dirname(self._directory))
+        self._reset_at_ns = 0  # The directory's change time after `_reset_times`.
+        self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)  # Before the current job.
         self.is_reusable = True
 
     def start_calls(self) -> None:
@@ -55,15 +61,34 @@ class Workspace:
         self.is_reusable = not os.listdir() and not has_children()
         self._import_threads = set(threading.enumerate())
         self._umask = _read_umask()
-        os.utime(self._directory, (0, 0))  # Creating or removing an entry changes that.
+        self._reset_times()
 
-    def is_untouched(self) -> bool:
+    def _reset_times(self) -> None:
+        """Creating or removing an entry changes the modification time, even within one clock tick."""
+        os.utime(self._directory, (0, 0))
+        self._reset_at_ns = os.stat(self._directory).st_ctime_ns
+
+    def _is_directory_unused(self) -> bool:
+        """A program such as `tar` can restore the modification time."""
         try:
             status = os.stat(".")
-            is_unchanged = (os.getcwd(), status.st_mtime, status.st_mode) == (self._directory, 0, self._mode)
+            state = os.getcwd(), status.st_mtime, status.st_ctime_ns, status.st_mode
+            return state == (self._directory, 0, self._reset_at_ns, self._mode) and not os.listdir()
         except OSError:
             return False
-        return self.is_reusable and is_unchanged and not has_children()
+
+    def is_untouched(self) -> bool:
+        return self.is_reusable and self._is_directory_unused() and not has_children()
+
+    def check_faults(self) -> None:
+        """Raise `InfrastructureError` if the job may have ignored a failed write, or a terminated process."""
+        if SignalFlag.is_set() and (
+            has_children() or resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
+        ):
+            self.is_reusable = False
+            raise InfrastructureError("a termination signal reached the processes of a job")
+        if not self._is_directory_unused():
+            check_free_space(self._worker_tmpdir)
 
     def clean_directory(self) -> bool:
         """Return whether another job may run in this process. If not, its supervisor cleans up.
@@ -71,6 +96,7 @@ class Workspace:
         Libraries such as `multiprocessing` remember their directories and processes, and fail without them.
         """
         os.umask(self._umask)
+        self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
         if self._has_busy_threads():
             self.is_reusable = False
         elif not self.is_untouched():
@@ -78,7 +104,7 @@ class Workspace:
                 os.chdir(self._directory)
                 for name in os.listdir(self._directory):
                     os.unlink(f"{self._directory}/{name}")
-                os.utime(self._directory, (0, 0))
+                self._reset_times()
             self.is_reusable = self.is_untouched()
         return self.is_reusable
 

@@ -1,0 +1,10 @@
+import numpy as np
+import pytest
+
+from skyledger import PatchBatch
+
+
+@pytest.mark.parametrize("selection", [[False, True, True], np.array([False, True, True]), [1, -1]])
+def test_selected_patch_jobs_keep_their_own_inputs(selection):
+    batch = PatchBatch(np.arange(3), np.zeros(3), np.zeros(3), ["a", "b", "c"], 7, "lyra", 1, {})
+    assert [(job.patch, job.inputs) for job in batch.select_jobs(selection)] == [(1, "b"), (2, "c")]
