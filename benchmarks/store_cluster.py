@@ -15,10 +15,11 @@ from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfi
 from skyledger.deploy.processes import PYTHON_MODULE_COMMAND, Process, open_process_group
 from skyledger.net.certificates import create_certificates
 from skyledger.net.leader import LeaderClient
-from skyledger.net.rpc import Identity
+from skyledger.net.rpc import Identity, Network
 from skyledger.net.transport import open_network
 from skyledger.node.stamp import build_stamp, write_stamp
 from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.storage import SEND_HEARTBEAT, RetentionUpdate, StoreHeartbeat
 from skyledger.protocol.store import CHECK_FILES
 from skyledger.store.client import StoreClient
 from skyledger.system.disk import LocalDisk
@@ -43,7 +44,7 @@ async def start_stores(
     mbit_s: float = 1000,
     link_caps: dict[str, float] | None = None,
 ) -> AsyncIterator[LocalStores]:
-    """Start three stores at each of `sites`, and no registry. Each site has its own cluster file."""
+    """Start three stores at each of `sites`, with its own cluster file and a stub of its registry."""
     async with contextlib.AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="skyledger-stores-")))
         cluster_path = directory / "cluster.toml"
@@ -71,6 +72,10 @@ async def start_stores(
             names = cluster.list_nodes(site, Role.STORE)
             for name in names:  # There is no registry from which to learn a cluster id.
                 write_stamp(LocalDisk(directory / "data" / name), build_stamp(cluster, name, "benchmark"))
+            registry = await stack.enter_async_context(
+                open_network(cluster, directory, Identity(site, Role.REGISTRY), f"{site}-registry-0")
+            )
+            registry.register_handler(SEND_HEARTBEAT, _admit_store)
             processes += [group.add_process(name, [*command, "--name", name]) for name in names]
         for process in processes:
             process.start()
@@ -78,18 +83,26 @@ async def start_stores(
         yield LocalStores(cluster_path, link, processes)
 
 
+async def _admit_store(_caller: Identity, _heartbeat: StoreHeartbeat) -> RetentionUpdate:
+    return RetentionUpdate(0, [])
+
+
+async def _wait_for_admission(network: Network, store: str) -> None:
+    client = LeaderClient(network, [store])
+    async with asyncio.timeout(START_TIMEOUT_S):
+        while (await client.call(CHECK_FILES, [], timeout_s=START_TIMEOUT_S)).contents_token is None:
+            await asyncio.sleep(0.1)
+
+
 @contextlib.asynccontextmanager
 async def open_client(cluster_path: Path, site: str, role: Role) -> AsyncIterator[StoreClient]:
-    """Yield a client once every store of `site` answers."""
+    """Yield a client once every store of `site` accepts uploads."""
     cluster = load_cluster(cluster_path)
     async with open_network(
         cluster, cluster_path.parent, Identity(site, role), f"{site}-{role}-benchmark"
     ) as network:
         await asyncio.gather(
-            *(
-                LeaderClient(network, [store]).call(CHECK_FILES, [], timeout_s=START_TIMEOUT_S)
-                for store in cluster.list_nodes(site, Role.STORE)
-            )
+            *(_wait_for_admission(network, store) for store in cluster.list_nodes(site, Role.STORE))
         )
         yield StoreClient(network, cluster)
 

@@ -1,6 +1,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from skyledger.config.cluster import Role
 from skyledger.handoff import locator
@@ -120,6 +121,33 @@ async def test_lost_requires_an_answer_from_every_store(store):
     duration_s, result = await measure_duration(cluster.ensure_replicas("westhaven", [file]))
     assert result == [UNREACHABLE]
     assert duration_s < 8
+
+
+@simulate_test
+async def test_store_with_an_outdated_store_list_proves_no_loss():
+    cluster = await start_cluster(store_count=4)
+    for store in cluster.list_stores()[:2]:
+        cluster.disks[store].set_full()
+    file, _ = await cluster.put_file(10)
+    sites = cluster.config.sites
+    old_site = replace(sites["lyra"], stores=sites["lyra"].stores[:2])
+    cluster.config = replace(cluster.config, sites=sites | {"lyra": old_site})
+    await cluster.restart_stores(cluster.list_stores("westhaven"))
+    assert await cluster.ensure_replicas("westhaven", [file]) == [UNREACHABLE]
+
+
+@simulate_test
+async def test_lost_pack_does_not_hide_the_failed_repair_of_another():
+    cluster = await start_cluster(sites=["lyra"], store_count=2)
+    completions = [complete_jobs(range(4 * index, 4 * index + 4)) for index in range(2)]
+    seal = await cluster.seal_completions(completions, 8)
+    lost_pack, other_pack = (completion.packs[0] for completion, _ in completions)
+    for disk in cluster.disks.values():
+        disk.remove_file(format_path(lost_pack))
+    cluster.disks["lyra-store-0"].remove_file(format_path(other_pack))
+    cluster.disks["lyra-store-0"].set_full()
+    files = BlockFiles(seal.manifest, (lost_pack.kind,), LOCAL, ignores_losses=True)
+    assert await cluster.connect_client(role=Role.REGISTRY).ensure_block_replicas([files]) == [DEGRADED]
 
 
 @simulate_test

@@ -101,8 +101,8 @@ class RecordingNetwork:
         except RpcError as error:
             append_event("error", request=tick, code=error.code, message=str(error))
             raise
-        if method is work.REPORT_WORK and reply.stale_holders:
-            append_event("error", request=tick, code="unavailable", message=f"stale: {reply.stale_holders}")
+        if method is work.REPORT_WORK and (reply.stale_holders or reply.needs_upload):
+            append_event("error", request=tick, code="unavailable", message=f"not committed: {reply}")
         elif method is not work.POLL_WORK:
             append_event("reply", request=tick, **self._describe_reply(reply))
         elif reply.reply:  # The leader decided it after the first transmission of the revision that it names.

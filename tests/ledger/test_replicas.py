@@ -4,6 +4,8 @@ from pyroaring import BitMap
 
 from skyledger.ledger.replicas import find_underreplicated_blocks
 from skyledger.ledger.view import build_status
+from skyledger.protocol.ledger import SiteModes
+from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.records import Release
 from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness, build_seal
@@ -45,3 +47,21 @@ def test_release_at_a_silent_site_is_a_problem_before_the_fence(ledger):
         "available sites, because northmoor is silent; "
         "remedy: reconnect northmoor or run `skyledger site fence northmoor`"
     ) in build_status(ledger, campaign, reports, LYRA, 0.0).problems
+
+
+@pytest.mark.parametrize(
+    ("fenced_sites", "is_degraded", "expected_kind"),
+    [
+        ((), False, ProblemKind.MISSING_COPIES),
+        ((NORTHMOOR,), True, ProblemKind.MISSING_COPIES),
+        ((NORTHMOOR,), False, ProblemKind.LOST_FILE),
+    ],
+)
+def test_failed_repair_is_not_called_a_loss(ledger, fenced_sites, is_degraded, expected_kind):
+    ledger.site_modes, blocks = SiteModes(fenced=fenced_sites), {CAMPAIGN: BitMap([I0]).serialize()}
+    fields = {"missing_blocks": blocks} | ({"degraded_blocks": blocks} if is_degraded else {})
+    reports = {site: build_report(site, **fields) for site in (LYRA, NORTHMOOR)}
+    reports[WESTHAVEN] = build_report(WESTHAVEN)
+    (problem,) = build_status(ledger, ledger.latest_campaign, reports, LYRA, 0.0).problem_details
+    assert problem.kind == expected_kind and "lyra cannot repair its copies" in problem.cause
+    assert ("at no available site" in problem.remedy) != is_degraded

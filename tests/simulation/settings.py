@@ -37,6 +37,8 @@ SMALL_CONSTANTS = {
     "skyledger.node.registry.RaftGroup": functools.partial(RaftGroup, limits=RAFT_LIMITS),
     "skyledger.registry.compaction.MIN_BYTES_PER_SNAPSHOT": 4096,
     "skyledger.registry.compaction.LOG_TO_SNAPSHOT_RATIO": 1,
+    "skyledger.registry.leader.auditing.STORAGE_PASS_INTERVAL_S": 4.0,
+    "skyledger.registry.leader.auditing.STORAGE_PASS_PAUSE_S": 0.01,
     "skyledger.registry.leader.node_health.SILENCE_TIMEOUT_S": 8.0,
     "skyledger.registry.leader.relocation.INTERVAL_S": 2.0,
     "skyledger.registry.leader.relocation.MIN_GARBAGE_BYTES": 4096,

@@ -111,6 +111,9 @@ async def test_an_input_that_is_corrupt_at_every_source_is_reported(cluster: Sim
 
 @simulate_cluster()
 async def test_stores_that_missed_a_fence_or_lost_their_disks_enforce_it(cluster: SimulatedCluster) -> None:
+    await cluster.wait_for_event(  # A store accepts no upload before its first heartbeat.
+        lambda event: event.method is SEND_HEARTBEAT and event.source == "lyra-store-0" and event.reply
+    )
     cluster.fabric.refusals.append(
         (
             lambda event: event.method is SEND_HEARTBEAT and event.source == "lyra-store-0",

@@ -102,6 +102,6 @@ def test_invariant_detects_an_unreported_shortage():
     with (
         mock.patch("skyledger.ledger.replicas.describe_shortage", return_value=[]),
         pytest.raises(ViolationError, match="shows no shortage"),
-        mock.patch("skyledger.registry.leader.repair.Repairer._describe_pending_audit", return_value=[]),
+        mock.patch("skyledger.registry.leader.auditing.Auditor._describe_pending_audit", return_value=[]),
     ):
         simulate_cluster()(stop_stores_of_two_sites)()

@@ -83,7 +83,7 @@ class Replicator:
             await self._client.ensure_replicas([pack for _, packs in expansions for pack in packs], options)
         )
         return {
-            block: max([availability, *map(partial(_classify_pack, block.manifest), packs, pack_results)])
+            block: max([availability, *map(partial(_classify_pack, block), packs, pack_results)])
             for block, (availability, packs) in zip(blocks, expansions, strict=True)
         }
 
@@ -231,9 +231,11 @@ class Replicator:
         return Availability.HELD if len(upload.holders) >= self._copy_count else Availability.DEGRADED
 
 
-def _classify_pack(manifest: FileRef, pack: FileRef, result: Availability) -> Availability:
+def _classify_pack(block: BlockFiles, pack: FileRef, result: Availability) -> Availability:
     """A result is reused even if its INTERMEDIATE packs are at another site or lost (R17.5)."""
-    if pack.kind != FileKind.INTERMEDIATE or pack.campaign == manifest.campaign:
+    if block.ignores_losses and result == Availability.LOST:
+        return Availability.HELD
+    if pack.kind != FileKind.INTERMEDIATE or pack.campaign == block.manifest.campaign:
         return result
     # While a store is down, no absence can be proved. The repair continues, but readers must not wait for it.
     return Availability.HELD if result == Availability.LOST else min(result, Availability.DEGRADED)

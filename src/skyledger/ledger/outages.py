@@ -59,6 +59,12 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
         for each in ledger.campaigns.values()
     ):
         yield f"{block_count:,} accepted block(s) are not yet at both other sites"
+    else:
+        for other in list_available_sites(sites):
+            if (count := reports[other].report.drain_dependencies.get(site)) is None:
+                yield f"{other} has not yet reported its copies"
+            elif count:
+                yield f"{other} has yet to check or repair its copies of {count:,} block(s) or documents"
     if not sites[site].stale:
         for other in sorted(sites.keys() - {site, *list_available_sites(sites)}):
             yield f"{other} is out of service, and the ledger needs two sites"

@@ -14,7 +14,6 @@ from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.operator import SiteStatus
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import AgedReport
-from skyledger.protocol.storage import SHARED_FILE_COPIES
 
 REQUIRED_SITES = 2
 
@@ -46,6 +45,18 @@ def _get_missing_blocks(campaign: Campaign, reports: Reports, site: str) -> BitM
     return BitMap.deserialize(data) if data else BitMap()
 
 
+def _find_unavailable_blocks(campaign: Campaign, excluded_sites: Collection[str], reports: Reports) -> BitMap:
+    blocks = find_underreplicated_blocks(campaign, excluded_sites, reports, replica_count=1)
+    for site, aged in reports.items():
+        if site not in excluded_sites and (data := aged.report.degraded_blocks.get(campaign.name)):
+            blocks -= BitMap.deserialize(data)
+    return blocks
+
+
+def _has_too_few_stores(aged: AgedReport) -> bool:
+    return aged.report.capacity.store_count < aged.report.capacity.pack_copies
+
+
 def format_campaign(campaign: Campaign) -> str:
     return f"{'release' if campaign.header.release else 'campaign'} {campaign.name}"
 
@@ -63,20 +74,27 @@ def describe_shortage(
     if not (blocks := find_underreplicated_blocks(campaign, excluded, reports)):
         return
     outages = [
-        _describe_outage(name, site)
+        _describe_outage(name, site, reports[name])
         for name, site in sites.items()
         if name in excluded
         or blocks.intersect(_get_missing_blocks(campaign, reports, name))
-        or (site.store_count < SHARED_FILE_COPIES and blocks - campaign.held_blocks[name])
+        or (_has_too_few_stores(reports[name]) and blocks - campaign.held_blocks[name])
     ]
     remedy = " and ".join(outage.remedy for outage in outages)
     awaits_fence = any(not (sites[name].fenced or sites[name].drain) for name in excluded)
-    if lost_blocks := find_underreplicated_blocks(campaign, excluded, reports, replica_count=1):
-        remedy += f"; {len(lost_blocks):,} of the blocks are at no available site, and may need a backup"
+    unavailable_blocks = _find_unavailable_blocks(campaign, excluded, reports)
+    # A site reports each loss that it can prove. No proof is possible while a fenced holder stays away.
+    may_be_lost = any(
+        site.fenced and unavailable_blocks.intersect(campaign.held_blocks[name])
+        for name, site in sites.items()
+    )
+    if unavailable_blocks:
+        remedy += f"; {len(unavailable_blocks):,} of the blocks are at no available site"
+        remedy += ", and may need a backup" if may_be_lost else ""
     elif len(sites) - len(outages) >= REQUIRED_SITES and not awaits_fence:
         remedy = f"wait while the other sites copy the blocks, or {remedy}"
     yield Problem(
-        ProblemKind.LOST_FILE if lost_blocks else ProblemKind.MISSING_COPIES,
+        ProblemKind.LOST_FILE if may_be_lost else ProblemKind.MISSING_COPIES,
         f"{format_campaign(campaign)} is short of copies: {len(blocks):,} of "
         f"{len(campaign.accepted_blocks):,} accepted block(s) are at fewer than {REQUIRED_SITES} "
         f"available sites, because {' and '.join(outage.cause for outage in outages)}",
@@ -84,12 +102,12 @@ def describe_shortage(
     )
 
 
-def _describe_outage(name: str, site: SiteStatus) -> _Outage:
+def _describe_outage(name: str, site: SiteStatus, aged: AgedReport) -> _Outage:
     if site.fenced:
         return _Outage(f"{name} is fenced", f"return {name} to service")
     if site.stale:
         return _Outage(f"{name} is silent", f"reconnect {name} or run `skyledger site fence {name}`")
-    if site.store_count < SHARED_FILE_COPIES:
+    if _has_too_few_stores(aged):
         cause = f"{name} has {site.store_count} writable store(s)"
         return _Outage(cause, f"start, replace or free space on the stores of {name}")
-    return _Outage(f"{name} lost files and cannot fetch them", f"check the stores and links of {name}")
+    return _Outage(f"{name} cannot repair its copies", f"check the stores and links of {name}")

@@ -105,7 +105,8 @@ async def run_store(
         tasks.create_task(releases.evict_idle_plans())
         tasks.create_task(reuse.evict_idle_plans())
         leader = LeaderClient(network, registry_nodes)
-        interval_s = compute_heartbeat_interval(len(cluster.sites[network.identity.site].stores))
+        store_count = len(cluster.sites[network.identity.site].stores)
+        interval_s = compute_heartbeat_interval(store_count)
         incarnation = cluster.get_incarnation(name)
         upload_queue = network.limiter.get_queue(TrafficClass.UPLOAD)
 
@@ -128,6 +129,7 @@ async def run_store(
                 storage=storage,
                 has_queue=network.limiter.is_overloaded or upload_queue.estimate_delay() > 0,
                 has_refused_callers=network.limiter.has_refused_callers,
+                store_count=store_count,
             )
 
         while True:

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from skyledger.config.cluster import Role
+from skyledger.config.cluster import MIN_PACK_COPIES, Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.ledger import Receipt
@@ -27,6 +27,7 @@ class Capacity(Message, frozen=True):
     is_paused: bool = False  # By its own operator. It cannot work, but keeps what it has started.
     has_silent_workers: bool = False  # `slot_count` omits many slots that timed out recently and may return.
     worker_sizes: tuple[Resources, ...] = ()  # The largest ones.
+    pack_copies: int = MIN_PACK_COPIES
 
     def can_hold(self, demand: Resources) -> bool:
         return any(size.can_hold(demand) for size in self.worker_sizes)
@@ -84,6 +85,10 @@ class SiteReport(Message, frozen=True):
     relayed_bytes: dict[str, int] = msgspec.field(default_factory=dict)
     repair_block_count: int = 0
     follower_lags: FollowerLags = msgspec.field(default_factory=dict)
+    # The `missing_blocks` that the site can still serve, from fewer than `pack_copies` stores.
+    degraded_blocks: dict[str, bytes] = msgspec.field(default_factory=dict)
+    # By drained site: how many of its accepted blocks, and campaigns' documents, this site has not confirmed.
+    drain_dependencies: dict[str, int] = msgspec.field(default_factory=dict)
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})

@@ -12,8 +12,6 @@ from skyledger.specs.pipeline import PipelineSpec
 
 BlockKey = tuple[str, int]  # Campaign and block.
 
-SHARED_FILE_COPIES = 2  # At each site, for a file that another site holds too (R2).
-
 
 class Purpose(enum.StrEnum):
     """Why bytes cross a link."""
@@ -35,7 +33,7 @@ class FetchOptions(Message, frozen=True):
 class Availability(enum.IntEnum):
     """The result of one attempt to hold files. The result for several files is the maximum."""
 
-    HELD = 0  # Fsynced on the required number of this site's stores.
+    HELD = 0  # Fsynced on `pack_copies` of this site's stores.
     DEGRADED = 1  # At this site, but too few stores could take a copy.
     UNREACHABLE = 2  # Not at this site now, but a store that may have it did not answer.
     LOST = 3  # Every store of this site and of the source sites answered that it has no copy.
@@ -49,6 +47,7 @@ class BlockFiles(Message, frozen=True):
     options: FetchOptions
     # If set, only the packs that this earlier block wrote are held. The manifest may be at any site.
     origin: BlockKey | None = None
+    ignores_losses: bool = False  # A LOST pack counts as HELD, so that it cannot hide another pack's failure.
 
 
 class SealRequest(Message, frozen=True):
@@ -122,6 +121,7 @@ class StoreHeartbeat(Message, frozen=True):
     relayed_bytes: dict[str, int] = msgspec.field(default_factory=dict)
     has_queue: bool = False  # Uploads wait at this store, or it refuses calls.
     has_refused_callers: bool = False  # Callers at this site wait to repeat a call after OVERLOADED.
+    store_count: int = 0  # The length of the site's `stores` list when this store started.
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.

@@ -51,6 +51,7 @@ class CheckReply(Message, frozen=True):
     # None until the store has its first `RetentionUpdate`: it cannot tell ABSENT from REFUSED before.
     contents_token: int | None
     is_site_wide: bool = False  # The states are those on the site's storage, not on one store's disk.
+    store_count: int = 0  # As in `StoreHeartbeat`. A caller with a shorter list cannot search the whole site.
 
 
 class ReplicaRequest(Message, frozen=True):

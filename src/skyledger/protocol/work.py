@@ -27,6 +27,8 @@ MIN_WORKER_TIMEOUT_S = 5.0
 # Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
 REPORT_TIMEOUT_S = 300.0
 
+StoreGeneration = tuple[int, int]  # A leader's term, and how often it has seen a store change.
+
 
 class Lease(Message, frozen=True):
     lease_id: int
@@ -230,6 +232,7 @@ class ReportRequest(Message, frozen=True):
     failures: list[Failure]
     cancelled_slot_seconds: float  # Used by jobs of cancelled leases since the last report.
     fetches: FetchUsage | None = None  # The input fetches since the last report.
+    store_generation: StoreGeneration | None = None  # The latest that the worker knew before its upload.
 
     @property
     def size(self) -> int:
@@ -266,6 +269,8 @@ class ReportReply(Message, frozen=True):
     verdicts: list[CompletionResult]  # One for each completion.
     # If not empty, nothing was committed, because these nodes may have lost their spooled rows.
     stale_holders: list[str] = []
+    store_generation: StoreGeneration | None = None
+    needs_upload: bool = False  # Nothing was committed, because a pack has lost a copy since its upload.
 
 
 def compute_worker_timeout(hold_s: float) -> float:

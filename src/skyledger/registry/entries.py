@@ -55,6 +55,12 @@ class StoresAudited(Message, frozen=True, tag="audited"):
     tokens: dict[str, int]
 
 
+class StoresAdmitted(Message, frozen=True, tag="stores"):
+    """The first `store_count` stores of the cluster file may have files."""
+
+    store_count: int
+
+
 class ViewFrozen(Message, frozen=True, tag="frozen"):
     """The global view when the ledger quorum was lost, so that the next leader shows the same (R9)."""
 
@@ -100,6 +106,7 @@ Entry = (
     | SlotsUsed
     | WorkerChange
     | StoresAudited
+    | StoresAdmitted
     | ViewFrozen
     | ViewUnfrozen
     | Relocation

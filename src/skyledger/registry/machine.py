@@ -25,6 +25,7 @@ class _Snapshot(StoredArray):
     is_paused: bool
     silent_seconds: Annotated[dict[str, int], AddedIn(2)] = {}
     storage: Annotated[entries.StorageBound, AddedIn(2)] = entries.StorageBound()
+    store_count: Annotated[int, AddedIn(4)] = 0
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -41,6 +42,7 @@ class RegistryMachine:
         self.is_paused = False  # By the site's own operator, for every campaign.
         self.silent_seconds: dict[str, int] = {}  # By silent site.
         self.storage = entries.StorageBound()
+        self.store_count = 0  # Of the latest `StoresAdmitted`.
         self.observers: list[Callable[[Entry], None]] = []
 
     @property
@@ -90,6 +92,8 @@ class RegistryMachine:
                 self.workers.discard(worker)
             case entries.StoresAudited(tokens):
                 self.audited_tokens = tokens
+            case entries.StoresAdmitted(store_count):
+                self.store_count = store_count
             case entries.SilenceObserved(silent_seconds):
                 self.silent_seconds = silent_seconds
             case entries.StorageBound():
@@ -119,6 +123,7 @@ class RegistryMachine:
             self.is_paused,
             self.silent_seconds,
             self.storage,
+            store_count=self.store_count,
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -136,6 +141,7 @@ class RegistryMachine:
         self.is_paused = state.is_paused
         self.silent_seconds = state.silent_seconds
         self.storage = state.storage
+        self.store_count = state.store_count
 
     def _copy_ledger(self, delta: LedgerDelta) -> None:
         for change in delta.campaigns:

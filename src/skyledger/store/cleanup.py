@@ -6,7 +6,6 @@ import logging
 from itertools import chain
 
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import BlockKey, RetentionUpdate
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.store.concurrency import split_batches
@@ -26,7 +25,6 @@ LISTING_PAUSE_S = 0.2  # After each block.
 SWEEP_INTERVAL_S = 10.0
 SWEEP_PAUSE_S = 0.02  # After each manifest.
 FAILED_SWEEP_PAUSE_S = 1.0  # A search for an absent manifest involves every store of the site.
-_PERMANENT_KINDS = (FileKind.MANIFEST, FileKind.PUBLISHED)
 
 
 class Cleaner:
@@ -117,5 +115,3 @@ class Cleaner:
             retention.refuse_unnamed_packs(file for file in swept_files if file not in named_files)
             await self._inventory.delete_refused(swept_files)
             await asyncio.sleep(SWEEP_PAUSE_S)
-        permanent_files = (file for file in named_files.intersection(files) if file.kind in _PERMANENT_KINDS)
-        self._inventory.record_permanent_files(block, len(list(permanent_files)))

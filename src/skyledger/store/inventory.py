@@ -53,9 +53,6 @@ class Inventory(abc.ABC):
     @abc.abstractmethod
     async def _delete_files(self, files: list[FileRef]) -> None: ...
 
-    def record_permanent_files(self, block: BlockKey, file_count: int) -> None:  # noqa: B027
-        """Learn how many files of the release a sweep has found in `block`."""
-
     def get_state(self, file: FileRef) -> FileState:
         """Answer from memory alone. If `is_site_wide`, an ABSENT file may exist."""
         if self.retention.is_refused(file):

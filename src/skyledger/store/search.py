@@ -17,6 +17,7 @@ class _Answer(NamedTuple):
     state: FileState
     contents_token: int | None
     is_site_wide: bool
+    store_count: int
 
 
 _Answers = dict[str, _Answer]  # By store.
@@ -79,7 +80,9 @@ async def _ask_stores(
         reply = await peers.call_store(store, CHECK_FILES, by_store[store])
         if isinstance(reply, CheckReply):
             for file, state in zip(by_store[store], reply.states, strict=True):
-                answers[file][store] = _Answer(state, reply.contents_token, reply.is_site_wide)
+                answers[file][store] = _Answer(
+                    state, reply.contents_token, reply.is_site_wide, reply.store_count
+                )
 
     await process_items(ask_store, by_store, SEARCH_BATCH_SIZE)
 
@@ -90,7 +93,8 @@ def _summarize_answers(answers: _Answers, placement: Placement) -> SearchResult:
     holders = [store for store in stores if answers[store].state == FileState.HELD]
     absent_stores = [store for store in stores if answers[store].state == FileState.ABSENT]
     tokens = [answers[store].contents_token for store in absent_stores]
-    store_count, is_proven = len(placement.stores), bool(tokens)
+    store_count = max([len(placement.stores), *(answer.store_count for answer in answers.values())])
+    is_proven = bool(tokens)
     if any(answer.is_site_wide for answer in answers.values()):  # A silent store has no files of its own.
         store_count, is_proven = len(answers), _spans_two_mounts(absent_stores, placement)
     missing_count = len(tokens) + states.count(FileState.NOT_VISIBLE)

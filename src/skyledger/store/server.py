@@ -41,6 +41,7 @@ class FileServer:
     ) -> None:
         self._inventory = inventory
         self._receiver = receiver
+        self._store_count = len(cluster.sites[network.identity.site].stores)
         # By role, or the small requests of handoffs would spend the credit that a large read accumulates.
         self._budgets = {role: create_budgets(network, cluster, Direction.SEND) for role in Role}
 
@@ -58,6 +59,10 @@ class FileServer:
             if piece.file.kind not in _WRITABLE_KINDS[caller.role]:
                 raise RpcError(ErrorCode.FORBIDDEN, f"role {caller.role} may not write {piece.file}")
             _validate_piece(piece)
+        if not (self._inventory.retention.is_loaded or self._inventory.is_site_wide):
+            raise RpcError(
+                ErrorCode.UNAVAILABLE, "no registry leader has admitted this store since its start"
+            )
         for piece in pieces:
             if piece.offset == 0:
                 self._inventory.count_if_revoked(piece.file)
@@ -86,7 +91,7 @@ class FileServer:
         validate_files(files)
         states = await self._inventory.check_files(files)
         token = self._inventory.contents_token if self._inventory.retention.is_loaded else None
-        return CheckReply(states, token, self._inventory.is_site_wide)
+        return CheckReply(states, token, self._inventory.is_site_wide, self._store_count)
 
 
 async def _answer_ping(_caller: Identity, _request: None) -> None:

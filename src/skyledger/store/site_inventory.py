@@ -14,7 +14,7 @@ from random import Random
 from cachetools import LRUCache, TTLCache
 
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.files import NO_BLOCK, FileRef
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.client import StoreClient
@@ -70,7 +70,6 @@ class SiteInventory(Inventory):
         self._recent_cross_checks: TTLCache[FileRef, None] = TTLCache(
             MAX_FAULTY_FILES, CROSS_CHECK_LIFETIME_S, get_time
         )
-        self._permanent_file_counts: dict[BlockKey, int] = {}
         self._audited_outage_count = 0
         monitor.listeners.append(self._handle_availability_change)
 
@@ -238,20 +237,10 @@ class SiteInventory(Inventory):
 
     async def list_blocks(self) -> list[BlockKey]:
         blocks = await self._storage.start_read(self._storage.list_blocks)
-        return list(filter(self.maintains_block, dict.fromkeys([*blocks, *self._permanent_file_counts])))
+        return list(filter(self.maintains_block, blocks))
 
     async def list_files(self, block: BlockKey) -> list[FileRef]:
-        files = await self._storage.start_read(partial(self._storage.scan_block, block))
-        if block[1] == NO_BLOCK:
-            self.record_permanent_files(block, len(files))
-        return files
-
-    def record_permanent_files(self, block: BlockKey, file_count: int) -> None:
-        """Detect deletions by others, such as a purge policy, of files that nobody reads."""
-        if file_count < self._permanent_file_counts.get(block, 0):
-            logger.warning("files of campaign %s, block %d are missing", *block)
-            self.request_repair()
-        self._permanent_file_counts[block] = file_count
+        return await self._storage.start_read(partial(self._storage.scan_block, block))
 
     async def _delete_files(self, files: list[FileRef]) -> None:
         for file in files:

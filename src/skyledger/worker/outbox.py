@@ -16,9 +16,10 @@ from skyledger.protocol.work import (
     REPORT_TIMEOUT_S,
     REPORT_WORK,
     Backlog,
-    CompletionResult,
     CompletionStatus,
+    ReportReply,
     ReportRequest,
+    StoreGeneration,
 )
 from skyledger.store.direct import StorageMismatchError
 from skyledger.system.backoff import Backoff
@@ -89,6 +90,7 @@ class Outbox:
         self._unreported_bytes = 0
         self._unreported_job_count = 0
         self._is_schema_final = False
+        self._store_generation: StoreGeneration | None = None
         self.has_capacity = asyncio.Event()
         self.has_capacity.set()
 
@@ -186,11 +188,16 @@ class Outbox:
             is_schema_final=self._is_schema_final,
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
-        verdicts: list[CompletionResult] = []
-        upload = _Delivery(Backlog.UPLOADS, f"storing packs of {subject}", flushed_at)
-        if await self._retry_call(upload, partial(self._context.stores.put_files, packs)):
-            request = ReportRequest([completion], [], 0.0, self._meter.take_usage())
-            verdicts = await self._send_report(subject, request, flushed_at)
+        reply, usage = ReportReply([], needs_upload=True), None
+        while reply.needs_upload:
+            generation = self._store_generation
+            upload = _Delivery(Backlog.UPLOADS, f"storing packs of {subject}", flushed_at)
+            if not await self._retry_call(upload, partial(self._context.stores.put_files, packs)):
+                break
+            usage = usage or self._meter.take_usage()
+            request = ReportRequest([completion], [], 0.0, usage, store_generation=generation)
+            reply = await self._send_report(subject, request, flushed_at)
+        verdicts = reply.verdicts
         self._is_schema_final |= any(verdict.is_schema_final for verdict in verdicts)
         if verdicts and verdicts[0].status == CompletionStatus.SCHEMA_CONFLICT:
             # The expected schema changes at most twice, to the block's and to the ledger's.
@@ -220,22 +227,21 @@ class Outbox:
             # The leader retries a failed job once a poll no longer lists it.
             self._context.poller.request_poll()
 
-    async def _send_report(
-        self, subject: str, request: ReportRequest, flushed_at: float
-    ) -> list[CompletionResult]:
-        """Return no verdicts if the report is refused permanently."""
-        verdicts: list[CompletionResult] = []
+    async def _send_report(self, subject: str, request: ReportRequest, flushed_at: float) -> ReportReply:
+        """The reply has no verdicts if the report is refused permanently."""
+        reply = ReportReply([])
         receipts: Receipts = {}
         call_front_end = partial(
             self._context.front_end.call_once, REPORT_WORK, timeout_s=REPORT_TIMEOUT_S, lane=FRONT_END_LANE
         )
 
         async def call_leader() -> None:
+            nonlocal reply
             reply = await self._context.row_replicator.send_report(request, receipts, call_front_end)
-            verdicts.extend(reply.verdicts)
+            self._store_generation = reply.store_generation
 
         await self._retry_call(_Delivery(Backlog.REPORTS, f"reporting {subject}", flushed_at), call_leader)
-        return verdicts
+        return reply
 
     async def _retry_call(self, delivery: _Delivery, call: Callable[[], Awaitable[object]]) -> bool:
         """Return True once `call` succeeds, or False if it is refused permanently.

@@ -110,7 +110,7 @@ class Monitor:
             self.control.check_acknowledgement(event.request)
         elif event.reply is None:
             return
-        elif event.method is REPORT_WORK and not event.reply.stale_holders:
+        elif event.method is REPORT_WORK and not (event.reply.stale_holders or event.reply.needs_upload):
             for completion, verdict in zip(event.request.completions, event.reply.verdicts, strict=True):
                 self.registry.check_acknowledgement(completion, verdict)
         elif event.method is GET_STATUS:

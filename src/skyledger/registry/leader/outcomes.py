@@ -10,6 +10,7 @@ from skyledger.protocol.frontend import MAX_BATCH_SIZE, ReportResult
 from skyledger.protocol.work import Completion, CompletionResult, ReportReply, ReportRequest
 from skyledger.registry.entries import Entry, SlotsUsed
 from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.pack_verification import PackVerifier
 from skyledger.registry.validation import validate_outcome
 from skyledger.system.clock import get_time
 
@@ -21,7 +22,10 @@ GROUPS_PER_BATCH_INTERVAL = 2
 
 
 class OutcomeRecorder:
-    def __init__(self, context: LeaderContext, get_batch_interval: Callable[[], float]) -> None:
+    def __init__(
+        self, context: LeaderContext, get_batch_interval: Callable[[], float], verifier: PackVerifier
+    ) -> None:
+        self._verifier = verifier
         self._get_batch_interval = get_batch_interval
         self._context = context
         self._majority = len(context.cluster.sites[context.site].registry) // 2 + 1
@@ -39,13 +43,23 @@ class OutcomeRecorder:
             # All front ends' batches then share one write, one fsync and one message to each follower.
             await asyncio.sleep(-get_time() % (interval_s / GROUPS_PER_BATCH_INTERVAL))
         await self._context.wait_for_batch_turn(len(requests))
-        reports, refusals = [], {}
+        reports, refusals = {}, {}
         for index, request in enumerate(requests):
             try:
-                reports.append(self._build_entries(request))
+                reports[index] = self._build_entries(request)
             except RpcError as error:
                 refusals[index] = ReportResult(None, (error.code, str(error)))
-        replies = iter(await self._commit_reports(reports, sum(request.size for request in requests)))
+        generation = self._verifier.store_generation
+        for index in await self._verifier.find_incomplete_reports(
+            {index: requests[index] for index in reports}
+        ):
+            del reports[index]
+            refusals[index] = ReportResult(ReportReply([], [], generation, needs_upload=True))
+        size = sum(request.size for request in requests)
+        try:
+            replies = iter(await self._commit_reports(list(reports.values()), size))
+        finally:
+            self._verifier.audit_if_outdated((requests[index] for index in reports), generation)
         return [refusals.get(index) or ReportResult(next(replies)) for index in range(len(requests))]
 
     async def _commit_reports(self, reports: list[list[Entry]], size: int) -> list[ReportReply]:
@@ -59,8 +73,9 @@ class OutcomeRecorder:
                     entries.clear()
                 commits += map(self._context.commit_entry, entries)
             results = iter(await asyncio.gather(*commits))
+        generation = self._verifier.store_generation
         return [
-            ReportReply(list(filter(None, itertools.islice(results, len(entries)))), nodes)
+            ReportReply(list(filter(None, itertools.islice(results, len(entries)))), nodes, generation)
             for entries, nodes in zip(reports, stale_holders, strict=True)
         ]
 

@@ -11,7 +11,7 @@ from skyledger.ledger.replicas import REQUIRED_SITES
 from skyledger.ledger.rules import list_unaccepted_work
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef, Seal
-from skyledger.protocol.ledger import CreateCampaign, Publish
+from skyledger.protocol.ledger import AddHolder, CreateCampaign, Publish, Receipt
 from skyledger.protocol.operator import PublishReply, PublishRequest, SubmitRequest
 from skyledger.protocol.release import BuildRequest
 from skyledger.protocol.sites import CONFIRM_FILES, ConfirmRequest
@@ -107,7 +107,21 @@ class Publisher:
             self._replicator.replicate_documents(request.documents, rereads_copy=True),
             self._context.stores.ensure_block_replicas(blocks),
         )
+        pairs = zip(request.seals, block_results, strict=True)
+        if held_seals := [seal for seal, result in pairs if result == Availability.HELD]:
+            await self._record_replicas(held_seals)
         return document_results + block_results
+
+    async def _record_replicas(self, seals: list[Seal]) -> None:
+        """A replica counts only once the ledger lists it: readers, repair and `status` know no other."""
+        campaign = self._context.get_campaign(seals[0].manifest.campaign)
+        held_blocks = campaign.ledger.held_blocks[campaign.site]
+        if seals := [seal for seal in seals if seal.manifest.block not in held_blocks]:
+            receipts = [Receipt(seal, campaign.site, has_inputs=False) for seal in seals]
+            await asyncio.gather(*map(self._context.commit_entry, receipts))
+            await self._link.propose_command(
+                AddHolder(campaign.name, [seal.manifest.block for seal in seals])
+            )
 
     async def _commit_release(self, campaign: SiteCampaign, operator: str) -> PublishReply:
         reply = await self._prepare_release(campaign, is_check_only=False)

@@ -11,13 +11,13 @@ from skyledger.protocol.sites import Activity, AgedReport, Capacity, RunningLeas
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import describe_waiting_jobs
 from skyledger.registry.failures import ExhaustedState
+from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
-from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.replication import BlockReplicator, describe_loss
 from skyledger.registry.leader.reusing import Reuser
 from skyledger.registry.leader.sealing import Sealer
@@ -34,7 +34,7 @@ class Reporter:
         context: LeaderContext,
         peers: Peers,
         monitor: StoreMonitor,
-        repairer: Repairer,
+        auditor: Auditor,
         replicator: BlockReplicator,
         dispatcher: Dispatcher,
         receiver: Receiver,
@@ -46,7 +46,7 @@ class Reporter:
         self._context = context
         self._peers = peers
         self._monitor = monitor
-        self._repairer = repairer
+        self._auditor = auditor
         self._replicator = replicator
         self._dispatcher = dispatcher
         self._receiver = receiver
@@ -93,10 +93,12 @@ class Reporter:
             inbound_links=self._monitor.sum_link_counters(),
             slow_transfers=self._receiver.list_slow_transfers(),
             link_mbit_s=context.cluster.get_link_caps(context.site),
-            missing_blocks=self._repairer.serialize_missing_blocks(),
+            missing_blocks=self._auditor.serialize_missing_blocks(),
             routes={site: self._peers.get_route(site) for site in context.other_sites},
             relayed_bytes=self._monitor.sum_relayed_bytes(),
-            repair_block_count=self._repairer.count_pending_blocks(),
+            repair_block_count=self._auditor.count_pending_blocks(),
+            degraded_blocks=self._auditor.serialize_degraded_blocks(),
+            drain_dependencies=self._auditor.count_drain_dependencies(),
             follower_lags=self._node_health.get_follower_lags(),
         )
         if campaign is None:
@@ -176,6 +178,7 @@ class Reporter:
             speed_factor=scheduler.throughput.speed_factor if scheduler else 1.0,
             is_paused=self._context.machine.is_paused,
             has_silent_workers=self._dispatcher.has_silent_workers,
+            pack_copies=self._context.cluster.get_pack_copies(self._context.site),
             worker_sizes=leases.list_largest_sizes(),
         )
 

@@ -3,6 +3,7 @@
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.registry.invariants import InvariantChecker
 from skyledger.registry.leader import relocation
+from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.control import Controller
@@ -14,6 +15,7 @@ from skyledger.registry.leader.external_inputs import ExternalInputMonitor
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.outcomes import OutcomeRecorder
+from skyledger.registry.leader.pack_verification import PackVerifier
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.publishing import Publisher
 from skyledger.registry.leader.queries import QueryHandler
@@ -38,8 +40,11 @@ class LeaderServices:
         replicator = BlockReplicator(context, peers)
         self.monitor = StoreMonitor(context)
         repairer = Repairer(context, link, peers, replicator, self.monitor)
+        auditor = Auditor(context, repairer, self.monitor)
         self.dispatcher = Dispatcher(context, link, self.monitor)
-        self.recorder = OutcomeRecorder(context, self.dispatcher.get_batch_interval)
+        self.recorder = OutcomeRecorder(
+            context, self.dispatcher.get_batch_interval, PackVerifier(context, auditor)
+        )
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context, link)
         self.reuser = Reuser(context, self.dispatcher)
@@ -49,7 +54,7 @@ class LeaderServices:
             context,
             peers,
             self.monitor,
-            repairer,
+            auditor,
             replicator,
             self.dispatcher,
             self.receiver,
@@ -75,6 +80,7 @@ class LeaderServices:
         link.start()
         peers.start()
         repairer.start()
+        auditor.start()
         sealer.start()
         self.reuser.start()
         checkpointer.start()

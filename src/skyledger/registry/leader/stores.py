@@ -17,7 +17,6 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import (
     MAX_REQUESTED_BLOCKS,
-    SHARED_FILE_COPIES,
     BlockKey,
     LinkCounters,
     Retention,
@@ -27,6 +26,7 @@ from skyledger.protocol.storage import (
 )
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.storage_binding import StorageBinding
+from skyledger.registry.leader.store_list import StoreList
 from skyledger.system.clock import get_time
 from skyledger.system.errors import NodeReplacedError
 from skyledger.system.events import EventSource
@@ -84,13 +84,11 @@ class StoreMonitor:
         self._retention_log = RetentionLog(context.machine.ledger)
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
         self._binding = StorageBinding(context)
+        self.store_list = StoreList(context)
         context.problem_sources.append(self._find_disk_problems)
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
-        if heartbeat.store not in self._last_report_times:
-            raise RpcError(
-                ErrorCode.INVALID, f"{heartbeat.store} is not a store of site {self._context.site}"
-            )
+        await self.store_list.admit_store(heartbeat)
         previous = self._heartbeats.get(heartbeat.store, heartbeat)
         if heartbeat.incarnation < previous.incarnation:
             # An audit may have counted its copies, so another must follow, but not after each restart.
@@ -137,12 +135,12 @@ class StoreMonitor:
     def _list_failed_stores(self) -> list[str]:
         return [store for store, heartbeat in self._degraded.items() if heartbeat.disk_failure]
 
-    def may_lack_files(self) -> bool:
-        """Return whether the stores that are down can be the only ones to serve a file."""
-        server_count = (
-            len(self._last_report_times) if self._context.machine.storage.url else SHARED_FILE_COPIES
+    def list_unavailable_holders(self) -> list[str]:
+        """Return the stores that are down, unless another store serves the same site storage."""
+        stores = self.list_down_stores()
+        return (
+            [] if self._context.machine.storage.url and len(stores) < len(self._last_report_times) else stores
         )
-        return len(self.list_down_stores()) >= server_count
 
     def count_writable_stores(self) -> int:
         stores = {store for store, heartbeat in self._degraded.items() if not heartbeat.is_writable}

@@ -1,0 +1,271 @@
+"""Decides when the site's holdings are checked, and tells `status`, drains and other sites the results."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+
+from pyroaring import BitMap
+
+from skyledger.ledger.replicas import format_campaign
+from skyledger.protocol.ledger import CampaignDelta, LedgerDelta, Receipt
+from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.storage import Availability
+from skyledger.protocol.work import Completion, StoreGeneration
+from skyledger.registry.audit import CampaignAudit, CheckQueue
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import BlockSealed, Entry, StoresAudited
+from skyledger.registry.holdings import DOCUMENTS_BLOCK, find_required_blocks, select_blocks_with_results
+from skyledger.registry.leader.context import LeaderContext, attempt_step
+from skyledger.registry.leader.repair import Repairer
+from skyledger.registry.leader.stores import StoreMonitor, format_stores
+from skyledger.system.events import EventSource
+
+AUDIT_INTERVAL_S = 1.0
+AUDIT_CONCURRENCY = 32  # For each `CheckQueue`.
+LOST_FILE_RETRY_S = 30.0
+REPORT_AUDIT_AFTER_S = 5.0  # A precautionary check that ends sooner is no problem.
+STORAGE_PASS_INTERVAL_S = 60.0
+STORAGE_PASS_PAUSE_S = 0.2  # After each block.
+
+_FAILURE_PROBLEMS = {
+    Availability.DEGRADED: Problem(
+        ProblemKind.MISSING_COPIES,
+        "too few of its stores can take a copy",
+        "start, replace or free space on the site's stores, and check the links between them",
+    ),
+    Availability.UNREACHABLE: Problem(
+        ProblemKind.MISSING_COPIES, "their files are unreachable", "check the stores and links of each site"
+    ),
+    Availability.LOST: Problem(
+        ProblemKind.LOST_FILE, "files are gone from every site", "restore a store's directory from a backup"
+    ),
+}
+
+
+class _ObservedHoldings:
+    """What this leader has seen of a campaign. A restored site learns of holdings that it never stored."""
+
+    def __init__(self, campaign: SiteCampaign) -> None:
+        self.held_blocks = campaign.ledger.held_blocks[campaign.site].copy()
+        self.manifests = {block: seal.manifest for block, seal in campaign.seals.items()}
+        self.release = campaign.ledger.header.release
+
+
+class Auditor:
+    def __init__(self, context: LeaderContext, repairer: Repairer, monitor: StoreMonitor) -> None:
+        self._context = context
+        self._repairer = repairer
+        self._monitor = monitor
+        self._tokens = context.machine.audited_tokens
+        self._change_count = 0
+        self._audits: dict[str, CampaignAudit] = {}
+        self._observed: dict[str, _ObservedHoldings] = {}
+        # Done jobs exist at this site only, so their repair must not wait for fetches over a slow link.
+        self._urgent_queue, self._replica_queue = CheckQueue(), CheckQueue()
+        # An earlier leader may have seen a store change.
+        self.has_store_changed = bool(self._tokens or context.machine.campaigns)
+        self._audit_changed: EventSource[()] = EventSource()
+        context.problem_sources += [self._describe_pending_audit, self._describe_failed_repairs]
+
+    def start(self) -> None:
+        context, changed = self._context, self._audit_changed
+        # The previous leader's unconfirmed blocks are unknown.
+        for campaign in reversed(context.machine.campaigns.values()):
+            self._add_campaign(campaign)
+        context.observe_entries(self._observe_entry)
+        events = changed, self._monitor.contents_changed
+        context.run_on_events(self._run_audit, *events, min_interval_s=AUDIT_INTERVAL_S)
+        context.run_on_events(self._mark_overdue_blocks, changed, min_interval_s=REPORT_AUDIT_AFTER_S)
+        context.run_on_events(self._retry_lost_blocks, changed, min_interval_s=LOST_FILE_RETRY_S)
+        if context.cluster.sites[context.site].storage:
+            context.run_on_events(self._check_site_storage)
+
+    @property
+    def store_generation(self) -> StoreGeneration:
+        """Changes with each audit of the whole site, which cannot cover the packs of later reports."""
+        return self._context.term, self._change_count
+
+    def schedule_block(self, campaign: str, block: int) -> None:
+        self._schedule_blocks(self._audits[campaign], BitMap([block]))
+
+    def count_pending_blocks(self) -> int:
+        """Count the blocks that the site's problems show as unchecked or failed."""
+        return sum(len(blocks | audit.find_failed_blocks()) for audit, blocks in self._list_reported_blocks())
+
+    def count_drain_dependencies(self) -> dict[str, int]:
+        """Return, by drained site, how many of its accepted blocks and documents are not confirmed here."""
+        counts = dict.fromkeys(self._context.machine.ledger.site_modes.drained, 0)
+        documents = BitMap([DOCUMENTS_BLOCK])
+        for audit, reported_blocks in self._list_reported_blocks() if counts else ():
+            held_blocks = audit.campaign.ledger.held_blocks
+            unconfirmed_blocks = reported_blocks | audit.find_unconfirmed_blocks()
+            confirmed_blocks = (held_blocks[self._context.site] | documents) - unconfirmed_blocks
+            for site in counts:
+                counts[site] += len((held_blocks[site] | documents) - confirmed_blocks)
+        return counts
+
+    def serialize_missing_blocks(self) -> dict[str, bytes]:
+        return self._serialize_blocks(CampaignAudit.find_missing_replicas)
+
+    def serialize_degraded_blocks(self) -> dict[str, bytes]:
+        return self._serialize_blocks(lambda audit: audit.failed_replicas[Availability.DEGRADED])
+
+    def _serialize_blocks(self, select_blocks: Callable[[CampaignAudit], BitMap]) -> dict[str, bytes]:
+        selections = ((name, select_blocks(audit)) for name, audit in self._audits.items())
+        return {name: blocks.serialize() for name, blocks in selections if blocks}
+
+    def _list_reported_blocks(self) -> list[tuple[CampaignAudit, BitMap]]:
+        """A store that is down leaves every block in doubt, although its audit has yet to start."""
+        self._observe_tokens()
+        if self._tokens.keys().isdisjoint(self._monitor.list_unavailable_holders()):
+            return [(audit, audit.reported_blocks) for audit in self._audits.values()]
+        ledger = self._context.machine.ledger
+        return [(audit, find_required_blocks(ledger, audit.campaign)) for audit in self._audits.values()]
+
+    def _describe_pending_audit(self) -> Iterator[Problem]:
+        reported_blocks, down_stores = self._list_reported_blocks(), self._monitor.list_unavailable_holders()
+        changes = self._context.machine.audited_tokens.items() - self._tokens.items()
+        stores = {store for store, _ in changes}.union(down_stores)
+        cause = f", because {format_stores(stores)} stopped, restarted or lost a file" if stores else ""
+        for audit, blocks in reported_blocks:
+            if block_count := len(blocks - audit.find_failed_blocks()):
+                yield Problem(
+                    ProblemKind.MISSING_COPIES if down_stores else ProblemKind.REPAIR,
+                    f"{format_campaign(audit.campaign.ledger)} may be short of copies: {self._context.site} "
+                    f"has yet to check and repair {block_count:,} block(s){cause}",
+                    "start or replace the stores that are down" if down_stores else "wait for the repair",
+                )
+
+    def _describe_failed_repairs(self) -> Iterator[Problem]:
+        for audit in self._audits.values():
+            for availability, problem in _FAILURE_PROBLEMS.items():
+                if blocks := audit.failed_blocks[availability]:
+                    cause = (
+                        f"{self._context.site} cannot repair its copies of {len(blocks):,} block(s) of "
+                        f"{format_campaign(audit.campaign.ledger)}, because {problem.cause}"
+                    )
+                    yield Problem(problem.kind, cause, problem.remedy)
+
+    def _add_campaign(self, campaign: SiteCampaign) -> None:
+        audit = self._audits[campaign.name] = CampaignAudit(campaign)
+        self._observed[campaign.name] = _ObservedHoldings(campaign)
+        self._schedule_blocks(audit, find_required_blocks(self._context.machine.ledger, campaign))
+
+    def _observe_entry(self, entry: Entry) -> None:
+        """An audit misses the files that were stored before it and are registered after it."""
+        match entry:
+            case LedgerDelta():
+                for change in entry.campaigns:
+                    self._observe_ledger_change(change)
+            case BlockSealed(seal=seal) | Receipt(seal=seal):
+                name, block = seal.manifest.campaign, seal.manifest.block
+                if local_seal := self._audits[name].campaign.get_local_seal(block):
+                    self._observed[name].manifests[block] = local_seal.manifest
+                if self.has_store_changed:
+                    self.schedule_block(name, block)
+            case Completion() if entry.reused and self.has_store_changed:  # `PackVerifier` checks the others.
+                self.schedule_block(entry.campaign, entry.block)
+
+    def _observe_ledger_change(self, change: CampaignDelta) -> None:
+        if (campaign := self._context.machine.campaigns.get(change.name)) is None:
+            return  # The delta was not applicable.
+        if change.name not in self._audits:
+            self._add_campaign(campaign)
+            self._observed[change.name].held_blocks.clear()
+        audit, observed = self._audits[change.name], self._observed[change.name]
+        unregistered_blocks = BitMap()
+        for record in change.blocks:
+            manifest = observed.manifests.pop(record.block, None)
+            if record.seal and campaign.site in record.holders and record.block not in observed.held_blocks:
+                observed.held_blocks.add(record.block)
+                receipt = campaign.get_receipt(record.seal.manifest, with_inputs=False)
+                if receipt is None and manifest != record.seal.manifest:
+                    unregistered_blocks.add(record.block)
+        self._schedule_blocks(audit, unregistered_blocks, is_reported=True)
+        # A changed record may end the obligation to hold a block.
+        changed_blocks = BitMap([record.block for record in change.blocks]) & audit.find_failed_blocks()
+        if observed.release != campaign.ledger.header.release:
+            observed.release = campaign.ledger.header.release
+            changed_blocks.add(DOCUMENTS_BLOCK)
+        self._schedule_blocks(audit, changed_blocks)
+
+    def _observe_tokens(self) -> None:
+        if (tokens := self._monitor.get_contents_tokens()) != self._tokens:
+            has_lost_token = not self._tokens.items() <= tokens.items()
+            self._tokens = tokens
+            self._invalidate_holdings(is_reported=has_lost_token)
+
+    def _invalidate_holdings(self, *, is_reported: bool) -> None:
+        machine = self._context.machine
+        self.has_store_changed |= is_reported
+        self._change_count += 1
+        for name, campaign in reversed(machine.campaigns.items()):
+            blocks = find_required_blocks(machine.ledger, campaign)
+            self._schedule_blocks(self._audits[name], blocks, is_reported=is_reported)
+
+    def _schedule_blocks(self, audit: CampaignAudit, blocks: BitMap, *, is_reported: bool = False) -> None:
+        if new_blocks := audit.invalidate_blocks(blocks, is_reported=is_reported):
+            self._queue_blocks(audit, new_blocks)
+
+    def _queue_blocks(self, audit: CampaignAudit, blocks: BitMap) -> None:
+        urgent_blocks = select_blocks_with_results(audit.campaign, blocks) | (
+            blocks & BitMap([DOCUMENTS_BLOCK])
+        )
+        for queue, batch in (
+            (self._urgent_queue, urgent_blocks),
+            (self._replica_queue, blocks - urgent_blocks),
+        ):
+            if batch and self._context.is_current:
+                queue.add_blocks(audit, batch)
+                for _ in range(min(len(batch), AUDIT_CONCURRENCY - queue.consumer_count)):
+                    queue.consumer_count += 1
+                    self._context.start_task(self._run_checks, queue)
+        self._audit_changed.emit()
+
+    async def _run_checks(self, queue: CheckQueue) -> None:
+        while item := queue.take_block():
+            audit, block = item
+            audit.start_check(block)
+            result = await self._context.start_task(self._repairer.repair_block, audit.campaign, block)
+            if result is None:
+                await asyncio.sleep(AUDIT_INTERVAL_S)
+            if not audit.finish_check(block, result):
+                self._queue_blocks(audit, BitMap([block]))
+            self._audit_changed.emit()
+        queue.consumer_count -= 1
+
+    async def _run_audit(self) -> float | None:
+        self._observe_tokens()
+        is_settled = True
+        for audit in self._audits.values():
+            blocks = audit.find_failed_blocks() - audit.failed_blocks[Availability.LOST]
+            self._schedule_blocks(audit, blocks)
+            is_settled &= not (blocks or audit.reported_blocks)
+        if is_settled and self._tokens != self._context.machine.audited_tokens:
+            await self._context.commit_entry(StoresAudited(self._tokens))
+        if not any(audit.find_unsettled_blocks() for audit in self._audits.values()):
+            await self._monitor.store_list.forget_removed_stores()
+        return self._monitor.compute_expiry_delay()
+
+    async def _mark_overdue_blocks(self) -> float | None:
+        for audit in self._audits.values():
+            audit.mark_overdue_blocks()
+        return (
+            REPORT_AUDIT_AFTER_S if any(audit.unchecked_blocks for audit in self._audits.values()) else None
+        )
+
+    async def _retry_lost_blocks(self) -> None:
+        """Another site may have been restored from a backup."""
+        for audit in self._audits.values():
+            self._schedule_blocks(audit, audit.failed_blocks[Availability.LOST])
+
+    async def _check_site_storage(self) -> float:
+        """Detect deletions by others, such as a purge policy. Stores keep no index of site storage."""
+        for audit in list(self._audits.values()):
+            for block in (DOCUMENTS_BLOCK, *audit.campaign.ledger.held_blocks[self._context.site]):
+                await asyncio.sleep(STORAGE_PASS_PAUSE_S)
+                is_confirmed = block not in audit.find_unconfirmed_blocks()
+                if is_confirmed and await attempt_step(
+                    self._repairer.detect_missing_files, audit.campaign, block
+                ):
+                    self._invalidate_holdings(is_reported=True)
+        return STORAGE_PASS_INTERVAL_S

@@ -1,0 +1,206 @@
+"""Repair, `status`, drains and publication agree on what a site must hold."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode
+from skyledger.protocol.control import DrainSite, ResumeSite
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.sites import OFFER_BLOCK
+from skyledger.protocol.store import FETCH_RANGES, READ_RANGES, REPAIR_PIECES
+from skyledger.protocol.work import REPORT_WORK
+from tests.simulation import hosts
+from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
+from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN
+
+SMALL_CLUSTER = {
+    "policy": Policy(),
+    "worker_count": 1,
+    "exposure_count": 8,
+    "pipeline": {"job_seconds": 0.05},
+}
+
+
+async def wait_for_status(cluster, site, predicate):
+    async with asyncio.timeout(cluster.settings.liveness_timeout_s):
+        while not predicate(await cluster.operators[site].get_status()):
+            await asyncio.sleep(0.2)
+
+
+def shows_repair(status, site):
+    prefixes = f"{site} has yet to check and repair", f"{site} cannot repair its copies"
+    has_problem = any(prefix in problem for problem in status.problems for prefix in prefixes)
+    assert has_problem == bool(status.sites[site].repair_block_count)
+    return has_problem
+
+
+def delay_calls(cluster, *methods):
+    cluster.fabric.refusals.append((lambda event: event.method in methods, ErrorCode.OVERLOADED))
+
+
+def replace_disk(host):
+    host.wipe_disk()
+    host.start()
+
+
+async def publish_campaign(cluster):
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+
+
+@simulate_cluster(store_count=2, shares=ONLY_LYRA, **SMALL_CLUSTER | {"pipeline": {"job_seconds": 0.5}})
+async def test_status_shows_the_repair_of_unaccepted_done_jobs(cluster):
+    await start_campaign(cluster, 1)
+    cluster.isolate_site(LYRA)
+    cluster.list_hosts(LYRA, Role.WORKER)[0].kill()
+    assert not any(record.seal for record in cluster.campaign.records.values())
+    stores = cluster.list_hosts(LYRA, Role.STORE)
+    packs = [file for file in stores[0].disk.list_intact_files() if file.kind == FileKind.INPUT]
+    delay_calls(cluster, READ_RANGES, REPAIR_PIECES)
+    stores[0].kill()
+    for pack in packs:
+        stores[0].disk.lose_file(pack)
+    stores[0].start()
+    await asyncio.sleep(7)
+    assert shows_repair(await cluster.operators[LYRA].get_status(), LYRA)
+    cluster.fabric.refusals.clear()
+    await wait_for_status(cluster, LYRA, lambda status: not shows_repair(status, LYRA))
+    assert any(map(stores[0].disk.has_intact_copy, packs))
+
+
+@pytest.mark.parametrize("replaced_disk_count", [1, 2])
+def test_report_that_follows_a_repair_commits_only_with_all_copies(replaced_disk_count):
+    @simulate_cluster(store_count=2, shares=ONLY_LYRA, **SMALL_CLUSTER)
+    async def run_test(cluster):
+        delay_calls(cluster, REPORT_WORK)
+        await cluster.submit_campaign()
+        await cluster.wait_for_event(lambda event: event.method is REPORT_WORK)
+        for host in cluster.list_hosts(LYRA, Role.STORE)[:replaced_disk_count]:
+            await asyncio.sleep(2)
+            replace_disk(host)
+        await asyncio.sleep(3)
+        cluster.fabric.refusals.clear()
+        event = await cluster.wait_for_event(
+            lambda event: event.method is REPORT_WORK and event.reply and event.reply.verdicts
+        )
+        packs = event.request.completions[0].packs
+        assert {cluster.monitor.files.count_intact_copies(pack)[LYRA] for pack in packs} == {2}
+        await cluster.wait_for_acceptance()
+
+    run_test()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("lost_kinds", [(FileKind.PUBLISHED,), (FileKind.DOCUMENT,)])
+def test_drain_and_status_wait_for_a_repair_that_starts_with_a_new_leader(lost_kinds):
+    @simulate_cluster(**SMALL_CLUSTER)
+    async def run_test(cluster):
+        def is_drained(status):
+            return status.sites[NORTHMOOR].drain == "drained"
+
+        await publish_campaign(cluster)
+        operator = cluster.operators[NORTHMOOR]
+        await operator.commit_action(None, DrainSite(NORTHMOOR), "")
+        await wait_for_status(cluster, NORTHMOOR, is_drained)
+        await operator.commit_action(None, ResumeSite(NORTHMOOR), "")
+        delay_calls(cluster, FETCH_RANGES)
+        for host in cluster.list_hosts(WESTHAVEN):
+            host.kill()
+            for file in host.disk.list_intact_files() if host.role == Role.STORE else ():
+                if file.kind in lost_kinds:
+                    host.disk.lose_file(file)
+            host.start()
+        await asyncio.sleep(5)
+        await operator.commit_action(None, DrainSite(NORTHMOOR), "")
+        await asyncio.sleep(2)
+        status = await operator.get_status()
+        assert not is_drained(status) and shows_repair(status, WESTHAVEN)
+        cluster.fabric.refusals.clear()
+        await wait_for_status(cluster, NORTHMOOR, is_drained)
+
+    run_test()
+
+
+@simulate_cluster(**SMALL_CLUSTER)
+async def test_holder_without_receipts_fetches_its_replicas(cluster):
+    await publish_campaign(cluster)
+    site = cluster.campaign.records[0].holders[1]
+    for host in cluster.list_hosts(site, Role.REGISTRY):  # The invariants forbid a rollback of the disks.
+        host.node.registry.latest_campaign.state.receipts.clear()
+        host.node.registry.latest_campaign._undeclared_blocks.clear()
+    cluster.wipe_stores(site)
+    await cluster.wait_for_repairs()
+
+
+@pytest.mark.parametrize("kind", [FileKind.DOCUMENT, FileKind.PUBLISHED])
+def test_file_deleted_from_site_storage_just_after_publication_is_restored(kind):
+    @simulate_cluster(storage_sites=(LYRA,), shares=ONLY_LYRA, **SMALL_CLUSTER)
+    async def run_test(cluster):
+        await publish_campaign(cluster)
+        await asyncio.sleep(1)
+        disk = cluster.filesystems[LYRA].disk
+        disk.lose_file(file := next(file for file in disk.list_intact_files() if file.kind == kind))
+        await cluster.wait_until(lambda: disk.has_intact_copy(file), "the file is restored")
+
+    names = (
+        f"skyledger.store.{name}_INTERVAL_S"
+        for name in ("cleanup.LISTING", "cleanup.SWEEP", "scrub.SITE_PASS")
+    )
+    with mock.patch.dict("tests.simulation.settings.SMALL_CONSTANTS", dict.fromkeys(names, 20.0)):
+        run_test()
+
+
+@simulate_cluster(**SMALL_CLUSTER)
+async def test_ledger_lists_the_replicas_that_publication_has_made(cluster):
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    cluster.isolate_site(NORTHMOOR)
+    await asyncio.sleep(3)
+    await cluster.publish_release()
+    assert all({LYRA, WESTHAVEN} <= set(record.holders) for record in cluster.campaign.records.values())
+    assert (await cluster.operators[LYRA].get_status()).underreplicated_block_count == 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("old_roles", [(Role.REGISTRY, Role.STORE), (Role.STORE,)])
+def test_added_stores_revoke_no_done_job_while_nodes_have_the_old_list(old_roles):
+    old_nodes = [f"{LYRA}-store-0", f"{LYRA}-store-1"]
+    old_nodes += [f"{LYRA}-registry-{index}" for index in range(3) if Role.REGISTRY in old_roles]
+
+    def patch_entry_point(run_node):
+        def run_with_old_list(name, config, *arguments):
+            if name in old_nodes:
+                site = replace(config.sites[LYRA], stores=config.sites[LYRA].stores[:2])
+                config = replace(config, sites=config.sites | {LYRA: site})
+            return run_node(name, config, *arguments)
+
+        return mock.patch.object(hosts, run_node.__name__, run_with_old_list)
+
+    @simulate_cluster(store_count=4, shares=ONLY_LYRA, policy=Policy(), worker_count=4)
+    async def run_test(cluster):
+        await start_campaign(cluster, 1)
+        delay_calls(cluster, OFFER_BLOCK)  # No block is accepted.
+        for is_full in (True, False):  # Workers then try the added stores.
+            for name in old_nodes[:2]:
+                cluster.hosts[name].disk.set_full(is_full)
+            await asyncio.sleep(3)
+        cluster.hosts[old_nodes[0]].kill()  # Starts an audit.
+        cluster.hosts[old_nodes[0]].start()
+        await asyncio.sleep(5)
+        status = await cluster.operators[LYRA].get_status()
+        assert count_done_jobs(cluster) and status.sites[LYRA].refused_job_count == 0
+        assert "addresses in sites.lyra.stores" in str(status.problems)
+        cluster.fabric.refusals.clear()
+        while old_nodes:
+            (host := cluster.hosts[old_nodes.pop()]).kill()
+            host.start()
+        await cluster.finish_campaign()
+        await wait_for_status(cluster, LYRA, lambda status: not status.problems)
+
+    with patch_entry_point(hosts.run_store), patch_entry_point(hosts.run_registry):
+        run_test()
