@@ -92,6 +92,11 @@ class Connection:
         names = (self.client.name, self.target)
         if names[0] != names[1] and not self._fabric.isolated_nodes.isdisjoint(names):
             return None
+        if (
+            names in self._fabric.blocked_dials
+            or (names[direction], names[1 - direction]) in self._fabric.cut_node_pairs
+        ):
+            return None
         source, target = self._sites[direction], self._sites[1 - direction]
         hops = list(starmap(self._fabric.topology.find_route, pairwise([source, *self._relay_sites, target])))
         return list(chain(*hops)) if all(hops) else None

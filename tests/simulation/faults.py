@@ -17,6 +17,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.hosts import Host
 from tests.simulation.loop import get_current_process
+from tests.simulation.network import Cut
 from tests.simulation.overload import SLOWDOWN_SCALES, Bottleneck, limit_capacity
 from tests.simulation.pipeline import JobKey
 from tests.simulation.settings import SITES
@@ -31,6 +32,7 @@ LONG_FAULT_SCALE = 7.0
 TRIGGER_TIMEOUT_S = 2.0
 NODE_SLOWDOWNS = (10, 50, 300)
 CRASH_DURATION_SCALE = 3  # A job crashes again only after the leader's timeout for the previous worker.
+NODE_CUT_DURATION_SCALE = 3  # A leader hands over after about 8 s.
 MAX_CRASH_COUNT = 4  # Enough for the losses to use one attempt.
 # A fault at the instant of one of these calls hits intervals that a random time almost never does.
 TRIGGER_METHODS = (
@@ -367,6 +369,21 @@ class FaultInjector:
         self._fabric.cut_link(host.site, peer, one_way=self._random.random() < 0.5)
         await asyncio.sleep(duration_s)
         self._fabric.heal_link(host.site, peer)
+
+    async def cut_node_links(self, host: Host, duration_s: float) -> None:
+        """Cut one link, or those to one role or all roles, inside or outside the site."""
+        random, cluster = self._random, self._cluster
+        host = random.choice((host, cluster.find_leader(host.site) or host))
+        is_local, role = random.random() < 0.6, random.choice((Role.REGISTRY, Role.STORE, None))
+        others = [each for each in cluster.list_hosts(role=role) if each is not host]
+        names = [each.name for each in others if (each.site == host.site) == is_local]
+        names = random.choice((names, [random.choice(names)]))
+        cut, is_inbound = random.choice(list(Cut)), random.random() < 0.5
+        for name in names:
+            self._fabric.cut_node_link(*((name, host.name) if is_inbound else (host.name, name)), cut)
+        await asyncio.sleep(NODE_CUT_DURATION_SCALE * min(duration_s, max(DURATIONS_S)))
+        for name in names:
+            self._fabric.heal_node_link(host.name, name)
 
     async def limit_link(self, host: Host, duration_s: float) -> None:
         peer = self._choose_other_site(host)

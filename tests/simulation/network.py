@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import enum
 import functools
 from collections.abc import Callable
 from random import Random
@@ -35,6 +36,14 @@ HEADER_BYTES = 32
 MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES
 
 _get_decoder = functools.cache(msgspec.msgpack.Decoder)
+
+
+class Cut(enum.Enum):
+    """What is dropped between two processes."""
+
+    BOTH_DIRECTIONS = enum.auto()
+    ONE_DIRECTION = enum.auto()  # The source's packets, on any connection.
+    DIALS = enum.auto()  # The connections that the source opens, as by a stateful firewall.
 
 
 class NetworkEvent(msgspec.Struct, frozen=True):
@@ -231,6 +240,8 @@ class SimulatedFabric:
         self.refusals: list[tuple[Callable[[NetworkEvent], object], ErrorCode]] = []  # Replace the handler.
         self.endpoints: dict[str, SimulatedNetwork] = {}
         self.isolated_nodes: set[str] = set()
+        self.cut_node_pairs: set[tuple[str, str]] = set()  # The sender and the receiver of packets.
+        self.blocked_dials: set[tuple[str, str]] = set()  # The client and the server of connections.
         self._random = random
         self._connections: dict[tuple[SimulatedNetwork, str, int], Connection] = {}
 
@@ -272,6 +283,17 @@ class SimulatedFabric:
         self.isolated_nodes.discard(name)
         self.update_connections()
 
+    def cut_node_link(self, source: str, target: str, cut: Cut = Cut.BOTH_DIRECTIONS) -> None:
+        (self.blocked_dials if cut is Cut.DIALS else self.cut_node_pairs).add((source, target))
+        if cut is Cut.BOTH_DIRECTIONS:
+            self.cut_node_pairs.add((target, source))
+        self.update_connections()
+
+    def heal_node_link(self, first: str, second: str) -> None:
+        for pairs in (self.cut_node_pairs, self.blocked_dials):
+            pairs.difference_update({(first, second), (second, first)})
+        self.update_connections()
+
     def cut_link(self, source_site: str, target_site: str, *, one_way: bool = False) -> None:
         self.topology.cut_times.setdefault((source_site, target_site), get_time())
         if not one_way:
@@ -289,6 +311,8 @@ class SimulatedFabric:
         self.topology.cut_times.clear()
         self.topology.isolated_sites.clear()
         self.isolated_nodes.clear()
+        self.cut_node_pairs.clear()
+        self.blocked_dials.clear()
         self.loss_probability = 0.0
         self.update_connections()
 

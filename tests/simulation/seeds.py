@@ -197,9 +197,14 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
                 inject_faults("pruning", random.randint(0, 3), CAMPAIGN_WINDOW_S),
             )
 
+    link_injector = FaultInjector(cluster, link_random := Random(f"node-links-{cluster.settings.seed}"))
     await asyncio.gather(
         operate_campaign(),
         inject_faults("campaign", random.randint(3, 14), CAMPAIGN_WINDOW_S * (4 if succession else 1)),
+        *(
+            link_injector.inject_fault(link_injector.cut_node_links, CAMPAIGN_WINDOW_S)
+            for _ in range(link_random.choice((0, 0, 1, 3)))
+        ),
     )
     if is_publication_deferred:
         await cluster.wait_for_repairs()

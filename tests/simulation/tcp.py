@@ -34,6 +34,7 @@ class Socket(asyncio.Transport):
         super().__init__()
         self.endpoint = endpoint
         self.is_connected = asyncio.Event()  # A refusal sets it too.
+        self.is_client = False
         self.is_reset = False
         self._fabric = fabric
         self._loop = asyncio.get_running_loop()
@@ -139,7 +140,9 @@ class Socket(asyncio.Transport):
 
     def _transmit_segments(self) -> None:
         fabric, segments = self._fabric, self._unsent_segments
-        while segments and (route := fabric.find_route(self.endpoint, self.peer.endpoint)):
+        while segments and (
+            route := fabric.find_route(self.endpoint, self.peer.endpoint, is_client=self.is_client)
+        ):
             fabric.topology.transmit_frame(self._stream, route, *segments.popleft())
         if self._is_closed and not segments:
             fabric.sockets.pop(self, None)

@@ -106,7 +106,10 @@ class SocketFabric(SimulatedFabric):
             process.create_task(bind_listener(network.listener, node))
         return network
 
-    def find_route(self, source: Endpoint, target: Endpoint) -> Route | None:
+    def find_route(self, source: Endpoint, target: Endpoint, *, is_client: bool) -> Route | None:
+        names = (source.name, target.name)
+        if names in self.cut_node_pairs or (names if is_client else names[::-1]) in self.blocked_dials:
+            return None
         if source.name != target.name and not self.isolated_nodes.isdisjoint((source.name, target.name)):
             return None
         route = self.topology.find_route(source.site, target.site)
@@ -157,7 +160,7 @@ class SocketFabric(SimulatedFabric):
         node = self._nodes[host]
         client = Socket(self, _dialing_endpoint.get())
         server = client.peer = Socket(self, Endpoint(node.name, node.site, SimulatedProcess("kernel")))
-        server.peer = client
+        server.peer, client.is_client = client, True
 
         def receive_syn() -> None:
             if (listener := self._listeners.get(node.name)) and listener.is_open:

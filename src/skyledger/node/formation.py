@@ -18,6 +18,7 @@ from skyledger.net.rpc import Identity, Network
 from skyledger.node import stamp as stamps
 from skyledger.node.confirmation import DirectoryConfirmation
 from skyledger.node.discovery import Discovery, ForeignClusterError, check_cluster_id, watch_cluster_id
+from skyledger.node.routes import register_probe_handler
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.disk import Disk, is_disk_full
@@ -68,6 +69,7 @@ class Formation:
         """Run the body on a stamped disk. Raise `NodeRefusedError` if that turns out to be foreign."""
         try:
             await self._prepare_disk()
+            register_probe_handler(self._cluster, self._network)
             async with (
                 watch_cluster_id(self._cluster, self._network),
                 open_background_tasks() as start_task,

@@ -10,6 +10,7 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.ledger.server import LedgerServer
 from skyledger.net.rpc import Identity, Network
+from skyledger.node.leadership import LeadershipMonitor, register_leadership_handlers
 from skyledger.protocol.deployment import GET_INCARNATION
 from skyledger.protocol.operator import GET_NODE_STATUS, GroupStatus, NodeStatus
 from skyledger.raft.group import RaftGroup, RestartRequiredError, Timing, initialize_group
@@ -93,6 +94,11 @@ class RegistryNode:
             name, cluster, network, self.registry_group, self.registry, self.ledger, self._spool
         )
         self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
+        self._leadership_monitors = [
+            LeadershipMonitor(name, cluster, network, group, self.ledger_group, self._get_disk_failure)
+            for group in (self.registry_group, self.ledger_group)
+        ]
+        register_leadership_handlers(cluster, network, self._leadership_monitors)
         network.register_handler(GET_NODE_STATUS, self._get_status)
         network.register_handler(GET_INCARNATION, self._get_incarnation)
 
@@ -109,13 +115,19 @@ class RegistryNode:
             tasks.create_task(self.registry_group.run(self._spool.restore_files))
             for part in (self.ledger_group, self._spool, self._registry_server, self._ledger_server):
                 tasks.create_task(part.run())
+            for monitor in self._leadership_monitors:
+                tasks.create_task(monitor.run())
             tasks.create_task(run_compaction(self.registry_group, self.registry))
+
+    def _get_disk_failure(self) -> str | None:
+        """An idle group does not notice a full disk, so each group's pause counts for both."""
+        return self._disk_monitor.failure or self.registry_group.pause_cause or self.ledger_group.pause_cause
 
     async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:
         return NodeStatus(
             _describe_group(self.registry_group),
             _describe_group(self.ledger_group),
-            disk_failure=self._disk_monitor.failure,
+            disk_failure=self._get_disk_failure(),
         )
 
     async def _get_incarnation(self, _caller: Identity, node: str) -> int:

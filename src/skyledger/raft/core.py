@@ -31,6 +31,7 @@ from skyledger.raft.state import HardState, NodeState, Write
 from skyledger.system.errors import NodeReplacedError
 
 MAX_WRITE_DURATION = 20  # For a leader, in units of `Timing.election_timeout_s`.
+CANDIDACY_DELAY = 5  # For a node that should not lead, in the same units. Its peers need about 2.
 
 
 class RaftCore:
@@ -43,6 +44,7 @@ class RaftCore:
         self._last_contacts: dict[str, tuple[float, Status]] = {}
         self._write_start_s = 0.0
         self._is_writing = False
+        self._earliest_candidacy_s = 0.0
 
     @property
     def needs_write(self) -> bool:
@@ -63,9 +65,9 @@ class RaftCore:
         if self.leader is None:
             if self._election.is_due:
                 self.follower = None
-                if not self._has_slow_write():  # A candidacy would make the peers wait for the slow write.
-                    self._election.start_pre_vote()
-                    self._advance_election()
+                # A candidacy would make the peers wait for a slow write.
+                if self.state.clock_s >= self._earliest_candidacy_s and not self._has_slow_write():
+                    self.start_pre_vote()
         elif self.leader.has_recent_quorum():
             self._election.reset_timer()
             self.leader.handle_tick()
@@ -122,6 +124,15 @@ class RaftCore:
             self.follower.send_ack()
         else:
             self._advance_election()
+
+    def postpone_candidacy(self) -> None:
+        """Let the peers campaign first. It is only a delay, because this node's log may be the longest."""
+        delay_s = CANDIDACY_DELAY * self.state.timing.election_timeout_s
+        self._earliest_candidacy_s = self.state.clock_s + delay_s
+
+    def start_pre_vote(self) -> None:
+        self._election.start_pre_vote()
+        self._advance_election()
 
     def start_election(self) -> None:
         """Campaign in the next term, without a further pre-vote."""
@@ -196,6 +207,8 @@ class RaftCore:
                 self.step_down()
                 self.follower = Follower(self.state, message.sender, message.nonce)
             self._election.reset_timer()
+            if not self.may_promote:  # As a leader, it would serve nothing until its data is restored.
+                self.postpone_candidacy()
             self.follower.handle_request(body, message.payloads)
         elif isinstance(body, FollowerReply):
             if self.leader is not None:

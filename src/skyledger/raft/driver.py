@@ -57,6 +57,7 @@ class Driver:
         self._create_state = partial(NodeState, node, membership, timing, limits)
         self._storage = LogStorage(disk, runtime_disk, name, limits.segment_bytes)
         self.core = RaftCore(self._create_state(RecoveredState(nonce=0)), random)  # Empty until recovery.
+        self.pause_cause: str | None = None  # Set while a storage call waits for space or a descriptor.
         self._is_paused = True  # A paused core gets neither messages nor ticks.
         self._is_stopped = False
         self._failure: Exception | None = None  # Raised in a caller's task, and to be raised by `run`.
@@ -197,21 +198,20 @@ class Driver:
 
     async def _call_storage(self, function: Callable[[], ValueT]) -> ValueT:
         """Run `function` in a thread. Without free space or a free descriptor, pause the core and retry."""
-        has_logged = False
         while True:
             try:
                 result = await asyncio.to_thread(function)
             except OSError as error:
                 if not (is_disk_full(error) or is_out_of_descriptors(error)):
                     raise
-                if not has_logged:
+                if self.pause_cause is None:
                     condition = "the disk has free space" if is_disk_full(error) else "a descriptor is free"
                     logger.warning("%s: paused until %s: %s", self._name, condition, error)
-                has_logged = True
+                self.pause_cause = "the disk is full" if is_disk_full(error) else "no file descriptor is free"
                 self._pause_core()
                 await asyncio.sleep(DISK_FULL_RETRY_S)
             else:
-                self._is_paused = False
+                self._is_paused, self.pause_cause = False, None
                 return result
 
     def _pause_core(self) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from random import Random
 from typing import Generic, Protocol, TypeVar
@@ -27,6 +27,7 @@ APPLY_SLICE_S = 0.01  # The event loop runs between slices, and between batches.
 APPLY_BATCH_ENTRIES = 256
 APPLY_BATCH_BYTES = 8 << 20
 MAX_APPLY_BACKLOG_S = 0.5
+TRANSFER_TIMEOUTS = 4  # For each step of a transfer, in units of `Timing.election_timeout_s`.
 DEFAULT_LIMITS = Limits()
 
 ResultT = TypeVar("ResultT")
@@ -60,11 +61,12 @@ class RaftGroup(Generic[ResultT]):
         """`random` draws the nonce of R12, so it must not repeat its sequence after a restart."""
         self.applied_index = 0
         self.disk_failure: str | None = None
-        self._name = name
+        self.name = name
         self._node = node
         self._state_machine = state_machine
         self._limits = limits
         self._mean_apply_s = 0.0
+        self._transferring_role: Leader | None = None
         self._driver = Driver(
             name, node, Membership(sites), timing, limits, network, disk, runtime_disk, random, incarnation
         )
@@ -109,6 +111,15 @@ class RaftGroup(Generic[ResultT]):
         return self._driver.core.state.status is Status.VOTER
 
     @property
+    def peers(self) -> list[str]:
+        return self._driver.core.state.peers
+
+    @property
+    def pause_cause(self) -> str | None:
+        """Why this node has left the group until it can write again."""
+        return self._driver.pause_cause
+
+    @property
     def log_bytes(self) -> int:
         """The size of the entries after the snapshot."""
         return self._log.count_bytes(0, self._log.last_index)
@@ -137,6 +148,38 @@ class RaftGroup(Generic[ResultT]):
             role.append_empty_entry()
             self._driver.notify_change()
 
+    async def transfer_leadership(self, successor: str, notify: Callable[[], Awaitable[None]]) -> None:
+        """Return once `successor` leads. `notify` makes it call `take_leadership`.
+
+        Proposals are refused meanwhile. After `TimeoutError` or `RpcError`, this node may still lead.
+        """
+        core = self._driver.core
+        if (role := core.leader) is None:
+            raise self._build_not_leader_error()
+        timeout_s = TRANSFER_TIMEOUTS * core.state.timing.election_timeout_s
+        self._transferring_role = role
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self._driver.wait_until(lambda: role.has_whole_log(successor))
+            core.postpone_candidacy()
+            async with asyncio.timeout(timeout_s):
+                await notify()
+                await self._driver.wait_until(lambda: self.leader == successor)
+        finally:
+            self._transferring_role = None
+
+    async def take_leadership(self, term: int) -> None:
+        """Campaign although the leader of `term` is alive, because it has asked for that."""
+        core = self._driver.core
+        if self.term == term and core.follower:
+            core.start_pre_vote()  # The peers refuse it, but their replies carry their nonces (R12.2).
+            self._driver.notify_change()
+            await asyncio.sleep(core.state.timing.election_timeout_s / 2)
+        if self.term != term or self.pause_cause:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} cannot succeed the leader of term {term}")
+        core.start_election()
+        self._driver.notify_change()
+
     async def wait_for_leadership(self) -> int:
         await self._driver.wait_until(lambda: self.is_leader)
         return self.term
@@ -164,9 +207,13 @@ class RaftGroup(Generic[ResultT]):
         role, log = self._require_leadership(), self._log
         if len(data) > MAX_ENTRY_BYTES:
             raise RpcError(ErrorCode.INVALID, f"entry of {len(data)} bytes exceeds {MAX_ENTRY_BYTES} bytes")
+        if role is self._transferring_role:
+            raise RpcError(
+                ErrorCode.UNAVAILABLE, f"{self._node} is transferring the leadership of {self.name}"
+            )
         backlog_bytes = log.count_bytes(min(self.applied_index, log.durable_index), log.last_index)
         if backlog_bytes >= self._limits.backlog_bytes:
-            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._name} has a backlog of {backlog_bytes} bytes")
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self.name} has a backlog of {backlog_bytes} bytes")
         future = asyncio.get_running_loop().create_future()
         self._proposals[self.term, role.append_data(data)] = future
         self._driver.notify_change()
@@ -206,13 +253,13 @@ class RaftGroup(Generic[ResultT]):
         return role
 
     def _build_not_leader_error(self) -> RpcError:
-        return RpcError(ErrorCode.NOT_LEADER, f"{self._node} does not lead {self._name}", leader=self.leader)
+        return RpcError(ErrorCode.NOT_LEADER, f"{self._node} does not lead {self.name}", leader=self.leader)
 
     def _select_payloads(self, indexes: Sequence[int], max_bytes: int) -> list[Payload]:
         payloads: list[Payload] = []
         for index in indexes:
             if index <= self._log.snapshot.index:
-                raise RpcError(ErrorCode.NOT_FOUND, f"{self._node} has compacted {self._name} index {index}")
+                raise RpcError(ErrorCode.NOT_FOUND, f"{self._node} has compacted {self.name} index {index}")
             if index > self.applied_index:
                 if payloads:
                     break
@@ -234,9 +281,9 @@ class RaftGroup(Generic[ResultT]):
     async def _log_leadership(self) -> None:
         while True:
             term = await self.wait_for_leadership()
-            logger.info("%s: %s leads term %d", self._name, self._node, term)
+            logger.info("%s: %s leads term %d", self.name, self._node, term)
             await self.wait_for_step_down(term)
-            logger.info("%s: %s no longer leads term %d", self._name, self._node, term)
+            logger.info("%s: %s no longer leads term %d", self.name, self._node, term)
 
     def _has_orphaned_proposal(self) -> bool:
         """Return whether the oldest pending proposal belongs to a leadership that has ended."""

@@ -69,6 +69,9 @@ class Leader:
             return nonce == self._state.nonce
         return self._state.known_nonces.get(node) == nonce and self._peers[node].has_joined
 
+    def has_whole_log(self, peer: str) -> bool:
+        return self._peers[peer].stream.match_index >= self._state.log.last_index
+
     def compute_follower_lags(self) -> dict[str, int]:
         commit_index = self._state.commit_index
         return {name: max(0, commit_index - peer.stream.match_index) for name, peer in self._peers.items()}

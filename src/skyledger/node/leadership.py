@@ -1,0 +1,197 @@
+"""A leader that cannot do a leader's work hands over to a peer that can (docs/consensus.md, Handover).
+
+Every node measures the same things in the same way, whatever its role, and the results have a total
+order. Leadership only moves down that order, so a fault that all nodes share causes no election.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.node.routes import PROBE_TIMEOUT_S, probe_route
+from skyledger.protocol.leadership import MEASURE_FITNESS, PING_REGISTRY, TAKE_LEADERSHIP, Fitness, Handover
+from skyledger.raft.group import RaftGroup
+from skyledger.system.backoff import Backoff
+from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_pair, gather_results
+
+logger = logging.getLogger(__name__)
+
+ROUND_INTERVAL_S = 2.0
+COMPARED_ROUND_COUNT = 2  # They follow the round in which the leader has found its deficit.
+SHARED_DEFICIT_INTERVAL_S = 10.0  # Between comparisons, while no peer is fitter and nothing changes.
+CALL_TIMEOUT_S = PROBE_TIMEOUT_S + 2.0
+RETRY_RANGE_S = (10.0, 600.0)  # After a handover that did not elect the successor.
+MAX_PROBED_STORES = 32
+
+
+class Deficit(NamedTuple):
+    """What a node lacks as a leader, the worst first. The lower of two is the fitter node's."""
+
+    has_fault: bool = False
+    lacks_own_site: bool = False
+    lacks_stores: bool = False
+    lacks_ledger: bool = False
+    unreachable_site_count: int = 0
+    unreachable_node_count: int = 0
+
+
+class LeadershipMonitor:
+    def __init__(
+        self,
+        node: str,
+        cluster: ClusterConfig,
+        network: Network,
+        group: RaftGroup[Any],
+        ledger_group: RaftGroup[Any],
+        get_disk_failure: Callable[[], str | None],
+    ) -> None:
+        self.group = group
+        self._node = node
+        self._site = cluster.nodes[node].site
+        self._cluster = cluster
+        self._network = network
+        self._ledger_group = ledger_group
+        self._get_disk_failure = get_disk_failure
+        stores = [] if group is ledger_group else cluster.list_nodes(self._site, Role.STORE)
+        self._stores = stores[:: 1 + len(stores) // MAX_PROBED_STORES]
+        self._targets = [*cluster.list_registry_nodes(cluster.sites), *self._stores]
+        self._backoff = Backoff(*RETRY_RANGE_S)
+        self._round_started_at = get_time()
+
+    async def run(self) -> None:
+        shared_deficit, compared_at = Deficit(), get_time()
+        while True:
+            await self._wait_for_next_round()
+            if self.group.leader != self._node:  # `is_leader` would omit a leader that is not a voter.
+                continue
+            term, fitness = self.group.term, await self.measure_fitness()
+            deficit = self._compute_min_deficit([fitness])
+            is_due = deficit != shared_deficit or get_time() > compared_at + SHARED_DEFICIT_INTERVAL_S
+            if any(deficit) and is_due:
+                if successor := await self._find_successor(term, fitness):
+                    await self._hand_over(term, successor, fitness)
+                compared_at = get_time()
+            shared_deficit = deficit
+
+    async def measure_fitness(self) -> Fitness:
+        targets = [target for target in self._targets if target != self._node]
+        results = await gather_results(probe_route(self._network, self._node, target) for target in targets)
+        routes = dict(zip(targets, results, strict=True)) | {self._node: True}
+        return Fitness(
+            self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter"),
+            [target for target, is_reachable in routes.items() if is_reachable],
+            [target for target, is_reachable in routes.items() if is_reachable is False],
+            self._ledger_group.leader,
+        )
+
+    async def _find_successor(self, term: int, first_fitness: Fitness) -> str | None:
+        """Return the fittest peer whose worst round was better than this node's best."""
+        own_rounds, peer_rounds = [first_fitness], {peer: list[Fitness]() for peer in self.group.peers}
+        deficits: dict[str, Deficit] = {}
+        for _ in range(COMPARED_ROUND_COUNT):
+            await self._wait_for_next_round()
+            polls = gather_results(map(self._poll_peer, peer_rounds))
+            fitness, replies = await gather_pair(self.measure_fitness(), polls)
+            own_rounds.append(fitness)
+            own_deficit, deficits = self._compute_min_deficit(own_rounds), {}
+            for (peer, rounds), reply in zip(peer_rounds.items(), replies, strict=True):
+                if reply and not reply.fault:
+                    rounds.append(reply)
+                    if (deficit := self._compute_max_deficit(rounds)) < own_deficit:
+                        deficits[peer] = deficit
+            if not deficits or (self.group.leader, self.group.term) != (self._node, term):
+                return None
+            peer_rounds = {peer: peer_rounds[peer] for peer in deficits}
+        return min(deficits, key=deficits.__getitem__)
+
+    async def _wait_for_next_round(self) -> None:
+        await asyncio.sleep(self._round_started_at + ROUND_INTERVAL_S - get_time())
+        self._round_started_at = get_time()
+
+    async def _poll_peer(self, peer: str) -> Fitness | None:
+        with suppress(RpcError):
+            return await self._network.call(peer, MEASURE_FITNESS, self.group.name, timeout_s=CALL_TIMEOUT_S)
+        return None
+
+    async def _hand_over(self, term: int, successor: str, fitness: Fitness) -> None:
+        name, nodes = self.group.name, ", ".join(fitness.unreachable_nodes) or "a leader of the ledger"
+        cause = fitness.fault or f"it cannot reach {nodes}"
+        logger.warning("%s: %s hands over to %s, because %s", name, self._node, successor, cause)
+        try:
+            await self.group.transfer_leadership(
+                successor,
+                lambda: self._network.call(
+                    successor, TAKE_LEADERSHIP, Handover(name, term), timeout_s=CALL_TIMEOUT_S
+                ),
+            )
+        except (RpcError, TimeoutError) as error:
+            logger.warning("%s: %s did not take over: %r", name, successor, error)
+            await asyncio.sleep(self._backoff.record_failure())
+        else:
+            self._backoff.reset_delay()
+
+    def _compute_min_deficit(self, rounds: Sequence[Fitness]) -> Deficit:
+        """Count only what has failed in every round."""
+        return self._compute_deficit(
+            {node for node in self._targets if all(node in each.unreachable_nodes for each in rounds)},
+            has_fault=all(each.fault for each in rounds),
+            lacks_ledger=all(each.ledger_leader in (None, *each.unreachable_nodes) for each in rounds),
+        )
+
+    def _compute_max_deficit(self, rounds: Sequence[Fitness]) -> Deficit:
+        """Count whatever has not worked in every round."""
+        return self._compute_deficit(
+            {node for node in self._targets if any(node not in each.reachable_nodes for each in rounds)},
+            has_fault=False,
+            lacks_ledger=any(each.ledger_leader not in each.reachable_nodes for each in rounds),
+        )
+
+    def _compute_deficit(
+        self, unreachable_nodes: set[str], *, has_fault: bool, lacks_ledger: bool
+    ) -> Deficit:
+        def lacks_majority(site: str) -> bool:
+            nodes = self._cluster.list_nodes(site, Role.REGISTRY)
+            return 2 * len(unreachable_nodes.intersection(nodes)) > len(nodes)
+
+        deficit = Deficit(
+            has_fault,
+            unreachable_site_count=sum(map(lacks_majority, self._cluster.sites)),
+            unreachable_node_count=len(unreachable_nodes),
+        )
+        if self.group is self._ledger_group:
+            return deficit
+        store_count = len(set(self._stores) - unreachable_nodes)
+        return deficit._replace(
+            lacks_own_site=lacks_majority(self._site),
+            lacks_stores=store_count < self._cluster.get_pack_copies(self._site),
+            lacks_ledger=lacks_ledger,
+        )
+
+
+def register_leadership_handlers(
+    cluster: ClusterConfig, network: Network, monitors: Sequence[LeadershipMonitor]
+) -> None:
+    def get_monitor(caller: Identity, name: str) -> LeadershipMonitor:
+        for monitor in monitors:
+            sites = {cluster.nodes[peer].site for peer in monitor.group.peers}
+            if monitor.group.name == name and caller.site in sites:
+                return monitor
+        raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} has no member of Raft group {name!r}")
+
+    async def answer_ping(_caller: Identity, _request: None) -> None:
+        pass
+
+    async def measure_fitness(caller: Identity, name: str) -> Fitness:
+        return await get_monitor(caller, name).measure_fitness()
+
+    async def take_leadership(caller: Identity, handover: Handover) -> None:
+        await get_monitor(caller, handover.group).group.take_leadership(handover.term)
+
+    network.register_handler(PING_REGISTRY, answer_ping)
+    network.register_handler(MEASURE_FITNESS, measure_fitness)
+    network.register_handler(TAKE_LEADERSHIP, take_leadership)

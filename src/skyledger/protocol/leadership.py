@@ -1,0 +1,34 @@
+"""Calls with which the leader of a Raft group finds a fitter peer, and hands over to it."""
+
+from types import NoneType
+
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import Method
+from skyledger.protocol.files import Message
+
+_REGISTRY = (Role.REGISTRY,)
+
+
+class Fitness(Message, frozen=True):
+    """One node's measurement of what a leader needs. A target that was only busy is in neither list."""
+
+    fault: str | None  # Of the node's own disk or data.
+    reachable_nodes: list[str]
+    unreachable_nodes: list[str]
+    ledger_leader: str | None  # The node that its replica of the ledger follows.
+
+
+class Handover(Message, frozen=True):
+    group: str
+    term: int
+
+
+# The target calls the node that the request names, and passes on any error.
+PROBE_ROUTE: Method[str, None] = Method(
+    "leadership.probe_route", str, NoneType, _REGISTRY, _REGISTRY, is_cancellable=True
+)
+PING_REGISTRY: Method[None, None] = Method(
+    "leadership.ping", NoneType, NoneType, (Role.REGISTRY, Role.STORE), _REGISTRY
+)
+MEASURE_FITNESS = Method("leadership.measure", str, Fitness, _REGISTRY, _REGISTRY, is_cancellable=True)
+TAKE_LEADERSHIP: Method[Handover, None] = Method("leadership.take", Handover, NoneType, _REGISTRY, _REGISTRY)
