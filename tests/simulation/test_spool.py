@@ -1,6 +1,7 @@
 """Rows that workers write to the registry nodes' spools survive what rows in the log survive (P1)."""
 
 import asyncio
+import errno
 from contextlib import nullcontext
 
 import pytest
@@ -123,3 +124,103 @@ async def test_block_is_redone_if_every_copy_of_its_rows_is_corrupt(cluster):
     cluster.fabric.refusals.clear()
     await cluster.finish_campaign()
     assert MoveReason.LOSS in list_move_reasons(cluster)
+
+
+def delete_spool(host):
+    host.disk.remove_directory("spool")
+
+
+def corrupt_spool(host):
+    for path in list_spool(host):
+        host.disk.flip_bytes(path, 10)
+
+
+def fail_spool_calls(patch, host, error_number):
+    def open_unless_spooled(path, **options):
+        if path.startswith("spool/"):
+            raise OSError(error_number, errno.errorcode[error_number])
+        return open_file(path, **options)
+
+    open_file = host.disk.open_file
+    patch.setattr(host.disk, "open_file", open_unless_spooled)
+
+
+@pytest.mark.parametrize(
+    ("damage_spool", "loses_runtime_directory"),
+    [
+        (delete_spool, False),
+        pytest.param(corrupt_spool, False, marks=pytest.mark.slow),
+        pytest.param(delete_spool, True, marks=pytest.mark.slow),
+    ],
+)
+def test_holder_that_restarts_without_its_files_restores_them_before_it_votes(
+    damage_spool, loses_runtime_directory
+):
+    async def run_script(cluster):
+        await spool_without_sealing(cluster)
+        host, other = list_followers(cluster)
+        if loses_runtime_directory:
+            host.runtime_disk.wipe()
+            await asyncio.sleep(8)  # The node recreates it.
+        host.kill()
+        damage_spool(host)
+        host.start()
+        await cluster.wait_until(lambda: host.is_voter, f"{host.name} votes")
+        await wipe_until_voter(cluster, other)
+        await finish_without_loss(cluster)
+
+    run_cluster(run_script, Settings(liveness_timeout_s=30.0, **OPTIONS))
+
+
+@pytest.mark.slow
+@simulate_cluster(**OPTIONS)
+async def test_holder_with_intact_files_keeps_its_nonce(cluster):
+    await start_campaign(cluster)
+    host = list_followers(cluster)[0]
+    nonce = host.node.registry_group.nonce
+    while not cluster.campaign.is_complete or list_spool(host):
+        host.kill()
+        host.start()
+        await asyncio.sleep(2.3)  # Includes a sweep.
+        assert host.node.registry_group.nonce == nonce
+
+
+@pytest.mark.slow
+@simulate_cluster(**OPTIONS)
+async def test_rows_get_another_copy_while_a_holder_is_down(cluster):
+    await spool_without_sealing(cluster)
+    host, other = list_followers(cluster)
+    host.destroy()
+    await asyncio.sleep(20)
+    corrupt_spool(other)
+    await finish_without_loss(cluster)
+
+
+@pytest.mark.slow
+@simulate_cluster(**OPTIONS)
+async def test_transient_read_errors_lose_no_file(cluster):
+    await spool_without_sealing(cluster)
+    with pytest.MonkeyPatch.context() as patch:
+        for host in cluster.list_hosts(LYRA, Role.REGISTRY):
+            fail_spool_calls(patch, host, errno.EIO)
+        cluster.fabric.refusals.clear()
+        await asyncio.sleep(10)
+    await finish_without_loss(cluster)
+
+
+@pytest.mark.slow
+@simulate_cluster(**OPTIONS)
+async def test_status_names_a_node_that_cannot_restore_its_spool(cluster):
+    async def count_problems():
+        await asyncio.sleep(6)
+        problems = (await cluster.operators[LYRA].get_status()).problems
+        return sum(f"{host.name} cannot restore" in problem and "ENOSPC" in problem for problem in problems)
+
+    await spool_without_sealing(cluster)
+    host = list_followers(cluster)[0]
+    host.wipe_disk()
+    with pytest.MonkeyPatch.context() as patch:
+        fail_spool_calls(patch, host, errno.ENOSPC)
+        host.start()
+        assert await count_problems() == 1
+    assert await count_problems() == 0

@@ -18,6 +18,7 @@ from skyledger.registry.compaction import run_compaction
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.server import RegistryServer
 from skyledger.registry.spool import RowSpool
+from skyledger.registry.spool_files import SpoolDirectory
 from skyledger.system.concurrency import preserve_cancellation
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor
@@ -89,7 +90,8 @@ class RegistryNode:
             timing=LEDGER_TIMING,
             **host,
         )
-        self._spool = RowSpool(name, network, self._disk_monitor.disk, self.registry_group, self.registry)
+        spool_directory = SpoolDirectory(self._disk_monitor.disk, runtime_disk)
+        self._spool = RowSpool(name, network, spool_directory, self.registry_group, self.registry)
         self._registry_server = RegistryServer(
             name, cluster, network, self.registry_group, self.registry, self.ledger, self._spool
         )
@@ -112,12 +114,16 @@ class RegistryNode:
         self._disk_monitor.listeners.append(propagate_failure)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._disk_monitor.run())
-            tasks.create_task(self.registry_group.run(self._spool.restore_files))
+            tasks.create_task(self._run_registry_group())
             for part in (self.ledger_group, self._spool, self._registry_server, self._ledger_server):
                 tasks.create_task(part.run())
             for monitor in self._leadership_monitors:
                 tasks.create_task(monitor.run())
             tasks.create_task(run_compaction(self.registry_group, self.registry))
+
+    async def _run_registry_group(self) -> None:
+        await self._spool.recover_files()
+        await self.registry_group.run(self._spool.restore_files)
 
     def _get_disk_failure(self) -> str | None:
         """An idle group does not notice a full disk, so each group's pause counts for both."""
@@ -128,6 +134,7 @@ class RegistryNode:
             _describe_group(self.registry_group),
             _describe_group(self.ledger_group),
             disk_failure=self._get_disk_failure(),
+            restore_failure=self._spool.describe_restore_failure(),
         )
 
     async def _get_incarnation(self, _caller: Identity, node: str) -> int:

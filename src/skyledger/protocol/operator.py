@@ -165,6 +165,7 @@ class NodeStatus(msgspec.Struct):
     registry: GroupStatus
     ledger: GroupStatus
     disk_failure: str | None = None
+    restore_failure: str | None = None  # Why its spool lacks files.
 
 
 class CampaignOutline(Message, frozen=True):

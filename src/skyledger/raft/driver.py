@@ -79,6 +79,9 @@ class Driver:
             self._storage.set_blank()
             raise RestartRequiredError(f"Raft group {self._name} must restart blank: {error}") from error
 
+    def discard_nonce(self) -> None:
+        self._storage.discard_nonce()
+
     def notify_change(self) -> None:
         """Schedule sending the core's output and testing the predicates of `wait_until`."""
         self._changed.set()

@@ -141,6 +141,10 @@ class RaftGroup(Generic[ResultT]):
     def get_known_incarnation(self, node: str) -> int:
         return self._driver.core.state.get_known_incarnation(node)
 
+    def discard_nonce(self) -> None:
+        """Call before `run` if data outside the log is lost, so that it is restored (R12.8). It blocks."""
+        self._driver.discard_nonce()
+
     def set_disk_failure(self, failure: str | None) -> None:
         """A leader steps down only if its followers outpace its own write, so an idle one starts a write."""
         self.disk_failure = failure

@@ -116,9 +116,13 @@ class LogStorage:
         self._restore_runtime_record()
         return True
 
+    def discard_nonce(self) -> None:
+        """Make the next `recover_state` a cold start."""
+        self._runtime_disk.remove_file(self._runtime_path)
+
     def set_blank(self) -> None:
         """Durably record that this node has lost data. Call it after `close`."""
-        self._runtime_disk.remove_file(self._runtime_path)
+        self.discard_nonce()
         self._directory.create_directory()
         self._directory.set_blank()
 

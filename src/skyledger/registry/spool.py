@@ -1,16 +1,15 @@
 """Holds the rows of large completions, which workers write to a majority of the nodes themselves (P1).
 
 The completion's log entry names the holders. A holder restores its files from the others before it
-votes with a new nonce, and whenever it finds one missing or corrupt.
+votes with a new nonce, and whenever it finds one missing or corrupt. While a holder is down, the other
+nodes copy its files too.
 """
 
 import asyncio
 import errno
 import itertools
 import logging
-import re
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TypeVar
 
@@ -18,25 +17,26 @@ from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest as compute_digest
 
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.operator import GET_NODE_STATUS
 from skyledger.protocol.spool import READ_SPOOL, SPOOL_LANE, SPOOL_ROWS, SpoolFile, SpoolReceipt
-from skyledger.protocol.work import Completion, CompletionResult
+from skyledger.protocol.work import Completion, CompletionResult, SpooledRows
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.machine import RegistryMachine
+from skyledger.registry.spool_files import SpoolDirectory, format_path
 from skyledger.registry.validation import validate_outcome
-from skyledger.system.concurrency import gather_pair, process_items
-from skyledger.system.disk import Buffer, Disk
+from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_pair, gather_results, process_items
+from skyledger.system.disk import Buffer
 
 logger = logging.getLogger(__name__)
 
-DIRECTORY = "spool"
-TEMPORARY_PREFIX = "temporary."
 MAX_DISK_CALLS = 4  # The default executor has at least five threads, and the log's writes need one.
 READ_TIMEOUT_S = 10.0
 RETRY_INTERVAL_S = 0.5
 SWEEP_INTERVAL_S = 5.0
 SCRUB_BYTES_PER_S = 16 << 20
-
-_FILE_NAME = re.compile(r"(\d+)\.(\d+)\.([0-9a-f]+)\.(.+)")  # The inverse of `_format_path`.
+HOLDER_TIMEOUT_S = 10.0  # A holder that returns within this time costs no extra copies.
+UNREADABLE_TIMEOUT_S = 600.0  # A file whose reads have failed with EIO for this long counts as lost.
 
 ResultT = TypeVar("ResultT")
 
@@ -46,26 +46,40 @@ class RowSpool:
         self,
         node: str,
         network: Network,
-        disk: Disk,
+        directory: SpoolDirectory,
         group: RaftGroup[CompletionResult | None],
         machine: RegistryMachine,
     ) -> None:
         self._node = node
         self._network = network
-        self._disk = disk
+        self._directory = directory
         self._group = group
         self._machine = machine
         self._files: dict[SpoolFile, None] = {}  # An ordered set, so that the scrub starts with old files.
         self._is_loaded = asyncio.Event()
-        self._has_directory = False
+        self._damaged_since: dict[SpoolFile, float] = {}  # Those of `_files` whose last read failed.
+        self._restore_errors: dict[SpoolFile, str] = {}
+        self._down_since: dict[str, float] = {}  # By holder.
+        self._silent_peers: set[str] = set()  # Reads try them last, or each would wait for a timeout.
         self._disk_calls = asyncio.Semaphore(MAX_DISK_CALLS)
         self._write_numbers = itertools.count()
         network.register_handler(SPOOL_ROWS, self._spool_rows)
         network.register_handler(READ_SPOOL, lambda _caller, file: self._read_local_copy(file))
 
-    async def run(self) -> None:
-        self._files = dict.fromkeys(await asyncio.to_thread(self._recover_directory))
+    async def recover_files(self) -> None:
+        """Call before the group runs, so that a node that has lost a file starts with a new nonce."""
+        self._files = dict.fromkeys(
+            await asyncio.to_thread(self._directory.recover_files, self._group.discard_nonce)
+        )
         self._is_loaded.set()
+
+    def describe_restore_failure(self) -> str | None:
+        if error := next(reversed(self._restore_errors.values()), None):
+            return f"cannot restore {len(self._restore_errors)} of its spool files: {error}"
+        return None
+
+    async def run(self) -> None:
+        await self._is_loaded.wait()
         await gather_pair(self._run_sweeps(), self._run_scrub())
 
     async def restore_files(self) -> None:
@@ -76,7 +90,7 @@ class RowSpool:
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
         await self._is_loaded.wait()
-        await process_items(restore_until_done, self._list_assigned_files(), MAX_DISK_CALLS)
+        await process_items(restore_until_done, self._list_assigned_files({self._node}), MAX_DISK_CALLS)
 
     async def load_rows(self, completion: Completion) -> Completion:
         """Return a log entry's `completion` with its rows. Raise DATA_LOSS if no holder has them."""
@@ -103,13 +117,39 @@ class RowSpool:
             if obsolete_files := list(filter(self._is_obsolete, self._files)):
                 for file in obsolete_files:
                     del self._files[file]
-                await asyncio.to_thread(self._remove_files, obsolete_files)
-            for file, holders in self._list_assigned_files():
-                if self._group.is_voter and file not in self._files:
-                    await self._restore_file(file, holders)
+                await asyncio.to_thread(self._directory.remove_files, obsolete_files)
+            self._damaged_since = {
+                file: at for file, at in self._damaged_since.items() if file in self._files
+            }
+            if self._files:
+                await asyncio.to_thread(self._directory.restore_markers, list(self._files))
+            if self._group.is_voter:
+                await self._restore_missing_files()
+
+    async def _restore_missing_files(self) -> None:
+        files = dict(self._list_assigned_files({self._node, *await self._find_down_holders()}))
+        self._restore_errors = {file: error for file, error in self._restore_errors.items() if file in files}
+        for file, holders in files.items():
+            if not self._is_intact(file) or file in self._restore_errors:
+                await self._restore_file(file, holders)
+
+    async def _find_down_holders(self) -> list[str]:
+        async def is_down(node: str) -> bool:
+            try:
+                status = await self._network.call(node, GET_NODE_STATUS, None, timeout_s=READ_TIMEOUT_S)
+            except RpcError as error:
+                return not error.is_overload
+            self._silent_peers.discard(node)
+            return bool(status.disk_failure) or not status.registry.is_voter
+
+        holders = {node for _, _, rows in self._iterate_rows() for node in rows.holders}
+        peers = [node for node in self._group.peers if node in holders]
+        down_peers = itertools.compress(peers, await gather_results(map(is_down, peers)))
+        self._down_since = {node: self._down_since.get(node, get_time()) for node in down_peers}
+        return [node for node, since in self._down_since.items() if get_time() - since >= HOLDER_TIMEOUT_S]
 
     async def _run_scrub(self) -> None:
-        """Reading a corrupt file removes it from `_files`, so that the next sweep restores it."""
+        """Reading a damaged file records it, so that the next sweep restores it."""
         while True:
             for file in list(self._files):
                 try:
@@ -126,13 +166,24 @@ class RowSpool:
         record = campaign.records[file.block]
         return campaign.is_abandoned or (record.epoch, record.seal is not None) > (file.epoch, False)
 
-    def _list_assigned_files(self) -> list[tuple[SpoolFile, list[str]]]:
+    def _is_intact(self, file: SpoolFile) -> bool:
+        return file in self._files and file not in self._damaged_since
+
+    def _iterate_rows(self) -> Iterator[tuple[str, int, SpooledRows]]:
+        for name, campaign in self._machine.campaigns.items():
+            for block, progress in campaign.progress.items():
+                for rows in progress.spooled_rows:
+                    yield name, block, rows
+
+    def _list_assigned_files(self, nodes: set[str]) -> list[tuple[SpoolFile, list[str]]]:
+        campaigns = self._machine.campaigns
         return [
-            (SpoolFile(name, block, campaign.ledger.records[block].epoch, rows.digest), list(rows.holders))
-            for name, campaign in self._machine.campaigns.items()
-            for block, progress in campaign.progress.items()
-            for rows in progress.spooled_rows
-            if self._node in rows.holders
+            (
+                SpoolFile(name, block, campaigns[name].ledger.records[block].epoch, rows.digest),
+                list(rows.holders),
+            )
+            for name, block, rows in self._iterate_rows()
+            if not nodes.isdisjoint(rows.holders)
         ]
 
     async def _restore_file(self, file: SpoolFile, holders: list[str]) -> bool:
@@ -140,17 +191,24 @@ class RowSpool:
         try:
             if not self._is_obsolete(file):
                 rows = await self._read_any_copy(file, holders)
-                if file not in self._files:
+                if not self._is_intact(file):
                     await self._store_file(file, rows)
         except RpcError as error:
             # DATA_LOSS is normal if the other holders have already applied the block's acceptance.
-            logger.debug("cannot restore %s: %s", _format_path(file), error)
-            return error.code is ErrorCode.DATA_LOSS
+            is_transient = error.code is not ErrorCode.DATA_LOSS
+            level = logging.WARNING if is_transient and not self._restore_errors else logging.DEBUG
+            logger.log(level, "cannot restore %s: %s", format_path(file), error)
+            if is_transient:
+                self._restore_errors[file] = str(error)
+                return False
+        self._restore_errors.pop(file, None)
         return True
 
     async def _read_any_copy(self, file: SpoolFile, holders: list[str]) -> memoryview:
+        """Nodes other than `holders` may have made a copy, but a silent one does not delay a loss."""
         errors = []
-        for node in sorted(holders, key=lambda holder: holder != self._node):
+        peers = sorted(self._group.peers, key=lambda node: (node in self._silent_peers, node not in holders))
+        for node in (self._node, *peers):
             try:
                 if node == self._node:
                     return await self._read_local_copy(file)
@@ -158,21 +216,32 @@ class RowSpool:
                     node, READ_SPOOL, file, timeout_s=READ_TIMEOUT_S, lane=SPOOL_LANE
                 )
             except RpcError as error:
-                errors.append(error)
+                if error.code is ErrorCode.UNREACHABLE:
+                    self._silent_peers.add(node)
+                if node in holders or error.code not in (ErrorCode.UNREACHABLE, ErrorCode.NOT_FOUND):
+                    errors.append(error)
         is_lost = all(error.code is ErrorCode.NOT_FOUND for error in errors)
         raise RpcError(ErrorCode.DATA_LOSS if is_lost else ErrorCode.UNAVAILABLE, "; ".join(map(str, errors)))
 
     async def _read_local_copy(self, file: SpoolFile) -> memoryview:
+        """A damaged file stays in `_files` and is read again, because the fault may be transient."""
         await self._is_loaded.wait()
         if file in self._files:
-            if rows := await self._call_disk(partial(self._read_file, file)):
-                return memoryview(rows)
-            self._files.pop(file, None)
-        raise RpcError(ErrorCode.NOT_FOUND, f"{self._node} has no intact {_format_path(file)}")
+            result = await self._call_disk(partial(self._read_file, file))
+            if isinstance(result, bytes):
+                self._damaged_since.pop(file, None)
+                return memoryview(result)
+            damaged_since = self._damaged_since.setdefault(file, get_time())
+            if result and get_time() - damaged_since < UNREADABLE_TIMEOUT_S:
+                raise RpcError(
+                    ErrorCode.UNAVAILABLE, f"{self._node} cannot read {format_path(file)}: {result}"
+                )
+        raise RpcError(ErrorCode.NOT_FOUND, f"{self._node} has no intact {format_path(file)}")
 
     async def _store_file(self, file: SpoolFile, rows: Buffer) -> None:
-        await self._call_disk(partial(self._write_file, file, rows, next(self._write_numbers)))
+        await self._call_disk(partial(self._directory.write_file, file, rows, next(self._write_numbers)))
         self._files[file] = None
+        self._damaged_since.pop(file, None)
 
     async def _call_disk(self, function: Callable[[], ResultT]) -> ResultT:
         if failure := self._group.disk_failure:
@@ -183,54 +252,11 @@ class RowSpool:
         except OSError as error:
             raise RpcError(ErrorCode.UNAVAILABLE, f"the spool of {self._node} failed: {error}") from error
 
-    def _read_file(self, file: SpoolFile) -> bytes | None:
-        """Return None if the file is missing, unreadable or corrupt."""
+    def _read_file(self, file: SpoolFile) -> bytes | OSError | None:
+        """Return the error if it is EIO, and None if the file is missing or corrupt."""
         try:
-            with closing(self._disk.open_file(_format_path(file))) as handle:
-                rows = handle.read(0, handle.get_size())
+            return self._directory.read_file(file)
         except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.EIO):
+            if error.errno != errno.EIO:
                 raise
-            return None
-        return rows if compute_digest(rows) == file.digest else None
-
-    def _write_file(self, file: SpoolFile, rows: Buffer, write_number: int) -> None:
-        """Write under a temporary name, because a repeated report must not tear an acknowledged file."""
-        disk, temporary_path = self._disk, f"{DIRECTORY}/{TEMPORARY_PREFIX}{file.digest}.{write_number}"
-        try:
-            if not self._has_directory:
-                disk.make_directory(DIRECTORY)
-                disk.sync_directory("")
-                self._has_directory = True
-            with closing(disk.open_file(temporary_path, create=True)) as handle:
-                handle.write(0, rows)
-                handle.sync()
-            disk.rename_file(temporary_path, _format_path(file))
-            disk.sync_directory(DIRECTORY)
-        except OSError:
-            self._has_directory = False  # The directory may have been deleted.
-            disk.remove_file(temporary_path)
-            raise
-
-    def _remove_files(self, files: list[SpoolFile]) -> None:
-        for path in map(_format_path, files):
-            try:
-                self._disk.remove_file(path)
-            except OSError as error:
-                logger.warning("cannot remove %s until the next restart: %s", path, error)
-
-    def _recover_directory(self) -> list[SpoolFile]:
-        if DIRECTORY not in self._disk.list_directory(""):
-            return []
-        self._disk.sync_directory(DIRECTORY)  # The previous process may have been killed after a rename.
-        files = []
-        for name in self._disk.list_directory(DIRECTORY):
-            if match := _FILE_NAME.fullmatch(name):
-                files.append(SpoolFile(match[4], int(match[1]), int(match[2]), match[3]))
-            elif name.startswith(TEMPORARY_PREFIX):
-                self._disk.remove_file(f"{DIRECTORY}/{name}")
-        return files
-
-
-def _format_path(file: SpoolFile) -> str:
-    return f"{DIRECTORY}/{file.block}.{file.epoch}.{file.digest}.{file.campaign}"
+            return error

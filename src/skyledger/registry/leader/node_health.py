@@ -84,5 +84,8 @@ class NodeHealthMonitor:
                 yield Problem(
                     ProblemKind.DISK, f"registry node {node} stores nothing, because {failure}", remedy
                 )
+            if failure := status.restore_failure:
+                remedy = "free space on its disk, or start the other holders and check their disks"
+                yield Problem(ProblemKind.DISK, f"registry node {node} {failure}", remedy)
         for cause in self._network.expiry_tracker.list_causes():
             yield Problem(ProblemKind.CERTIFICATE, cause, RENEWAL_REMEDY)
