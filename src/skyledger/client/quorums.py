@@ -11,7 +11,7 @@ def find_quorum_problems(site: str, replies: Mapping[str, NodeStatus | None]) ->
     statuses = {node: status for node, status in replies.items() if status}
     for node, status in statuses.items():
         if status.disk_failure:
-            remedy = f"repair the disk, or run `skyledger cluster replace-node {node}`"
+            remedy = f"free space, repair the disk, or run `skyledger cluster replace-node {node}`"
             yield Problem(ProblemKind.DISK, f"at {node}, {status.disk_failure}", remedy)
     groups = {
         f"{site}'s registry": [status.registry for status in statuses.values()],

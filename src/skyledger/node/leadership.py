@@ -61,6 +61,7 @@ class LeadershipMonitor:
         self._stores = stores[:: 1 + len(stores) // MAX_PROBED_STORES]
         self._targets = [*cluster.list_registry_nodes(cluster.sites), *self._stores]
         self._backoff = Backoff(*RETRY_RANGE_S)
+        self._failed_successor: str | None = None
         self._round_started_at = get_time()
 
     async def run(self) -> None:
@@ -107,7 +108,7 @@ class LeadershipMonitor:
             if not deficits or (self.group.leader, self.group.term) != (self._node, term):
                 return None
             peer_rounds = {peer: peer_rounds[peer] for peer in deficits}
-        return min(deficits, key=deficits.__getitem__)
+        return min(deficits, key=lambda peer: (peer == self._failed_successor, deficits[peer]))
 
     async def _wait_for_next_round(self) -> None:
         await asyncio.sleep(self._round_started_at + ROUND_INTERVAL_S - get_time())
@@ -131,8 +132,10 @@ class LeadershipMonitor:
             )
         except (RpcError, TimeoutError) as error:
             logger.warning("%s: %s did not take over: %r", name, successor, error)
+            self._failed_successor = successor
             await asyncio.sleep(self._backoff.record_failure())
         else:
+            self._failed_successor = None
             self._backoff.reset_delay()
 
     def _compute_min_deficit(self, rounds: Sequence[Fitness]) -> Deficit:

@@ -9,10 +9,15 @@ PROBE_TIMEOUT_S = 5.0
 
 
 def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
-    async def ping_caller(caller: Identity, node: str) -> None:
+    async def ping_caller(caller: Identity, node: str) -> bool | None:
+        """An error is not passed on, because the caller would record it as this node's outage."""
         if node not in cluster.list_nodes(caller.site, Role.REGISTRY):
             raise RpcError(ErrorCode.INVALID, f"{node!r} is not a registry node of site {caller.site}")
-        await network.call(node, PING_REGISTRY, None, timeout_s=PING_TIMEOUT_S)
+        try:
+            await network.call(node, PING_REGISTRY, None, timeout_s=PING_TIMEOUT_S)
+        except RpcError as error:
+            return _classify_error(error)
+        return True
 
     network.register_handler(PROBE_ROUTE, ping_caller)
 
@@ -20,7 +25,10 @@ def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
 async def probe_route(network: Network, node: str, target: str) -> bool | None:
     """Return whether `node`, which runs this, and `target` reach each other. None means unknown (R15)."""
     try:
-        await network.call(target, PROBE_ROUTE, node, timeout_s=PROBE_TIMEOUT_S)
+        return await network.call(target, PROBE_ROUTE, node, timeout_s=PROBE_TIMEOUT_S)
     except RpcError as error:
-        return False if error.code is ErrorCode.UNREACHABLE else None
-    return True
+        return _classify_error(error)
+
+
+def _classify_error(error: RpcError) -> bool | None:
+    return False if error.code is ErrorCode.UNREACHABLE else None

@@ -1,6 +1,7 @@
 """Calls with which the leader of a Raft group finds a fitter peer, and hands over to it."""
 
 from types import NoneType
+from typing import cast
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
@@ -23,9 +24,14 @@ class Handover(Message, frozen=True):
     term: int
 
 
-# The target calls the node that the request names, and passes on any error.
-PROBE_ROUTE: Method[str, None] = Method(
-    "leadership.probe_route", str, NoneType, _REGISTRY, _REGISTRY, is_cancellable=True
+# The target calls the node that the request names, and replies whether it is reachable, if that is known.
+PROBE_ROUTE = Method(
+    "leadership.probe_route",
+    str,
+    cast(type[bool | None], bool | None),
+    _REGISTRY,
+    _REGISTRY,
+    is_cancellable=True,
 )
 PING_REGISTRY: Method[None, None] = Method(
     "leadership.ping", NoneType, NoneType, (Role.REGISTRY, Role.STORE), _REGISTRY

@@ -80,7 +80,10 @@ class NodeHealthMonitor:
             )
         for node, status in sorted(self._statuses.items()):
             if failure := status.disk_failure:
-                remedy = f"repair its disk, or stop it and run `skyledger cluster replace-node {node}`"
+                remedy = (
+                    "free space on its disk, repair it, "
+                    f"or stop the node and run `skyledger cluster replace-node {node}`"
+                )
                 yield Problem(
                     ProblemKind.DISK, f"registry node {node} stores nothing, because {failure}", remedy
                 )
