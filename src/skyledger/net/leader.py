@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 from collections.abc import Sequence
 
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, RequestT, RpcError
@@ -90,18 +91,22 @@ class LeaderClient:
         async def poll_node(node: str) -> ReplyT:
             await asyncio.sleep(HEDGE_DELAY_S)
             while True:
-                if node != self.target:
+                if node != client.target:
                     with contextlib.suppress(RpcError):
                         reply = await self._network.call(node, method, request, timeout_s=timeout_s)
-                        self.target = node
+                        client.target = node
                         return reply
                 await asyncio.sleep(RETRY_DELAY_S)
 
-        calls = [self.call(method, request, timeout_s=timeout_s), *map(poll_node, self._nodes)]
+        # A concurrent call may change `self.target`, which then no longer is the node that this one awaits.
+        client, first_target = copy.copy(self), self.target
+        calls = [client.call(method, request, timeout_s=timeout_s), *map(poll_node, self._nodes)]
         tasks = list(map(start_child_task, calls))
         try:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             return next(task for task in tasks if task.done()).result()
         finally:
+            if client.target != first_target:
+                self.target = client.target
             for task in tasks:
                 task.cancel()
