@@ -12,6 +12,7 @@ from skyledger.protocol.records import MoveReason
 from skyledger.protocol.spool import SPOOL_ROWS
 from skyledger.protocol.store import SEAL_BLOCK
 from skyledger.protocol.work import REPORT_WORK
+from skyledger.system.clock import get_time
 from tests.simulation.cluster import run_cluster
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.mutations import apply_mutations
@@ -224,3 +225,21 @@ async def test_status_names_a_node_that_cannot_restore_its_spool(cluster):
         host.start()
         assert await count_problems() == 1
     assert await count_problems() == 0
+
+
+@pytest.mark.slow
+@simulate_cluster(**OPTIONS)
+async def test_reads_wait_for_a_silent_holder_only_once(cluster):
+    async def load_all_rows():
+        for completion in completions:
+            await leader.node._spool.load_rows(completion)
+
+    await spool_without_sealing(cluster)
+    leader, followers = cluster.find_leader(LYRA), {host.name for host in list_followers(cluster)}
+    completions = [
+        each for each in cluster.monitor.spool.needed_completions if each.spooled.holders.keys() == followers
+    ]
+    cluster.fabric.isolate_node(next(iter(completions[-1].spooled.holders)))
+    started_at = get_time()
+    await leader.process.create_task(load_all_rows())
+    assert get_time() - started_at < 3
