@@ -1,8 +1,11 @@
 import pytest
+from msgspec.structs import replace
 
-from skyledger.ledger.exclusion_limits import find_excess_failures
+from skyledger.ledger.exclusion_limits import find_excess_failures, find_release_problems
+from skyledger.plan.graph import BlockGraph
+from skyledger.protocol.control import RaiseExclusionLimit
 from skyledger.protocol.sites import SiteReport
-from tests.ledger.fixtures import CAMPAIGN, I0, I1, NORTHMOOR, LedgerHarness
+from tests.ledger.fixtures import CAMPAIGN, I0, I1, NORTHMOOR, LedgerHarness, build_seal
 from tests.registry.fixtures import build_strip_graph
 
 
@@ -34,3 +37,12 @@ def test_earlier_successes_do_not_hide_a_site_whose_current_blocks_mostly_fail(e
         exhausted_blocks=((I1, 1, 1),),
     )
     assert bool(find_excess_failures(harness.campaign, [report])) == is_excess
+
+
+@pytest.mark.parametrize(("excluded_count", "is_refused"), [(48, False), (49, True), (96, True)])
+def test_default_limit_refuses_most_of_a_small_stage(excluded_count, is_refused):
+    harness = LedgerHarness([NORTHMOOR] * 2, BlockGraph([(1.0, 0.0, 0.0)], [4, 96], [(), (0,)]))
+    harness.accept_blocks(NORTHMOOR, replace(build_seal(1), excluded_job_count=excluded_count))
+    assert any(problem.is_blocking for problem in find_release_problems(harness.campaign)) == is_refused
+    assert not harness.commit_action(RaiseExclusionLimit(1.0), reason="clouds")
+    assert not list(find_release_problems(harness.campaign))

@@ -166,6 +166,7 @@ class Policy(Section, frozen=True):
     push_borders_early: bool = True  # Has no effect. Released campaign files may set it.
     on_exhausted: Literal["block", "exclude"] = "block"
     max_excluded_fraction: Fraction | None = None
+    allow_distant_rows: bool = False
 
     def build_spec(self) -> PolicySpec:
         if self.max_excluded_fraction is not None:

@@ -84,10 +84,9 @@ def _describe_failing_site(
 
 def _describe_excess(campaign: Campaign, stage: str, excluded_count: int, job_count: int) -> str | None:
     limit = campaign.max_excluded_fraction
-    if (
-        excluded_count <= campaign.spec.policy.tolerated_exclusion_count
-        or excluded_count / job_count <= limit
-    ):
+    stage_job_count = campaign.graph.image_job_count if stage == "image" else campaign.graph.patch_job_count
+    tolerated_count = min(campaign.spec.policy.tolerated_exclusion_count, stage_job_count // 2)
+    if excluded_count <= tolerated_count or excluded_count / job_count <= limit:
         return None
     return (
         f"{excluded_count:,} of {job_count:,} {stage} jobs have no result, "

@@ -139,6 +139,9 @@ FIND_FILE_CONFLICT = Method(
 FIND_CREDENTIALS = Method(
     "release.find_credentials", list[AcceptedBlock], dict[int, str], _BUILDERS, _BUILDERS, is_cancellable=True
 )
+COUNT_PATCH_ROWS = Method(
+    "release.count_patch_rows", list[AcceptedBlock], bytes, _BUILDERS, _BUILDERS, is_cancellable=True
+)
 VERIFY_SHARD = Method(
     "release.verify_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR, is_cancellable=True
 )

@@ -18,6 +18,7 @@ from skyledger.release.collection.model import (
     list_table_names,
 )
 from skyledger.release.collection.schemas import choose_schema
+from skyledger.release.dropped_rows import check_dropped_rows
 from skyledger.release.external_inputs import find_campaign_conflict
 from skyledger.release.leaf_index import index_tables, merge_leaf_records
 from skyledger.release.operations import build_operations
@@ -33,7 +34,9 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     records = request.records
     try:
         await _check_external_inputs(stores, request)
-        await check_sealed_reasons(stores, request, await _read_encoded_plan(stores, request))
+        encoded_plan = await _read_encoded_plan(stores, request)
+        await check_sealed_reasons(stores, request, encoded_plan)
+        await check_dropped_rows(stores, request, encoded_plan)
         contents = await build_documents(stores, request, records.spec.name)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:

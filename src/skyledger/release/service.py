@@ -13,6 +13,7 @@ from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import (
     BUILD_RELEASE,
     COLLECT_FILES,
+    COUNT_PATCH_ROWS,
     FIND_CREDENTIALS,
     FIND_FILE_CONFLICT,
     INDEX_FILES,
@@ -29,6 +30,7 @@ from skyledger.protocol.release import (
 from skyledger.release.accepted import read_manifests
 from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
+from skyledger.release.dropped_rows import count_patch_rows
 from skyledger.release.external_inputs import fill_index, find_stored_conflict, index_manifests
 from skyledger.release.leaf_index import index_leaves
 from skyledger.release.reasons import find_sealed_credentials
@@ -53,6 +55,7 @@ class ReleaseService:
         network.register_handler(BUILD_RELEASE, self._build_release)
         network.register_handler(INDEX_LEAVES, self._index_leaves)
         network.register_handler(FIND_CREDENTIALS, self._find_credentials)
+        network.register_handler(COUNT_PATCH_ROWS, self._count_patch_rows)
         network.register_handler(VERIFY_SHARD, self._verify_shard)
         network.register_handler(INDEX_FILES, self._index_files)
         network.register_handler(COLLECT_FILES, self._collect_files)
@@ -76,6 +79,10 @@ class ReleaseService:
     async def _find_credentials(self, _caller: Identity, blocks: list[AcceptedBlock]) -> dict[int, str]:
         async with self._task_slots:
             return await find_sealed_credentials(self._stores, blocks)
+
+    async def _count_patch_rows(self, _caller: Identity, blocks: list[AcceptedBlock]) -> bytes:
+        async with self._task_slots:
+            return await count_patch_rows(self._stores, blocks)
 
     async def _index_files(self, _caller: Identity, query: FileQuery) -> FileEntries:
         async with self._task_slots:

@@ -1,0 +1,79 @@
+"""Runs the tutorial's own files and commands, from an installed package to a verified release."""
+
+import contextlib
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from skyledger.testbed.ports import reserve_address
+from tests.end_to_end.commands import COMMAND_TIMEOUT_S, runs_cluster
+
+TUTORIAL = (Path(__file__).parents[2] / "docs/tutorial.md").read_text()
+# For a command: a sentence of the tutorial, whose group the command's output must contain.
+PROSE_CLAIMS = {
+    "skyledger plan campaign.toml": r"there are ([\d,]+) image jobs",
+    "skyledger status --watch": r"`status` ends with `(.+?)` and exit code 3",
+    "skyledger jobs failed": r"# ([\d,]+) jobs, with one cause",
+}
+EXIT_CODES = {"skyledger status --watch": 3}
+
+
+def list_code_blocks():
+    """Return each block's preceding prose, language and text. The last section needs real images."""
+    text = TUTORIAL[TUTORIAL.index("## Write a campaign") : TUTORIAL.index("## Correct a campaign")]
+    return re.findall(r"(.*?)```(\w+)\n(.*?)```", text, re.DOTALL)
+
+
+def list_commands(language, text):
+    """Return each command, without its comment, and the output that the tutorial shows."""
+    steps = re.split(r"^\$ ", text, flags=re.MULTILINE)[1:] if language == "console" else text.splitlines()
+    return [(line.partition(" #")[0].strip(), output) for line, *output in map(str.splitlines, steps)]
+
+
+def replace_ports(cluster_text, cleanup):
+    """The tutorial's ports may be in use."""
+
+    def reserve_port():
+        return cleanup.enter_context(reserve_address()).partition(":")[2]
+
+    def replace_range(match):
+        return ", ".join(f'"localhost:{reserve_port()}"' for _ in range(int(match[1]), int(match[2]) + 1))
+
+    cluster_text = re.sub(r'"localhost:\[(\d+)-(\d+)\]"', replace_range, cluster_text)
+    return cluster_text.replace("dashboard = {", f"dashboard = {{ port = {reserve_port()},")
+
+
+def run_shell(command, directory):
+    return subprocess.run(
+        ["sh", "-c", command],
+        cwd=directory,
+        env=os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
+        capture_output=True,
+        text=True,
+        timeout=COMMAND_TIMEOUT_S,
+    )
+
+
+@pytest.mark.slow
+@runs_cluster
+def test_tutorial_reaches_a_verified_release_with_its_stated_counts(tmp_path):
+    outputs = {}
+    with contextlib.ExitStack() as ports, contextlib.ExitStack() as cleanup:
+        cleanup.callback(run_shell, "skyledger cluster down", tmp_path)
+        for prose, language, text in list_code_blocks():
+            if language not in ("sh", "console"):
+                name = re.search(r"`(\w+\.(?:csv|py|toml))`", prose)[1]
+                (tmp_path / name).write_text(replace_ports(text, ports) if name == "cluster.toml" else text)
+                continue
+            for command, expected_lines in list_commands(language, text):
+                result = run_shell(command, tmp_path)
+                output = outputs[command] = result.stdout + result.stderr
+                assert result.returncode == EXIT_CODES.get(command, 0), f"{command}\n{output}"
+                assert set(expected_lines) <= set(output.splitlines()), f"{command}\n{output}"
+    assert "Verified dr1" in outputs["skyledger verify dr1"]
+    for command, pattern in PROSE_CLAIMS.items():
+        assert re.search(rf"\b{re.search(pattern, TUTORIAL)[1]}\b", outputs[command]), outputs[command]

@@ -1,0 +1,69 @@
+"""Dropped rows refuse a release only if the patches that share their images do not keep them."""
+
+import asyncio
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from skyledger.config.campaign import Policy
+from skyledger.plan.healpix import compute_centers
+from skyledger.plan.search import compute_separations
+from skyledger.release import dropped_rows
+from skyledger.release.collection.partitions import find_neighbors
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import ReleaseRefusedError
+from tests.release import campaigns
+from tests.release.campaigns import PATCH_ORDER
+
+
+@pytest.fixture
+def build_campaign(plan, monkeypatch):
+    monkeypatch.setattr(campaigns, "_add_outside_row", lambda table: table)
+
+    def build_center_campaign(select_patches):
+        """Each job returns the centres of `select_patches(patch)`."""
+
+        class CenterCampaign(campaigns.FakeCampaign):
+            def make_catalog(self, patch):
+                centers = compute_centers(np.array(select_patches(patch), np.int64), PATCH_ORDER)
+                return pa.table(list(centers), ["ra", "dec"])
+
+        return CenterCampaign(plan)
+
+    return build_center_campaign
+
+
+def test_rows_that_only_one_distant_patch_keeps_are_refused_unless_allowed(build_campaign, plan):
+    campaign = build_campaign(lambda _: plan.patches[:1])
+    with pytest.raises(ReleaseRefusedError, match=r"catalog has 1 rows.*radians") as refusal:
+        asyncio.run(publish_release(campaign))
+    assert (refusal.value.is_permanent, campaign.release) == (True, None)
+    campaign.spec = replace(campaign.spec, policy=Policy(allow_distant_rows=True).build_spec())
+    asyncio.run(publish_release(campaign))
+    assert campaign.release
+
+
+def test_sparse_catalog_whose_jobs_return_their_neighbors_rows_is_published(build_campaign, plan):
+    def select_patches(patch):
+        return np.intersect1d([patch, *find_neighbors(np.array([patch]), PATCH_ORDER)[0]], plan.patches[:1])
+
+    campaign = build_campaign(select_patches)
+    asyncio.run(publish_release(campaign))
+    seals = [record.seal for record in campaign.blocks.values()]
+    assert sum(seal.catalog_row_count for seal in seals) == 1
+    assert sum(seal.dropped_rows.emptied_patch_count for seal in seals) > 1
+
+
+@pytest.mark.parametrize("radius_deg", [3.0, 10.0, 200.0])
+def test_lost_rows_equal_brute_force(radius_deg):
+    generator, order = np.random.default_rng(0), 5
+    counts = np.zeros(1000, dropped_rows.COUNTS_DTYPE)
+    counts["patch"] = generator.choice(12 * 4**order, len(counts), replace=False)
+    counts["catalog_row_count"] = kept = generator.integers(0, 3, len(counts))
+    counts["dropped_row_count"] = generator.integers(0, 10, len(counts))
+    ra, dec = compute_centers(counts["patch"], order)
+    nearby = (compute_separations(ra[:, None], dec[:, None], ra, dec) <= radius_deg) @ kept
+    expected = (counts["dropped_row_count"] - nearby).clip(0)[kept == 0].sum()
+    assert dropped_rows.count_lost_rows(counts, order, radius_deg) == expected
