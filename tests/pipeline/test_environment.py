@@ -14,7 +14,7 @@ import pytest
 
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
 from skyledger.pipeline.environment.digests import measure_environments
-from skyledger.pipeline.versions import pin_pipeline
+from skyledger.pipeline.versions import CODE_DIGEST_VERSION, pin_pipeline
 from skyledger.system.errors import InputError
 
 SHELL = "#!/bin/sh\n"
@@ -37,6 +37,7 @@ COMMON_FILES = {
 class Installation:
     def __init__(self, root, monkeypatch):
         self.root = root
+        self.code_digest_version = CODE_DIGEST_VERSION
         self.write_files(COMMON_FILES)
         monkeypatch.setenv("HOME", str(root))
         monkeypatch.setenv("PYTHONPATH", str(root / "lib"))
@@ -68,7 +69,9 @@ class Installation:
             {"image": {"outputs": ["image"], **stage}, "patch": patch, **keys}, PipelineConfig
         )
         directory = self.root / "pipeline"
-        return measure_environments(pin_pipeline(resolve_pipeline(config), directory), directory)[0]
+        return measure_environments(
+            pin_pipeline(resolve_pipeline(config), directory, self.code_digest_version), directory
+        )[0]
 
     def check_coverage(self, stage, name):
         environment = self.measure_stage(stage)
@@ -201,6 +204,8 @@ CASES = {
 
 @pytest.mark.parametrize(("stage", "files", "edited_name"), CASES.values(), ids=CASES)
 def test_digest_covers_what_the_stage_uses(installation, stage, files, edited_name):
+    if edited_name in ("pipeline/settings", "pipeline/stacking.py"):
+        installation.code_digest_version = 3  # Later code digests cover these files themselves.
     installation.write_files(files)
     installation.check_coverage(stage, edited_name)
 

@@ -63,7 +63,8 @@ def run_scenario_file(
         if verify:
             verify_output(report, output_directory)
     paths = OutputPaths(output_directory)
-    remove_path(paths.previous_release)
+    if verify:
+        remove_path(paths.previous_release)
     if as_json:
         print_json(report)
     else:

@@ -1,23 +1,40 @@
 """Finds the pipeline's own modules that its code imports, by parsing that code instead of running it."""
 
 import ast
+import glob
 import importlib.util
 import re
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
 from skyledger.system.errors import InputError
 
 _IMPORT_STATEMENT = re.compile(rb"(?:from +[\w.]+ +)?import +(?:\([^)]*\)|(?:.*\\\n)*.*)")
-_LIBRARY_NAMES = sys.stdlib_module_names | {"skyledger"}
-_LIBRARY_DIRECTORIES = ("site-packages", "dist-packages")
+_FORMAT_FIELD = re.compile(r"\{[^{}]*\}|%(?:\(\w+\))?[\d.]*[sdi]")
+LIBRARY_NAMES = sys.stdlib_module_names | {"skyledger"}
+LIBRARY_DIRECTORIES = ("site-packages", "dist-packages")
 
 
 def find_module_file(name: str, root: Path) -> Path | None:
     path = root.joinpath(*name.split("."))
     return next(filter(Path.is_file, (path / "__init__.py", path.with_name(f"{path.name}.py"))), None)
+
+
+def match_modules(pattern: str, root: Path) -> Iterator[str]:
+    """Yield the names that a glob `pattern` matches under `root`, and the modules of a matched package."""
+    if "*" not in pattern:
+        yield pattern
+        return
+    path_pattern = re.sub(r"\*+", "*", pattern).strip(".").replace(".", "/")
+    for suffix in (".py", "/__init__.py"):
+        for match in glob.glob(path_pattern + suffix, root_dir=root):
+            parts = match.removesuffix(suffix).split("/")
+            if not any("." in part for part in parts) and parts[-1] != "__init__":
+                yield (name := ".".join(parts))
+                if suffix != ".py" and not (root / match).parent.is_symlink():  # Links may form a cycle.
+                    yield from match_modules(f"{name}.*", root)
 
 
 def find_installed_roots(name: str) -> list[Path]:
@@ -31,7 +48,7 @@ def find_installed_roots(name: str) -> list[Path]:
     return [Path(location).parent for location in locations]
 
 
-def find_function_imports(module_name: str, directory: Path | None) -> dict[str, Path]:
+def find_function_imports(module_name: str, directory: Path | None, digest_version: int) -> dict[str, Path]:
     """Return the modules that `module_name` imports from `directory` or from its own installation."""
     if module_name.startswith("skyledger."):
         return {}
@@ -40,7 +57,7 @@ def find_function_imports(module_name: str, directory: Path | None) -> dict[str,
     own_files = {
         root: _list_distribution_files(root, module_name)
         for root in roots
-        if root.name in _LIBRARY_DIRECTORIES
+        if root.name in LIBRARY_DIRECTORIES
     }
 
     def find_own_module(name: str) -> Path | None:
@@ -49,20 +66,25 @@ def find_function_imports(module_name: str, directory: Path | None) -> dict[str,
                 return path
         return None
 
-    return _follow_imports([module_name], find_own_module)
+    star_roots = list(filter(None, (*roots, directory))) if digest_version >= 4 else []
+    return _follow_imports([module_name], find_own_module, LIBRARY_NAMES, star_roots)
 
 
-def find_script_imports(script: Path) -> list[Path]:
+def is_python_script(path: Path) -> bool:
+    first_line = read_source(path, 256).partition(b"\n")[0]
+    return path.suffix == ".py" or (first_line.startswith(b"#!") and b"python" in first_line)
+
+
+def find_script_imports(script: Path, digest_version: int) -> list[Path]:
     """Return the files that a Python script imports from its own directory. Other files import none."""
-    if not script.is_file():
-        return []
-    with script.open("rb") as file:
-        first_line = file.readline(256)
-    if script.suffix != ".py" and not (first_line.startswith(b"#!") and b"python" in first_line):
+    if not (script.is_file() and is_python_script(script)):
         return []
     target = script.resolve() if script.is_symlink() else script  # Python resolves the link too.
-    find_sibling = partial(find_module_file, root=target.parent)
-    return list(_follow_imports(list(parse_imports(script, "")), find_sibling).values())
+    names, find_sibling = list(parse_imports(script, "")), partial(find_module_file, root=target.parent)
+    if digest_version < 4:
+        return list(_follow_imports(names, find_sibling, LIBRARY_NAMES, []).values())
+    # The script's directory precedes the standard library in `sys.path`.
+    return list(_follow_imports(names, find_sibling, (), [target.parent]).values())
 
 
 def _list_distribution_files(root: Path, module_name: str) -> set[Path]:
@@ -76,28 +98,43 @@ def _list_distribution_files(root: Path, module_name: str) -> set[Path]:
     return {path}
 
 
-def _follow_imports(names: list[str], find_module: Callable[[str], Path | None]) -> dict[str, Path]:
-    """Return the files of `names`, of their parent packages, and of all that these import in turn."""
+def _follow_imports(
+    names: list[str],
+    find_module: Callable[[str], Path | None],
+    ignored_names: Collection[str],
+    star_roots: Sequence[Path],
+) -> dict[str, Path]:
+    """Return the files of `names`, of their parent packages, and of all that these import in turn.
+
+    `from PACKAGE import *` imports the modules that `__all__` names, so it covers all under `star_roots`.
+    """
     files: dict[str, Path] = {}
     visited = {""}
     while names:
         name = names.pop()
-        if name in visited or name.partition(".")[0] in _LIBRARY_NAMES:
+        if name in visited or name.partition(".")[0] in ignored_names:
             continue
         visited.add(name)
         names.append(parent := name.rpartition(".")[0])
-        if path := find_module(name):
+        if name.endswith(".*") and find_module(parent):
+            names += sorted(match for root in star_roots for match in match_modules(name, root))
+        elif path := find_module(name):
             files[name] = path
             names += parse_imports(path, name if path.name == "__init__.py" else parent)
     return files
 
 
-def parse_imports(path: Path, package: str) -> Iterator[str]:
-    """Yield every name that may be an imported module, from within functions too."""
+def read_source(path: Path, max_bytes: int = -1) -> bytes:
     try:
-        source = path.read_bytes()
+        with path.open("rb") as file:
+            return file.read(max_bytes)
     except OSError as error:
         raise InputError(f"cannot read the pipeline's file {path}: {error.strerror}") from error
+
+
+def parse_imports(path: Path, package: str) -> Iterator[str]:
+    """Yield every name that may be an imported module, from within functions too."""
+    source = read_source(path)
     # A command's interpreter may have a newer syntax than this one, so single statements are tried next.
     statements = _IMPORT_STATEMENT.findall(source)
     for node in parse_nodes(source) or [node for statement in statements for node in parse_nodes(statement)]:
@@ -112,6 +149,35 @@ def parse_imports(path: Path, package: str) -> Iterator[str]:
                 args=[ast.Constant(value=str(name)), *_],
             ):
                 yield _resolve_name(name, package)
+
+
+def parse_computed_imports(path: Path, package: str) -> Iterator[str]:
+    """Yield a glob pattern for the name in each call that imports a module."""
+    for node in parse_nodes(read_source(path)):
+        match node:
+            case ast.Call(
+                func=ast.Name(id=name) | ast.Attribute(attr=name), args=arguments, keywords=keywords
+            ) if name in ("import_module", "__import__", "run_module") and (arguments or keywords):
+                pattern, *others = map(build_pattern, [*arguments, *(item.value for item in keywords)])
+                anchor = others[0] if others and others[0] != "*" else package
+                yield _resolve_name(pattern, anchor)
+
+
+def build_pattern(node: ast.AST) -> str:
+    """Return a glob pattern for the text that an expression may have."""
+    match node:
+        case ast.Constant(value=str(text)):
+            return _FORMAT_FIELD.sub("*", text)
+        case ast.JoinedStr(values=parts):
+            return re.sub(r"\*+", "*", "".join(map(build_pattern, parts)))
+        case ast.BinOp(op=ast.Add(), left=left, right=right):
+            return re.sub(r"\*+", "*", build_pattern(left) + build_pattern(right))
+        case (
+            ast.BinOp(op=ast.Mod(), left=template)
+            | ast.Call(func=ast.Attribute(attr="format", value=template))
+        ):
+            return build_pattern(template)
+    return "*"
 
 
 def parse_nodes(source: bytes) -> list[ast.AST]:

@@ -9,13 +9,14 @@ import json
 import shutil
 import sys
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
+from skyledger.pipeline.coverage import StageCoverage, build_coverages
 from skyledger.pipeline.environment.digests import Environment
-from skyledger.pipeline.versions import InstalledCode
+from skyledger.pipeline.versions import InstalledCode, check_site_scripts
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, AllowedPipeline, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 
@@ -63,6 +64,8 @@ class Pipeline:
     environments: Sequence[Environment] = ()  # By stage. Only a worker measures them.
     uses_debugger: bool = False
     has_outdated_imports: bool = False  # Only a child would import the libraries that are installed now.
+    has_worker_imports: bool = False  # Whether the worker has ever imported a stage with `in_worker`.
+    coverages: dict[str, StageCoverage] = field(default_factory=dict)  # By the name of a function's stage.
 
 
 def verify_pipeline(
@@ -74,7 +77,8 @@ def verify_pipeline(
     code = InstalledCode(spec, directory)
     code.verify_digest()
     _remove_stale_bytecode({str(path) for path in code.files.values() if path.suffix == ".py"})
-    return Pipeline(spec, code, {})
+    check_site_scripts(spec, code, directory)
+    return Pipeline(spec, code, {}, coverages=build_coverages(spec, code, directory))
 
 
 def load_function(name: str, config: StageSpec) -> FunctionStage:

@@ -11,13 +11,21 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from skyledger.config.command import expand_placeholders
 from skyledger.pipeline import imports
-from skyledger.pipeline.command_files import find_command_paths, list_files, list_literal_paths
+from skyledger.pipeline.command_files import (
+    find_command_paths,
+    list_files,
+    list_literal_paths,
+    names_whole_directory,
+)
+from skyledger.pipeline.directory_changes import DirectorySnapshot
+from skyledger.pipeline.scripts import ScriptFinder, is_pipeline_script
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
 
-CODE_DIGEST_VERSION = 3
+CODE_DIGEST_VERSION = 4
 
 
 class CodeMismatchError(InputError):
@@ -45,13 +53,17 @@ def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
     files, stages = list(spec.files), {}
     importlib.invalidate_caches()
     for key, stage in spec.stages.items():
-        stage_modules = (
-            [] if stage.command else sorted(imports.find_function_imports(stage.module_name, directory))
-        )
+        stage_modules = sorted(_find_stage_modules(spec, key, directory))
         scripts = list(_list_script_imports(spec, key, directory)) if stage.command else []
         code = _find_files(spec, [key], set(stage_modules) - {stage.module_name}, scripts, directory)
-        declared_files = _find_files(spec, (), (), spec.files + stage.files, directory)
-        stages[key] = replace(stage, code_digest=_hash_files(code), files_digest=_hash_files(declared_files))
+        stage_files = stage.files
+        if spec.code_digest_version >= 4:
+            covered = code | _find_files(spec, (), (), spec.files + stage_files, directory)
+            stage_files += _list_referenced_scripts(spec, key, set(covered.values()), directory)
+        declared_files = _find_files(spec, (), (), spec.files + stage_files, directory)
+        stages[key] = replace(
+            stage, files=stage_files, code_digest=_hash_files(code), files_digest=_hash_files(declared_files)
+        )
         modules.update(stage_modules)
         files += scripts
         if stage.environment and not (stage.environment.startswith("/") or ":" in stage.environment):
@@ -62,6 +74,44 @@ def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
         files=tuple(dict.fromkeys(files)),
         imported_modules=tuple(sorted(modules - {stage.module_name for stage in spec.stages.values()})),
     )
+
+
+def _find_stage_modules(spec: PipelineSpec, key: str, directory: Path | None) -> dict[str, Path]:
+    stage, version = spec.stages[key], spec.code_digest_version
+    return {} if stage.command else imports.find_function_imports(stage.module_name, directory, version)
+
+
+def _list_referenced_scripts(
+    spec: PipelineSpec, key: str, covered: set[Path], directory: Path
+) -> tuple[str, ...]:
+    """Return the further scripts that the stage's `covered` files can load, relative to `directory`."""
+    stage = spec.stages[key]
+    modules = set(_find_stage_modules(spec, key, directory).values())
+    if stage.command is None:
+        modules.update(_find_files(spec, [key], (), (), directory).values())
+    finder = ScriptFinder(directory, modules)
+    # A site may install a package without the directory, so it must not need files there.
+    finder.paths |= {path for path in modules if path.parent != directory}
+    for path in covered:
+        if is_pipeline_script(path, directory):
+            finder.add_file(path)
+    if names_whole_directory(stage):
+        command = " ".join(expand_placeholders(item, lambda _: "*") for item in stage.command or ())
+        finder.add_shell_text(command, directory)
+    return tuple(sorted(str(path.relative_to(directory)) for path in finder.paths - covered - modules))
+
+
+def check_site_scripts(spec: PipelineSpec, code: "InstalledCode", directory: Path | None) -> None:
+    """Raise `CodeMismatchError` if a command can load a script that the submitted directory did not have."""
+    for key, stage in spec.stages.items():
+        if stage.command and directory and spec.code_digest_version >= 4:
+            paths = set(chain(*find_stage_files(spec, key, directory)))
+            paths.update(directory / name for name in _list_referenced_scripts(spec, key, paths, directory))
+            if extra_paths := paths - set(code.files.values()):
+                raise CodeMismatchError(
+                    f"pipeline.{key} can load {min(extra_paths)}, which is not part of pipeline version "
+                    f"{spec.version!r}; remove the file, or submit a version that has it"
+                )
 
 
 def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
@@ -83,13 +133,15 @@ class InstalledCode:
         self._spec = spec
         self._directory = directory
         self.files: dict[str, Path] = {}  # Set by the first successful `verify_digest`.
-        self._snapshot = FileSnapshot()
+        self._snapshot, self._directories = FileSnapshot(), DirectorySnapshot()
 
     def is_unchanged(self, max_path_count: float = math.inf) -> bool:
         """Return whether at most `max_path_count` calls of `stat` show that nothing has changed."""
         snapshot = self._snapshot
         return not self._spec.code_digest or (
-            0 < len(snapshot.versions) <= max_path_count and not snapshot.find_changed_path()
+            0 < len(snapshot.versions) <= max_path_count
+            and not snapshot.find_changed_path()
+            and not self._directories.find_changed_link()
         )
 
     def verify_digest(self) -> None:
@@ -100,7 +152,12 @@ class InstalledCode:
             files = find_code_files(self._spec, self._directory)
         except InputError as error:
             raise CodeMismatchError(str(error)) from error
-        snapshot = FileSnapshot(map(str, _list_covered_paths(self._spec, files, self._directory)))
+        whole_directories = _list_whole_directories(self._spec, self._directory)
+        parents = _add_ancestors(
+            {path.parent for path in files.values()} | whole_directories, self._directory
+        )
+        snapshot = FileSnapshot(map(str, [*files.values(), *parents]))
+        directories = DirectorySnapshot(files.values(), parents, whole_directories)
         changed_path = self._snapshot.find_changed_path(map(str, self.files.values()))
         is_verified = self._snapshot.versions and files == self.files and not changed_path
         if not is_verified and (digest := _hash_files(files)) != self._spec.code_digest:
@@ -112,23 +169,32 @@ class InstalledCode:
             raise FileVersionError(
                 f"the pipeline's file {changed_path} was rewritten, hard-linked or given another mode"
             )
-        self.files, self._snapshot = files, snapshot
+        if changed_directory := self._directories.find_changed_path():
+            raise FileVersionError(
+                f"the pipeline's directory or link {changed_directory} was replaced, or its entries changed"
+            )
+        self.files, self._snapshot, self._directories = files, snapshot, directories
 
 
-def _list_covered_paths(spec: PipelineSpec, files: Mapping[str, Path], directory: Path | None) -> set[Path]:
-    """Return the paths of `find_code_files`, and the directories in which a new file may be covered too."""
-    paths = set(files.values())
-    parents = {path.parent for path in paths}
-    if directory:  # A covered directory may be empty.
-        names = [
-            _list_command_paths(spec, key, directory) for key, stage in spec.stages.items() if stage.command
-        ]
-        for name in chain(spec.list_files(), *names):
-            parents.update(path for path in (directory / name).glob("**") if ".git" not in path.parts)
-    ancestors = {
-        item for path in parents for item in path.parents if directory and item.is_relative_to(directory)
+def _list_whole_directories(spec: PipelineSpec, directory: Path | None) -> set[Path]:
+    """Return the directories in which any new file would be covered, including empty ones."""
+    if directory is None:
+        return set()
+    names = [_list_command_paths(spec, key, directory) for key, stage in spec.stages.items() if stage.command]
+    roots = [directory / name for name in chain(spec.list_files(), *names) if (directory / name).is_dir()]
+    paths = {path.parent for root in roots for path in list_files(root, spec.code_digest_version >= 2)}
+    return paths | {
+        path
+        for root in roots
+        for path in root.glob("**")
+        if not any(part.startswith(".") or part == "__pycache__" for part in path.relative_to(root).parts)
     }
-    return paths | parents | ancestors
+
+
+def _add_ancestors(paths: set[Path], directory: Path | None) -> set[Path]:
+    return paths | {
+        item for path in paths for item in path.parents if directory and item.is_relative_to(directory)
+    }
 
 
 def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Path]:
@@ -144,7 +210,7 @@ def find_stage_files(spec: PipelineSpec, key: str, directory: Path | None) -> tu
         name: set(_list_script_imports(spec, name, directory) if item.command and directory else ())
         for name, item in spec.stages.items()
     }
-    modules = {} if stage.command else imports.find_function_imports(stage.module_name, directory)
+    modules = _find_stage_modules(spec, key, directory)
     code = _find_files(spec, [key], modules.keys() & spec.imported_modules, scripts[key], directory)
     declared_names = set(spec.files).difference(*scripts.values()).union(stage.files)
     return list(code.values()), list(_find_files(spec, (), (), declared_names, directory).values())
@@ -183,7 +249,7 @@ def _list_command_paths(spec: PipelineSpec, key: str, directory: Path | None) ->
 
 def _list_script_imports(spec: PipelineSpec, key: str, directory: Path) -> Iterator[str]:
     for name in _list_command_paths(spec, key, directory):
-        for path in sorted(imports.find_script_imports(directory / name)):
+        for path in sorted(imports.find_script_imports(directory / name, spec.code_digest_version)):
             if ".." in path.parts or not path.is_relative_to(directory):
                 raise InputError(
                     f"{name} imports {path}, which code_digest cannot cover outside {directory}; "

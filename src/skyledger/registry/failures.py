@@ -11,6 +11,7 @@ from pyroaring import BitMap
 
 from skyledger.protocol.work import HUNG_STORAGE_MESSAGE, Failure
 from skyledger.registry.progress import BlockProgress
+from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE
 from skyledger.specs.stored import StoredArray
 
 MAX_CAUSES = 32
@@ -24,6 +25,7 @@ _NETWORK_ERRNOS = (errno.ENOTCONN, errno.ECONNREFUSED, errno.ECONNRESET, errno.E
 _INFRASTRUCTURE_MESSAGES = (
     LOSS_MESSAGE,
     HUNG_STORAGE_MESSAGE,
+    UNCOVERED_CODE_MESSAGE,
     *map(os.strerror, _STORAGE_ERRNOS + _NETWORK_ERRNOS),
 )
 _FILE_MESSAGES = (os.strerror(errno.ENOENT), os.strerror(errno.EACCES))

@@ -2,6 +2,7 @@
 
 import asyncio
 import pickle
+import threading
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import aclosing
@@ -170,7 +171,13 @@ class FunctionCall(SlotCall):
 
     def _copy_value(self, name: str, value: Any) -> Any:
         if isinstance(value, Path):
-            return read_output_file(self._stage.config, self.group.batch.stage_name, name, value)
+            return read_output_file(
+                self._stage.config,
+                self.group.batch.stage_name,
+                name,
+                value,
+                has_pipeline_threads=threading.active_count() > 1,
+            )
         if isinstance(value, pa.Table):  # A table's columns may be views of mutable numpy arrays.
             return _copy_table(value)
         return bytes(value) if isinstance(value, _MUTABLE_BUFFERS) else value

@@ -69,7 +69,12 @@ class CampaignLoader:
         # Jobs run in processes that start after this, so they import the files that it measures.
         environments = measure_environments(pipeline.spec, directory)
         is_outdated = self._imports is not None and self._imports.detect_change(environments)
-        return replace(pipeline, environments=environments, has_outdated_imports=is_outdated)
+        return replace(
+            pipeline,
+            environments=environments,
+            has_outdated_imports=is_outdated,
+            has_worker_imports=self._original_settings is not None,
+        )
 
     def _import_stages(self, pipeline: Pipeline) -> Pipeline:
         """Import the stages with `in_worker`, for one load only: a later one would inherit their state."""

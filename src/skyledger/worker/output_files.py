@@ -1,5 +1,8 @@
 """Reads outputs that a command wrote to files, or that a function returned as paths."""
 
+import pickle
+import subprocess
+import sys
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,8 +15,10 @@ from skyledger.specs.pipeline import StageSpec
 from skyledger.worker.failures import OutputError
 
 
-def read_output_file(config: StageSpec, stage_name: str, name: str, path: Path) -> bytes | pa.Table:
-    """Raises `OutputError`."""
+def read_output_file(
+    config: StageSpec, stage_name: str, name: str, path: Path, *, has_pipeline_threads: bool = False
+) -> bytes | pa.Table:
+    """Raises `OutputError`. `has_pipeline_threads` is whether another thread may run the pipeline's code."""
     try:
         if not path.is_file():
             subject = "the command exited with code 0" if config.command else "the function returned a path"
@@ -23,7 +28,36 @@ def read_output_file(config: StageSpec, stage_name: str, name: str, path: Path) 
         if size == config.max_file_bytes + 1:  # The writer has ignored the error of `RLIMIT_FSIZE`.
             raise ValueError(f"the file exceeds max_file_bytes = {config.max_file_bytes}")
         if stage_name == "patch" and name in (CATALOG_OUTPUT, *config.tables):
-            return read_catalog(path, resolve_column_types(config, name))
+            read_table = (
+                _read_in_subprocess if has_pipeline_threads and not _is_parquet(path) else read_catalog
+            )
+            return read_table(path, resolve_column_types(config, name))
         return path.read_bytes()
     except (OSError, ValueError) as error:
         raise OutputError(f"output {name!r}: {error}") from error
+
+
+def _is_parquet(path: Path) -> bool:
+    with path.open("rb") as file:
+        return file.read(4) == b"PAR1"
+
+
+def _read_in_subprocess(path: Path, types: dict[str, pa.DataType]) -> pa.Table:
+    """A reader reports a changed value only as a warning, and any thread can replace the warning filters."""
+    script = f"import sys; sys.path[:] = sys.argv[1:]; from {__name__} import serve_read; serve_read()"
+    command = [sys.executable, "-c", script, *map(str, sys.path)]
+    process = subprocess.run(command, input=pickle.dumps((path, types)), stdout=subprocess.PIPE, check=False)
+    if process.returncode:
+        raise ValueError(str(subprocess.CalledProcessError(process.returncode, "serve_read")))
+    if isinstance(result := pickle.loads(process.stdout), str):
+        raise ValueError(result)
+    return result
+
+
+def serve_read() -> None:
+    """Answer `_read_in_subprocess` with a table, or with the message of an error."""
+    try:
+        result = read_catalog(*pickle.load(sys.stdin.buffer))
+    except (OSError, ValueError) as error:
+        result = str(error)
+    pickle.dump(result, sys.stdout.buffer)

@@ -37,7 +37,14 @@ class CommandCall(IsolatedCall):
             self._check_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
             async with self._context.reserve_capacity(_measure_outputs(config, child)):
-                results = await asyncio.to_thread(_read_results, config, batch, child.scratch_directory, log)
+                results = await asyncio.to_thread(
+                    _read_results,
+                    config,
+                    batch,
+                    child.scratch_directory,
+                    log,
+                    self.group.pipeline.has_worker_imports,
+                )
                 if results.failures:
                     await self._check_failure(f"{results.failures[0]}\n{log}")
                 results.log = log if results.failures or self._context.keeps_logs else ""
@@ -101,11 +108,19 @@ async def _build_arguments(builder: ArgumentBuilder) -> list[str]:
         await asyncio.gather(thread, return_exceptions=True)
 
 
-def _read_results(config: StageSpec, batch: ImageBatch | PatchBatch, directory: Path, log: str) -> Results:
+def _read_results(
+    config: StageSpec, batch: ImageBatch | PatchBatch, directory: Path, log: str, has_pipeline_threads: bool
+) -> Results:
     def read_output(name: str) -> bytes | pa.Table:
         if name == LOG_OUTPUT:
             return log.encode()
-        return read_output_file(config, batch.stage_name, name, directory / config.get_file_name(name))
+        return read_output_file(
+            config,
+            batch.stage_name,
+            name,
+            directory / config.get_file_name(name),
+            has_pipeline_threads=has_pipeline_threads,
+        )
 
     returned: object
     try:

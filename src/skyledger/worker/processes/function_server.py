@@ -2,7 +2,8 @@
 
 The worker first sends a `Setup`, which the child answers after the import with a `FunctionStage`, or in an
 inspection with its `InputError`. Each later message is a list of `Request`s or a `ReplyBatch`.
-A `SharedWorkspaceError` in place of a batch voids all running calls.
+A `SharedWorkspaceError` in place of a batch voids all running calls. A `ProcessError` in place of
+any message makes the worker end the child.
 """
 
 import asyncio
@@ -10,23 +11,26 @@ import contextlib
 import os
 import pdb
 import signal
+import sys
+import threading
 import time
 import traceback
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.random
 import uvloop
 
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
+from skyledger.pipeline.coverage import LOADING_EVENTS, StageCoverage
 from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
-from skyledger.specs.pipeline import StageSpec
+from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.procfs import read_resident_bytes
 from skyledger.worker.calls import StageJobs
-from skyledger.worker.failures import InfrastructureError
+from skyledger.worker.failures import InfrastructureError, ProcessError
 from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.memory import PeakMeter
@@ -45,6 +49,7 @@ class Setup(NamedTuple):
     is_shared: bool = False  # Whether the process runs calls concurrently.
     uses_debugger: bool = False
     is_inspection: bool = False  # Whether the process only imports the function.
+    coverage: StageCoverage | None = None
 
 
 class Request(NamedTuple):
@@ -66,6 +71,8 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
     channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     setup: Setup = channel.read_message()
+    if setup.coverage:
+        _forbid_uncovered_code(setup.stage_name, setup.coverage, channel)
     settings = read_process_settings()
     try:
         stage = load_function(setup.stage_name, setup.config)
@@ -81,6 +88,22 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     channel.send_message(replace(stage, function=None, has_import_side_effects=has_side_effects))
     with contextlib.suppress(EOFError, ConnectionError):
         server.run()
+
+
+def _forbid_uncovered_code(stage_name: str, coverage: StageCoverage, channel: BlockingChannel) -> None:
+    """Have the worker end this process, because the function could catch an exception and use a default."""
+
+    def check_event(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in LOADING_EVENTS and (name := coverage.find_uncovered_file(event, arguments)):
+            remedy = f"add it to pipeline.{stage_name}.files"
+            channel.send_message(
+                ProcessError(f"the function loads {name}, {UNCOVERED_CODE_MESSAGE}; {remedy}")
+            )
+            threading.Event().wait()
+
+    job_prefix = f"{os.path.dirname(os.getcwd())}/"
+    coverage = replace(coverage, exempt_prefixes=(*coverage.exempt_prefixes, job_prefix))
+    sys.addaudithook(check_event)
 
 
 class _CallMeter:

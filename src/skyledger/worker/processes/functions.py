@@ -139,11 +139,14 @@ class FunctionProcess:
         config, limit = self._config, f"IMPORT_TIMEOUT_S = {IMPORT_TIMEOUT_S:g}"
         try:
             async with asyncio.timeout(IMPORT_TIMEOUT_S), _block_on_disconnect():
+                pipeline, name, _, is_shared = self.key
+                coverage = pipeline.coverages.get(name)
                 await channel.send_message(
-                    Setup(self.key.stage_name, config, self.key.is_shared, self.key.pipeline.uses_debugger)
+                    Setup(name, config, is_shared, pipeline.uses_debugger, coverage=coverage)
                 )
                 await channel.wait_for_message()
-                await channel.read_message()
+                if isinstance(reply := await channel.read_message(), ProcessError):
+                    raise reply
             tasks.create_task(self._send_requests(channel))
             limit = f"timeout_s = {config.timeout_s or 0:g}"
             async with self._deadline, _block_on_disconnect():
@@ -166,7 +169,7 @@ class FunctionProcess:
         byte_count = await channel.wait_for_message()
         self._deadline.reschedule(None)
         async with self._context.reserve_capacity(byte_count):
-            if isinstance(batch := await channel.read_message(), SharedWorkspaceError):
+            if isinstance(batch := await channel.read_message(), SharedWorkspaceError | ProcessError):
                 raise batch
             sys.stderr.write(log := child.log.take_text())
             for reply in batch.replies:

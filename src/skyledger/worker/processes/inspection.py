@@ -51,7 +51,7 @@ async def inspect_function(pipeline: Pipeline, name: str, fork_server: ForkServe
             async with fork_server.open_child(subject, NO_RESOURCES, program) as child:
                 child_channel.close()
                 child.start_program([], config.max_file_bytes)
-                setup = Setup(name, config, is_inspection=True)
+                setup = Setup(name, config, is_inspection=True, coverage=pipeline.coverages.get(name))
                 return await _request_stage(child, AsyncChannel(channel), setup)
         except (InfrastructureError, OSError) as error:
             raise InputError(f"{subject} has no child process under TMPDIR: {error}") from error
@@ -63,9 +63,9 @@ async def _request_stage(child: ChildProcess, channel: AsyncChannel, setup: Setu
             await channel.send_message(setup)
             with contextlib.suppress(ConnectionError, EOFError):
                 await channel.wait_for_message()
-                reply: FunctionStage | InputError = await channel.read_message()
-                if isinstance(reply, InputError):
-                    raise reply
+                reply: FunctionStage | Exception = await channel.read_message()
+                if isinstance(reply, Exception):
+                    raise InputError(str(reply))
                 return reply
             error = child.build_exit_error(await child.wait_for_exit(), child.log.take_text())
     except TimeoutError:

@@ -1,0 +1,32 @@
+# 3.6: jobs ran code that the digest did not cover
+
+**Found by** independent testers (models) of workers, successors and the known issues.
+
+**How it showed.** Sites ran different code under one digest, or a successor reused results after a correction. Each release verified.
+
+| Missed | Cause | Fix |
+| --- | --- | --- |
+| A script's sibling `profile.py` | Standard names were skipped, although a script's directory is first in `sys.path` | Not skipped for scripts |
+| Modules in `__all__` | `from package import *` was not expanded | It covers the package's modules |
+| Computed imports, sourced and executed scripts | The manual asked users to list them, and nothing checked | `submit` adds those that the code can name to the stage's `files` (`pipeline/scripts.py`) |
+| Any other script that a function loads from the directory | | An audit hook in the child fails the attempt by name (`pipeline/coverage.py`). The policy never excludes for it |
+| A matching script that only one site has | | Its workers refuse the version, or the hook fails the job |
+| A directory or link that was swapped back, or a file added and removed | Only files' versions decided | Directories' and links' versions count too (`pipeline/directory_changes.py`) |
+
+All but the last row are code digest version 4. Stored digests keep their rules.
+
+**What cannot be closed.** A command is not watched as it runs, so a script whose whole name comes from data stays uncovered. The same holds for
+what a function's subprocess loads, and for data files. Three ways to watch a command were considered:
+
+- A view of only the covered files. bash continues after a failed `source`, which would give another silent wrong result, and Python resolves links out of the view.
+- inotify does not say who opened a file, so a backup or `grep` would fail jobs.
+- fanotify needs root, and ptrace slows every system call and excludes debuggers.
+
+**Wrong guesses.** A first version took every formatted string for a pattern, so `f"{a}_{b}"` would have covered most scripts.
+Raising `ImportError` in the hook would let `except ImportError` pick a default, so the worker ends the child instead.
+
+**Tests.** `tests/pipeline/test_code_references.py` and `tests/worker/test_uncovered_code.py`.
+
+**Cost.** A new digest version. A stage that gains a file runs again in its first successor; one that declared its files keeps its digests.
+Sites need every script that a pattern matches. A function's child runs a hook for each audit event. An editor's swap file
+in a wholly covered directory discards the running attempts.

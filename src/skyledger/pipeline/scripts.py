@@ -1,0 +1,183 @@
+"""Finds the scripts of the pipeline's directory that covered code can load by a path or a computed name.
+
+These rules are part of code digest version 4, so a change to them needs another version.
+"""
+
+import ast
+import glob
+import re
+from collections.abc import Collection, Iterator
+from functools import partial
+from pathlib import Path
+
+from skyledger.pipeline import imports
+
+MAX_SCRIPT_BYTES = 1 << 20
+_SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".zsh", ".ksh", ".csh", ".tcsh", ".pl", ".R", ".jl", ".awk")
+_INSTALLATION_MARKERS = ("pyvenv.cfg", "conda-meta")
+_WORD = re.compile(r"[\w./+@*-]{1,255}")
+_COMMENT = re.compile(r"(?:^|\s)#.*", re.MULTILINE)
+_EXPANSION = re.compile(r"\$\([^()]*\)|`[^`]*`|\$\{(?!\w+\})[^{}]*\}")  # The innermost, if they are nested.
+_DEFAULT_VALUE = re.compile(r"\$\{\w+:?[-=]((?:[^{}]|\{\w+\})*)\}")
+_VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\d|\w+)")
+_ASSIGNMENT = re.compile(r"\b(\w+)=([^\s;&|]+)|\bfor\s+(\w+)\s+in\s+([^;\n]+)")
+_SOURCED_FILE = re.compile(
+    r"(?:^|[;&|(){]|\b(?:if|then|else|do)\s)\s*(?:source|\.)\s+([^\s;&|)]+)", re.MULTILINE
+)
+_PYTHON_MODULE = re.compile(r"\s-m\s*(\w[\w.*]*)|python.*\s-m\s*(\*[\w.*]*)|\b(?:import|from)\s+([\w.]+)")
+# A pattern such as `*_*`, from the text of a message, would match unrelated scripts.
+_SCRIPT_WORD = re.compile(r"[^*]+|.*\.[A-Za-z]+|(?=.*/).*[A-Za-z].*")
+_CHANGES_SEARCH_PATH = re.compile(r"sys\.path|addsitedir|PYTHONPATH|\b(?:cd|pushd)\s")
+MAX_VARIABLE_DEPTH = 3
+
+
+def is_pipeline_script(path: Path, directory: Path) -> bool:
+    """Return whether `path` is interpreted code of the pipeline. Sites compile their own binaries."""
+    if path.suffix not in ("", *_SCRIPT_SUFFIXES) or not _is_pipeline_file(path, directory):
+        return False
+    return bool(path.suffix) or imports.read_source(path, 2) == b"#!"
+
+
+def _is_pipeline_file(path: Path, directory: Path) -> bool:
+    """Hidden files and installed libraries vary by machine."""
+    if not path.is_relative_to(directory) or not path.is_file():
+        return False
+    name = path.relative_to(directory)
+    return not (
+        any(part.startswith(".") or part in imports.LIBRARY_DIRECTORIES for part in name.parts)
+        or any(
+            (directory / item / marker).exists()
+            for item in name.parents[:-1]
+            for marker in _INSTALLATION_MARKERS
+        )
+    )
+
+
+class ScriptFinder:
+    """A *word* is a glob pattern, with `*` for each part that is known only when a job runs."""
+
+    def __init__(self, directory: Path, function_modules: set[Path]) -> None:
+        """The imports of `function_modules` are also checked while a job runs, so fewer are assumed."""
+        self._function_modules = function_modules
+        self.paths: set[Path] = set()
+        self._directory = directory
+        self._module_patterns: set[str] = set()
+        self._module_roots: set[Path] = set()  # The directories that code may add to Python's search path.
+
+    def add_file(self, path: Path) -> None:
+        if path in self.paths:
+            return
+        self.paths.add(path)
+        text = imports.read_source(path, MAX_SCRIPT_BYTES).decode(errors="replace")
+        if not imports.is_python_script(path):
+            self.add_shell_text(text, path.parent)
+            return
+        directories = self._add_words(_list_python_words(path), set(), path.parent, text)
+        is_function = path in self._function_modules
+        root, package = self._locate_package(path)
+        patterns = set(imports.parse_computed_imports(path, package)) - ({"*"} if is_function else set())
+        names = set(imports.parse_imports(path, package))
+        if is_function:  # Its directory is last in `sys.path`, and its other imports are covered as modules.
+            names = {name for name in names if name.partition(".")[0] not in imports.LIBRARY_NAMES}
+        self._add_modules(patterns if is_function else patterns | names, {root, path.parent})
+        self._extend_search_path(patterns | names, directories)
+
+    def add_shell_text(self, text: str, parent: Path) -> None:
+        """`text` is a command line, or a script of the directory `parent` in any language but Python."""
+        text = re.sub("""["']""", "", _COMMENT.sub("", text))
+        text += "\n" + _DEFAULT_VALUE.sub(r"\1", text)
+        while _EXPANSION.search(text):  # A substituted command may run a script too.
+            commands = [
+                item.removeprefix("$(").strip(")`")
+                for item in _EXPANSION.findall(text)
+                if not item.startswith("${")
+            ]
+            text = "\n".join([_EXPANSION.sub("*", text), *commands])
+        sourced_words = {_VARIABLE.sub("*", word) for word in _list_sourced_words(text)}
+        text = _VARIABLE.sub("*", text)
+        directories = self._add_words(set(_WORD.findall(text)), sourced_words, parent, text)
+        self._extend_search_path(set(map("".join, _PYTHON_MODULE.findall(text))), directories)
+
+    def _add_words(self, words: set[str], sourced_words: set[str], parent: Path, text: str) -> set[Path]:
+        """Return the directories that `text` may add to Python's search path."""
+        directories = self._list_directories(words, parent)
+        for word in sourced_words.union(filter(_SCRIPT_WORD.fullmatch, words)):
+            is_named = bool(word.rpartition("/")[2].strip("*"))
+            is_any_script = word in sourced_words and "/" in word and not word.strip("*/.")  # `. $HERE/$1`
+            is_code = _is_pipeline_file if is_named and word in sourced_words else is_pipeline_script
+            for path in _match_word("*.*sh" if is_any_script else word, directories):
+                if is_code(path, self._directory):
+                    self.add_file(path)
+        return directories if _CHANGES_SEARCH_PATH.search(text) else set()
+
+    def _list_directories(self, words: set[str], parent: Path) -> set[Path]:
+        """A path may be joined from several words, and may start at any ancestor of its script."""
+        names = [word for word in words if "*" not in word.lstrip("*/.")]
+        directories: set[Path] = set()
+        found = {path for path in (parent, *parent.parents) if path.is_relative_to(self._directory)}
+        while found:
+            directories |= found
+            targets = set(map(Path.resolve, directories))  # Links may form a cycle.
+            matches = (path for name in names for path in _match_word(name, found))
+            found = {path for path in matches if path.is_dir() and path.resolve() not in targets}
+        return directories
+
+    def _locate_package(self, path: Path) -> tuple[Path, str]:
+        root = path.parent
+        while root != self._directory and (root / "__init__.py").is_file():
+            root = root.parent
+        return root, ".".join(path.parent.relative_to(root).parts)
+
+    def _extend_search_path(self, patterns: set[str], roots: set[Path]) -> None:
+        """One file may change the search path for the imports of another."""
+        new_patterns, new_roots = patterns - self._module_patterns, roots - self._module_roots
+        self._module_patterns |= patterns
+        self._module_roots |= roots
+        self._add_modules(new_patterns, set(self._module_roots))
+        self._add_modules(set(self._module_patterns), new_roots)
+
+    def _add_modules(self, patterns: set[str], roots: set[Path]) -> None:
+        for root in roots:
+            names = {name for pattern in patterns for name in imports.match_modules(pattern, root)}
+            names |= {name[: dot.start()] for name in names for dot in re.finditer(r"\.", name)}
+            for path in map(partial(imports.find_module_file, root=root), filter(None, names)):
+                if path and _is_pipeline_file(path, self._directory):
+                    self.add_file(path)
+
+
+def _match_word(word: str, directories: Collection[Path]) -> Iterator[Path]:
+    """Leading components without a name stand for one of `directories`, or all but the first for children."""
+    parts = re.sub(r"\*+", "*", word).split("/")
+    if (start := next((index for index, part in enumerate(parts) if part.strip("*.")), None)) is None:
+        return
+    for index in range(min(start, 1), start + 1):
+        if parts[index] and ".." not in parts[index:]:
+            for directory in directories:
+                yield from map(directory.joinpath, glob.glob("/".join(parts[index:]), root_dir=directory))
+
+
+def _list_python_words(path: Path) -> set[str]:
+    nodes = imports.parse_nodes(imports.read_source(path))
+    docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
+    return {
+        word
+        for node in nodes
+        if node not in docstrings
+        for word in _WORD.findall(imports.build_pattern(node))
+    }
+
+
+def _list_sourced_words(text: str) -> set[str]:
+    """Return the arguments of `source` and `.`, also with each value of their variables."""
+    values: dict[str, set[str]] = {}
+    for name, value, loop_name, loop_values in _ASSIGNMENT.findall(text):
+        values.setdefault(name or loop_name, set()).update((value or loop_values).split())
+    words = set(_SOURCED_FILE.findall(text))
+    for _ in range(MAX_VARIABLE_DEPTH):
+        words |= {
+            word[: match.start()] + value + word[match.end() :]
+            for word in words
+            for match in _VARIABLE.finditer(word)
+            for value in values.get(match[1] or match[2], ())
+        }
+    return words

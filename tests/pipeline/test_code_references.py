@@ -1,0 +1,131 @@
+"""The code digest covers what a stage can load from the pipeline's directory, and any brief change counts."""
+
+import os
+import time
+
+import pytest
+
+from skyledger.pipeline.loader import verify_pipeline
+from skyledger.pipeline.versions import CodeMismatchError, pin_pipeline
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
+
+FUNCTION = {"function": "referring_stage:run"}
+SCRIPT = {"command": ("{python}", "{pipeline}/referring_stage.py")}
+SHELL = {"command": ("./bin/stage.sh",)}
+FILES = {
+    "band_r.py": "",
+    "profile.py": "",
+    "corrections/__init__.py": "__all__ = ['gain']",
+    "corrections/gain.py": "",
+    "lib/flat.py": "",
+    "lib/common.sh": '. "${BASH_SOURCE%/*}/nested.sh"',
+    "lib/nested.sh": "",
+    "bin/band_r.sh": "",
+    "bin/r.conf": "",
+    "bin/measure": "#!/usr/bin/env python3\nimport weights",
+    "bin/weights.py": "",
+    "venv/pyvenv.cfg": "",
+    "venv/bin/activate": "",
+    "exposures.csv": "",
+}
+CORRECTIONS = {"corrections/__init__.py", "corrections/gain.py"}
+COMMON = {"lib/common.sh", "lib/nested.sh"}
+
+
+def pin_stage(directory, keys, source, digest_version=4):
+    for name, text in (FILES | {"bin/stage.sh" if keys is SHELL else "referring_stage.py": source}).items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+    spec = PipelineSpec("1", StageSpec(("image",), **keys), StageSpec(("coadd",), command=("true",)))
+    return pin_pipeline(spec, directory, digest_version)
+
+
+def verify_code(spec, directory):
+    return verify_pipeline(spec, spec.list_permissions(), directory).code
+
+
+def list_covered_names(spec, directory):
+    return {str(path.relative_to(directory)) for path in verify_code(spec, directory).files.values()} & set(
+        FILES
+    )
+
+
+@pytest.mark.parametrize(
+    ("keys", "source", "expected"),
+    [
+        (SCRIPT, "import profile", {"profile.py"}),
+        (FUNCTION, "import profile", set()),
+        (SCRIPT, "from corrections import *", CORRECTIONS),
+        (FUNCTION, "from corrections import *\nfrom numpy import *", CORRECTIONS),
+        (FUNCTION, "importlib.import_module(f'band_{band}')", {"band_r.py"}),
+        (FUNCTION, "importlib.import_module(name)", set()),
+        (SCRIPT, "importlib.import_module(name)", {"band_r.py", "profile.py", *CORRECTIONS}),
+        (SCRIPT, "__import__('band_' + band)", {"band_r.py"}),
+        (SCRIPT, "import_module('.%s' % name, package='corrections')", CORRECTIONS),
+        (SCRIPT, "sys.path.append(str(HERE / 'lib'))\nimport flat", {"lib/flat.py"}),
+        (SCRIPT, "exec(open('{}/band_{}.py'.format(HERE, band)).read())", {"band_r.py"}),
+        (FUNCTION, "subprocess.run([HERE / 'bin' / 'measure'])", {"bin/measure", "bin/weights.py"}),
+        (SCRIPT, "'''See band_r.py'''\nopen(HERE / 'exposures.csv')  # profile.py", set()),
+        (SHELL, '. "$(dirname "$0")/band_$1.sh"', {"bin/band_r.sh"}),
+        (SCRIPT, "print(f'{visit}_{band}', f'b{visit}', f'{scratch}/{visit}_{band}')", set()),
+        (SHELL, 'cd $1; echo "reading from $2"; mkdir -m $MODE ${1}_$2', set()),
+        (SHELL, 'CAMERA=$ROOT/$1; . "$CAMERA/common.sh"', COMMON),
+        (SHELL, 'source "$HERE/$1"', {"bin/band_r.sh"}),
+        (SHELL, 'FILE=${OVERRIDE:-$HERE/$1.conf}\n[ -e "$FILE" ] && source "$FILE"', {"bin/r.conf"}),
+        (SHELL, "LIB=`dirname $0`/../lib\n. ${LIB}/common.sh", COMMON),
+        (SHELL, 'for file in $ROOT/lib/*.sh; do . "$file"; done', COMMON),
+        (SHELL, 'FLUX=$("$HERE/measure" image)', {"bin/measure", "bin/weights.py"}),
+        (SHELL, "PYTHONPATH=$ROOT python -m corrections.gain", CORRECTIONS),
+        (
+            SHELL,
+            '. $ROOT/venv/bin/activate; . "$SITE_SETUP"; cat $ROOT/exposures.csv $1/* # band_r.sh',
+            set(),
+        ),
+        ({"command": ("sh", "-c", "cd {pipeline} && sh lib/common.sh")}, "", COMMON),
+        (FUNCTION | {"files": ("lib/common.sh",)}, "", COMMON),
+    ],
+)
+def test_digest_covers_exactly_the_code_that_a_stage_can_load(tmp_path, keys, source, expected):
+    assert list_covered_names(pin_stage(tmp_path, keys, source), tmp_path) == expected
+
+
+def test_digest_version_3_keeps_its_rules(tmp_path):
+    spec = pin_stage(tmp_path, SCRIPT, "import profile\nfrom corrections import *\n__import__(name)", 3)
+    assert list_covered_names(spec, tmp_path) == {"corrections/__init__.py"}
+
+
+def test_stage_that_declares_its_files_keeps_its_digests(tmp_path):
+    keys, source = FUNCTION | {"files": ("band_r.py",)}, "import_module(f'band_{band}')"
+    assert pin_stage(tmp_path, keys, source).image == pin_stage(tmp_path, keys, source, 3).image
+
+
+def test_script_that_only_a_site_has_is_refused(tmp_path):
+    spec = pin_stage(tmp_path, SHELL, ". $HERE/band_$1.sh")
+    (tmp_path / "bin/band_g.sh").touch()
+    with pytest.raises(CodeMismatchError, match=r"can load .*bin/band_g\.sh"):
+        verify_code(spec, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("script", "is_change"),
+    [
+        ("mv lib old; mv old lib", True),
+        ("mv bin old; mv old bin", True),
+        ("mv $PWD $PWD.old; mv $PWD.old $PWD", True),
+        ("touch lib/override.sh; rm lib/override.sh", True),
+        ("ln -sfn lib current; ln -sfn bin current", True),
+        ("mkdir lib/__pycache__; touch lib/__pycache__/flat.pyc", False),
+        ("touch notes bin/notes", False),
+    ],
+)
+def test_reverted_change_of_a_directory_or_link_is_detected(tmp_path, script, is_change):
+    (tmp_path / "current").symlink_to("bin")
+    code = verify_code(pin_stage(tmp_path, SCRIPT | {"files": ("lib", "current/r.conf")}, ""), tmp_path)
+    time.sleep(0.02)  # The kernel's file timestamps advance in ticks.
+    assert os.system(f"cd {tmp_path} && {script}") == 0
+    if is_change:
+        with pytest.raises(CodeMismatchError, match="directory or link"):
+            code.verify_digest()
+    else:
+        code.verify_digest()
+        assert code.is_unchanged()
