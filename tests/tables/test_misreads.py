@@ -236,3 +236,19 @@ def test_group_gives_the_frame_of_its_fields(path, is_parquet):
     write_table("old")
     with pytest.raises(InputError, match="eq_FK4"):
         read_values(path)
+
+
+def test_null_beside_a_masked_column_keeps_integers_exact(path):
+    astropy.table.Table({"id": [0, 0], "flux": np.ma.masked_equal([1, 0], 0)}).write(path, format="parquet")
+    table, values = pq.read_table(path), [2**62 + 1, None]
+    pq.write_table(table.set_column(0, "id", [values]), path)
+    assert read_catalog(path).to_pydict() == {"id": values, "flux": [1, None]}
+    pq.write_table(table.set_column(1, "flux", [values]), path)
+    with pytest.raises(ValueError, match="'flux' has a null"):
+        read_catalog(path)
+
+
+def test_integer_that_an_inferred_float_would_round_is_refused(path):
+    path.write_text(f"ra,dec,source\n1,2,{2**53 + 1}\n1,2,-99.0\n")
+    with pytest.raises(ValueError, match="'source' would round"):
+        read_catalog(path)

@@ -83,7 +83,10 @@ def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: s
     for column_type in _INTEGER_TYPES if is_integer else _OTHER_TYPES:
         with suppress(pa.ArrowInvalid):
             texts[:100].cast(column_type)  # A failing cast is slow, and visits every value.
-            return check_cast(column.name, texts, texts.cast(column_type))
+            values = check_cast(column.name, texts, texts.cast(column_type))
+            if column_type == pa.float64():
+                _check_exact_integers(column.name, texts.filter(pc.greater_equal(pc.abs(values), 2.0**53)))
+            return values
     if is_integer:
         raise ValueError(
             f"catalog column {column.name!r} exceeds 64-bit integers; declare its type in catalog_columns"
@@ -91,3 +94,12 @@ def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: s
     if pc.all(pc.match_substring_regex(texts, _GROUPED_NUMBER)).as_py():
         raise ValueError(f"catalog column {column.name!r} has digit grouping; write plain numbers")
     return original
+
+
+def _check_exact_integers(name: str, large_numbers: pa.ChunkedArray) -> None:
+    for text in large_numbers.unique().to_pylist():
+        if text.lstrip("-").isdecimal() and int(text) != float(text):
+            raise ValueError(
+                f"catalog column {name!r} would round {text}, since it also has floats; write only "
+                "integers, or declare its type in catalog_columns"
+            )

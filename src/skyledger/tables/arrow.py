@@ -4,6 +4,7 @@ import io
 import json
 import re
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -42,12 +43,7 @@ def extract_columns(table: pa.Table) -> list[Column]:
     """Return the columns as the table's metadata declares them. Raises `ValueError`."""
     metadata = table.schema.metadata or {}
     if _has_serialized_columns(table.column_names, metadata):
-        from skyledger.tables.astropy_formats import read_serialized_columns
-
-        table = table.replace_schema_metadata(metadata | _measure_texts(table))
-        pq.write_table(table, file := io.BytesIO(), compression="none")  # astropy reads only files.
-        file.seek(0)
-        return read_serialized_columns(file)
+        return _reassemble_columns(table)
     try:
         annotations = json.loads(metadata.get(COLUMNS_KEY, "{}"))
         annotations |= _parse_astropy_header(metadata) | _parse_voparquet_header(metadata)
@@ -102,6 +98,30 @@ def _convert_to_array(data: Any) -> pa.Array | pa.ChunkedArray:
     for size in reversed(data.shape[1:]):
         array = pa.FixedSizeListArray.from_arrays(array, size)
     return array
+
+
+def _reassemble_columns(table: pa.Table) -> list[Column]:
+    """astropy converts to numpy, where a null becomes "None", or turns integers into floats."""
+    import pyarrow.compute as pc
+
+    from skyledger.tables.astropy_formats import read_serialized_columns
+
+    nullable_data = {
+        name: data
+        for name, data in zip(table.column_names, table.columns, strict=True)
+        if data.null_count or (hasattr(data.type, "value_field") and pc.list_flatten(data).null_count)
+    }
+    table = table.replace_schema_metadata(table.schema.metadata | _measure_texts(table))
+    pq.write_table(table, file := io.BytesIO(), compression="none")  # astropy reads only files.
+    file.seek(0)
+    columns = read_serialized_columns(file)
+    plain_names = {column.name for column in columns if f"{column.name}.mask" not in table.column_names}
+    for name in nullable_data:
+        if "." in name or name not in plain_names:
+            raise ValueError(
+                f"column {name!r} has a null, but is part of an astropy mask, time or coordinate"
+            )
+    return [replace(column, data=nullable_data.get(column.name, column.data)) for column in columns]
 
 
 def _measure_texts(table: pa.Table) -> dict[bytes, bytes]:
