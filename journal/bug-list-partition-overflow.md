@@ -1,6 +1,7 @@
 # A lead of section 5: a merged partition of list columns cannot be exported
 
 **Found by** an independent tester (a model) of releases, by reading. Encoding 33 leaves, each with a list column of 64 MiB of zeros, raised `offset overflow while concatenating arrays`.
+A second one, of clients, then showed it on a real cluster with a struct column: the export failed, and the server answered 500.
 
 **Cause.** Partitions are chosen by compressed size, and their rows were joined into one Arrow array, whose offsets have 32 bits.
 

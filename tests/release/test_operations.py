@@ -19,9 +19,13 @@ from skyledger.protocol.control import (
     UpdatePipeline,
 )
 from skyledger.release import reasons
+from skyledger.release.layout import encode_json
+from skyledger.release.operations import build_operations, list_valid_versions
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
+from skyledger.specs.pipeline import ExternalInputSpec
+from skyledger.specs.reuse import Origin, ReuseSource, ReuseSpec
 from skyledger.system.errors import ReleaseRefusedError
 from tests.release import campaigns
 
@@ -147,3 +151,28 @@ def test_dropped_rows_of_an_upgraded_campaign_are_unknown(plan, tmp_path, monkey
     directory = campaigns.FakeCampaign(plan).publish_and_export(tmp_path / "release")
     assert json.loads((directory / "release.json").read_text())["dropped_row_count"] is None
     assert verify_release(directory).problems == []
+
+
+def test_ancestors_credentials_are_redacted_and_its_other_stage_stays_reusable(campaign):
+    url, pipeline = "postgresql://survey:hunter2@db.example/raw", campaign.spec.pipeline
+    pipeline = replace(pipeline, image=replace(pipeline.image, code_digest="ab", parameters={"gain": 2}))
+    patch = replace(
+        pipeline.patch,
+        function=None,
+        command=("stack", "--password", "hunter2"),
+        parameters={"api_key": "hunter2", url: 1},
+        external_inputs={"flat": ExternalInputSpec({"lyra": url})},
+        environment=url,
+    )
+    origins = (
+        Origin("second", replace(pipeline, patch=patch)),
+        Origin("first", replace(pipeline, parameters={"archive": {"urls": [url]}})),
+    )
+    reuse = ReuseSpec((ReuseSource("second"),), origins)
+    campaign.spec = replace(campaign.spec, pipeline=pipeline, reuse=reuse)
+    operations = build_operations(asyncio.run(campaign.get_records()))
+    assert b"hunter2" not in encode_json(operations)
+    assert list_valid_versions(operations, "image") == [
+        (None, pipeline.version),
+        ("second", pipeline.version),
+    ]

@@ -1,11 +1,20 @@
-"""Removes credentials from free text that a release publishes, such as an exclusion's reason."""
+"""Removes credentials from what a release publishes, such as an exclusion's reason."""
 
 import bisect
 import functools
 import os
 import re
+from typing import Any
 
-from skyledger.config.credentials import find_message_credential, is_secret_variable
+import msgspec
+from msgspec.structs import replace
+
+from skyledger.config.credentials import (
+    find_message_credential,
+    is_secret_variable,
+    list_document_credentials,
+)
+from skyledger.specs.pipeline import ExternalInputSpec, PipelineSpec, StageSpec
 
 REDACTED = "[redacted]"
 MAX_SCANNED_LENGTH = 10_000  # More than any stored text keeps.
@@ -52,6 +61,37 @@ def truncate_unredacted_text(text: str, max_length: int) -> str:
     if word_end and redact_credentials(prefix + word_end) != prefix + word_end:
         return re.sub(r"\S+\Z", "", prefix)
     return prefix
+
+
+def redact_pipeline(pipeline: PipelineSpec) -> PipelineSpec:
+    """Replace each setting that a campaign file could no longer have, and keep all others."""
+    return replace(
+        pipeline,
+        parameters=_redact_entries(pipeline.parameters, REDACTED),
+        image=_redact_stage(pipeline.image),
+        patch=_redact_stage(pipeline.patch),
+    )
+
+
+def has_credential(value: object) -> bool:
+    return any(list_document_credentials(msgspec.json.decode(msgspec.json.encode(value))))
+
+
+def _redact_stage(stage: StageSpec) -> StageSpec:
+    return replace(
+        stage,
+        command=(REDACTED,) if has_credential(stage.command) else stage.command,
+        environment=REDACTED if has_credential(stage.environment) else stage.environment,
+        parameters=_redact_entries(stage.parameters, REDACTED),
+        external_inputs=_redact_entries(stage.external_inputs, ExternalInputSpec(REDACTED)),
+    )
+
+
+def _redact_entries(entries: dict[str, Any], replacement: object) -> dict[str, Any]:
+    return dict(
+        (redact_credentials(name), replacement) if has_credential({name: value}) else (name, value)
+        for name, value in entries.items()
+    )
 
 
 @functools.cache

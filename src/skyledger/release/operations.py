@@ -3,9 +3,10 @@
 from collections.abc import Mapping
 
 import msgspec
+from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.config.redaction import redact_credentials
+from skyledger.config.redaction import has_credential, redact_credentials, redact_pipeline
 from skyledger.ledger.audit_log import describe_record
 from skyledger.ledger.exclusions import ActionEffect, iterate_effects
 from skyledger.plan.plan import Plan
@@ -40,7 +41,12 @@ class Operations(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def build_operations(records: CampaignRecords) -> Operations:
     audit_log = [_build_entry(*item) for item in iterate_effects(records)]
-    return Operations(records.list_pipelines(), audit_log, records.spec.reuse)
+    pipelines, reuse = records.list_pipelines(), records.spec.reuse
+    # An ancestor may predate the check for credentials. If this campaign does too, `verify` compares them.
+    if reuse and not has_credential(pipelines):
+        origins = (replace(origin, pipeline=redact_pipeline(origin.pipeline)) for origin in reuse.origins)
+        reuse = replace(reuse, origins=tuple(origins))
+    return Operations(pipelines, audit_log, reuse)
 
 
 def list_valid_versions(operations: Operations, stage: StageName) -> list[tuple[str | None, str]]:
