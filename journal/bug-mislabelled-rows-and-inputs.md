@@ -3,7 +3,7 @@
 **Found by** an independent tester (a model) of workers, by reading. Tests confirmed both.
 
 **`PatchBatch.select_jobs([False, True, True])`** masked the columns, but indexed the list of inputs with 0 and 1, so jobs got other patches' images.
-It now converts any selection to indexes first. Test: `tests/pipeline/test_select_jobs.py`.
+`ImageBatch` raised `TypeError` for any list. Both now convert a selection to indexes first. Test: `tests/pipeline/test_select_jobs.py`.
 
 **A named `RangeIndex`** exists only in an Arrow table's metadata, which `sort_by` and `take` keep. Its values were then attached
 in the old order, so rows got each other's ids. A table does not show whether it was reordered, so a returned table

@@ -1,10 +1,18 @@
 import numpy as np
 import pytest
 
-from skyledger import PatchBatch
+from skyledger import ImageBatch, PatchBatch
+from skyledger.pipeline.rows import RowColumn
 
 
 @pytest.mark.parametrize("selection", [[False, True, True], np.array([False, True, True]), [1, -1]])
 def test_selected_patch_jobs_keep_their_own_inputs(selection):
     batch = PatchBatch(np.arange(3), np.zeros(3), np.zeros(3), ["a", "b", "c"], 7, "lyra", 1, {})
     assert [(job.patch, job.inputs) for job in batch.select_jobs(selection)] == [(1, "b"), (2, "c")]
+
+
+@pytest.mark.parametrize("selection", [[False, True, True], [1, 2]])
+def test_image_jobs_are_selected_by_a_list(selection):
+    values = np.arange(3)
+    batch = ImageBatch(*[values] * 7, "lyra", 1, {}, RowColumn(None, values, values)).select_jobs(selection)
+    assert batch.detector.tolist() == batch.row.exposure_index.tolist() == [1, 2]

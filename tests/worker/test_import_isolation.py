@@ -64,9 +64,11 @@ def test_import_changes_neither_the_worker_nor_the_next_version(install_pipeline
 
 
 def test_next_campaign_inherits_no_state_from_jobs_in_the_worker(install_pipeline):
-    # An exception would move the job to a child, so it returns invalid outputs instead.
-    body = """if hasattr(socket, "flat_cache") or "/flats" in sys.path: return None
+    # A failure would move the job to a child, so the output reports the state.
+    body = """if hasattr(socket, "flat_cache") or "/flats" in sys.path:
+        return {"image": b"inherited state", "mask": b""}
     socket.flat_cache = {}; sys.path.append("/flats")"""
     site = install_pipeline(SOURCE.format(header="", body=body), image={"in_worker": True})
     run_around_change(site, lambda: site.start_campaign("successor"))
     assert vars(socket).pop("flat_cache") == {}
+    assert not any(b"inherited state" in contents for contents in site.files.values())

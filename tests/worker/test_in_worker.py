@@ -13,16 +13,17 @@ from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.processes.in_worker import LoopGuard
 from tests.worker.site import IMAGE_BLOCK
-from tests.worker.test_isolation import assert_jobs_succeed, run_jobs
+from tests.worker.test_isolation import run_jobs
 
 SOURCE = """
-import asyncio, contextlib, os, pathlib, subprocess, tempfile
+import asyncio, contextlib, os, pathlib, subprocess, tempfile, threading
 import pyarrow as pa
+{header}
 
 async def image(job):
     {statement}
     if (os.getpid() == {pid}) != {is_in_worker}:
-        return None  # An exception would move the stage to a child.
+        return {{"image": b"wrong process", "mask": b""}}  # A failure would move the stage to a child.
     return {{"image": b"", "mask": b""}}
 
 def patch(job): ...
@@ -31,13 +32,41 @@ def patch(job): ...
 
 @pytest.fixture
 def install_statement(install_pipeline, monkeypatch):
-    def install(statement, *, is_in_worker, **keys):
-        source = SOURCE.format(statement=statement, pid=os.getpid(), is_in_worker=is_in_worker)
+    def install(statement, *, is_in_worker, header="", **keys):
+        source = SOURCE.format(statement=statement, header=header, pid=os.getpid(), is_in_worker=is_in_worker)
         return install_pipeline(source, image={"in_worker": True, **keys})
 
     for name in [name for name in os.environ if name.startswith("AWS_")]:
         monkeypatch.delenv(name)
     return install
+
+
+def assert_jobs_succeed(site, job_count):
+    run_jobs(site, job_count)
+    assert not site.failures and site.list_done_jobs() == list(range(job_count))
+    assert not any(b"wrong process" in contents for contents in site.files.values())
+
+
+def test_job_that_computes_in_an_executor_stays_in_the_worker(install_statement):
+    statement = "await asyncio.get_running_loop().run_in_executor(EXECUTOR, sum, [1])"
+    header = "import concurrent.futures; EXECUTOR = concurrent.futures.ThreadPoolExecutor()"
+    assert_jobs_succeed(install_statement(statement, is_in_worker=True, header=header), 2)
+
+
+def test_stage_whose_import_starts_a_thread_uses_a_child(install_statement):
+    header = "threading.Thread(target=threading.Event().wait, daemon=True).start()"
+    assert_jobs_succeed(install_statement("pass", is_in_worker=False, header=header), 1)
+
+
+def test_error_that_a_batch_function_returns_uses_no_attempt(install_statement):
+    header = """
+async def run_batch(batch):
+    import skyledger
+    try: pa.OSFile("image.tmp", "w").close()
+    except OSError as error: return skyledger.BatchResult({}, [error])
+    return {"image": [b""], "mask": [b""]}"""
+    keys = {"function": None, "batch_function": "pipeline_under_test:run_batch"}
+    assert_jobs_succeed(install_statement("pass", is_in_worker=False, header=header, **keys), 1)
 
 
 def test_job_that_only_reads_files_runs_in_the_worker(install_statement):
@@ -52,6 +81,8 @@ def test_job_that_only_reads_files_runs_in_the_worker(install_statement):
         "pathlib.Path(tempfile.gettempdir(), 'image.tmp').write_text('')",
         "pa.OSFile('image.tmp', 'w').close()",
         "with contextlib.suppress(OSError): open('image.tmp', 'w').close()",
+        "await asyncio.get_running_loop().run_in_executor(None, tempfile.TemporaryFile)",
+        "(thread := threading.Thread(target=tempfile.TemporaryFile)).start(); thread.join()",
         "await asyncio.to_thread(subprocess.run, 'true')",
         "await (await asyncio.create_subprocess_exec('true')).wait()",
     ],

@@ -90,6 +90,7 @@ class ImageBatch:
 
     def select_jobs(self, indexes: IntArray) -> "ImageBatch":
         """Return a copy that has only the jobs at `indexes`."""
+        indexes = _convert_selection(indexes, len(self))
         columns = {name: getattr(self, name)[indexes] for name in _IMAGE_COLUMNS}
         return replace(self, **columns, row=None if self.row is None else self.row[indexes])
 
@@ -155,7 +156,7 @@ class PatchBatch:
 
     def select_jobs(self, indexes: IntArray) -> "PatchBatch":
         """Return a copy that has only the jobs at `indexes`."""
-        indexes = np.arange(len(self))[indexes]  # A boolean mask must select the same `inputs` as columns.
+        indexes = _convert_selection(indexes, len(self))
         patch, ra, dec = self.patch[indexes], self.ra[indexes], self.dec[indexes]
         return replace(self, patch=patch, ra=ra, dec=dec, inputs=[self.inputs[index] for index in indexes])
 
@@ -170,3 +171,10 @@ class BatchResult:
     errors: Sequence[BaseException | str | None] | None = None
     # The index in the batch of each row's job. The default is all jobs, in order.
     indexes: Sequence[int] | IntArray | None = None
+
+
+def _convert_selection(selection: IntArray, job_count: int) -> IntArray:
+    """A pipeline may pass a list or a boolean mask, which only numpy's own columns would interpret."""
+    if isinstance(selection, np.ndarray) and selection.dtype.kind == "i":
+        return selection
+    return np.arange(job_count)[selection]

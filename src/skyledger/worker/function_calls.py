@@ -7,24 +7,22 @@ import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import aclosing
 from dataclasses import replace
+from functools import partial
 from itertools import chain, repeat
 from pathlib import Path
 from typing import Any
-
-import pyarrow as pa
 
 from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage
 from skyledger.plan.arrays import IntArray
 from skyledger.worker.calls import ResultsCallback, SlotCall, StageJobs
 from skyledger.worker.failures import InfrastructureError, OutputError
+from skyledger.worker.output_copies import copy_batch_result, copy_job_outputs
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.results import Results, parse_batch_result
 
 # A slot runs a `function` on consecutive jobs for this long, so that short jobs share the cost of one call.
 TIME_SLICE_S = 0.05
-
-_MUTABLE_BUFFERS = (bytearray, memoryview, pa.Buffer)
 
 
 class DiscardedCallError(Exception):
@@ -54,6 +52,8 @@ class FunctionCall(SlotCall):
         self._stage = group.stage
         self._function = group.stage.function
         self._is_async = group.stage.style is not CallStyle.SYNC
+        # Encoding catalogs as Parquet takes too long for the event loop. Other calls run meanwhile.
+        self._converts_in_thread = self._is_async and isinstance(group.batch, PatchBatch)
         self._hooks = hooks or JobHooks()
         self._parameters = pickle.dumps(group.batch.parameters)
 
@@ -64,7 +64,9 @@ class FunctionCall(SlotCall):
             elif self._stage.config.is_batch:
                 returned = await self._call_batch() if self._is_async else self._call_batch()
                 self._hooks.check_outcome()
-                self._emit_prefix(await self._run_conversion(self._convert_batch, returned))
+                self._emit_prefix(
+                    await self._run_conversion(self._convert_batch, self._protect_result(returned))
+                )
             else:
                 self._emit_prefix(await self._run_conversion(self._convert_jobs, await self._call_jobs()))
         except InfrastructureError:
@@ -86,12 +88,13 @@ class FunctionCall(SlotCall):
             try:
                 job = self.group.batch[index]
                 job.parameters = pickle.loads(self._parameters)  # An earlier job may have changed its copy.
-                if not self._is_async:
-                    returned.append(self._copy_outputs(self._function(job)))
-                elif _has_path(outputs := await self._function(job)):
-                    returned.append(await asyncio.to_thread(self._copy_outputs, outputs))
-                else:
-                    returned.append(self._copy_outputs(outputs))
+                outputs = copy_job_outputs(
+                    await self._function(job) if self._is_async else self._function(job)
+                )
+                if _has_path(outputs):  # A later job of the time slice could reuse the file.
+                    read_files = partial(self._read_job_files, outputs)
+                    outputs = await asyncio.to_thread(read_files) if self._is_async else read_files()
+                returned.append(outputs)
             except BaseException as error:
                 self._report_error(error)
                 returned.append(error)
@@ -108,7 +111,7 @@ class FunctionCall(SlotCall):
         is_expected, last_yield = self._is_pending.copy(), None
         async with aclosing(self._call_batch()) as generator:
             async for returned in generator:
-                result, rows = parse_batch_result(returned, is_expected)
+                result, rows = parse_batch_result(self._protect_result(returned), is_expected)
                 if len(rows):
                     self._hooks.check_outcome()
                     results = await self._run_conversion(self._convert_yield, rows, result)
@@ -121,9 +124,11 @@ class FunctionCall(SlotCall):
             raise OutputError("the batch function ended without yielding a result for this job")
         self._emit_results(*last_yield)
 
+    def _protect_result(self, returned: object) -> object:
+        return copy_batch_result(returned) if self._converts_in_thread else returned
+
     async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
-        # Encoding catalogs as Parquet takes too long for the event loop.
-        if self._is_async and isinstance(self.group.batch, PatchBatch):
+        if self._converts_in_thread:
             return await asyncio.to_thread(convert, *arguments)
         return convert(*arguments)
 
@@ -160,27 +165,15 @@ class FunctionCall(SlotCall):
     def _convert_yield(self, rows: IntArray, result: BatchResult) -> Results:
         return self._converter.convert_batch_result(self.group.indexes[rows], self._read_batch_files(result))
 
-    def _copy_outputs(self, outputs: object) -> object:
-        """Conversion follows the time slice, in which a later job could reuse a dict, buffer or file."""
-        if not isinstance(outputs, (dict, Mapping)):  # The test for `dict` is much faster.
-            return outputs
+    def _read_job_files(self, outputs: Any) -> object:
         return {
-            name: value if type(value) is bytes else self._copy_value(name, value)
+            name: self._read_file(name, value) if isinstance(value, Path) else value
             for name, value in outputs.items()
         }
 
-    def _copy_value(self, name: str, value: Any) -> Any:
-        if isinstance(value, Path):
-            return read_output_file(
-                self._stage.config,
-                self.group.batch.stage_name,
-                name,
-                value,
-                has_pipeline_threads=threading.active_count() > 1,
-            )
-        if isinstance(value, pa.Table):  # A table's columns may be views of mutable numpy arrays.
-            return _copy_table(value)
-        return bytes(value) if isinstance(value, _MUTABLE_BUFFERS) else value
+    def _read_file(self, name: str, path: Path) -> Any:
+        stage_name, has_threads = self.group.batch.stage_name, threading.active_count() > 1
+        return read_output_file(self._stage.config, stage_name, name, path, has_pipeline_threads=has_threads)
 
     def _read_batch_files(self, returned: Any) -> BatchResult:
         result = returned if isinstance(returned, BatchResult) else BatchResult(returned)
@@ -189,7 +182,7 @@ class FunctionCall(SlotCall):
         errors = () if result.errors is None else result.errors
         columns = {
             name: [
-                self._copy_value(name, value) if isinstance(value, Path) and error is None else value
+                self._read_file(name, value) if isinstance(value, Path) and error is None else value
                 for value, error in zip(column, chain(errors, repeat(None)), strict=False)
             ]
             for name, column in result.outputs.items()
@@ -198,17 +191,8 @@ class FunctionCall(SlotCall):
         return replace(result, outputs={**result.outputs, **columns}) if columns else result
 
 
-def _copy_table(table: pa.Table) -> pa.Table:
-    """Keep the chunks, because the bytes of a Parquet file depend on them."""
-    columns = [
-        pa.chunked_array([pa.concat_arrays([chunk]) for chunk in column.chunks], column.type)
-        for column in table.columns
-    ]
-    return pa.table(columns, schema=table.schema)
-
-
 def _has_path(outputs: object) -> bool:
-    return isinstance(outputs, Mapping) and any(isinstance(value, Path) for value in outputs.values())
+    return isinstance(outputs, dict) and any(isinstance(value, Path) for value in outputs.values())
 
 
 def _is_interruption(error: BaseException) -> bool:

@@ -9,7 +9,9 @@ import errno
 import logging
 import os
 import sys
+import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import cache, partial
 from typing import Any
@@ -17,6 +19,7 @@ from typing import Any
 from skyledger.pipeline.coverage import LOADING_EVENTS
 from skyledger.pipeline.loader import FunctionStage
 from skyledger.plan.arrays import IntArray
+from skyledger.specs.pipeline import SYNTHETIC_MODULE
 from skyledger.system.process import JOB_VARIABLE_PREFIX
 from skyledger.worker.calls import JobGroup, ResultsCallback
 from skyledger.worker.function_calls import DiscardedCallError, FunctionCall
@@ -28,7 +31,7 @@ _READ_ONLY_DIRECTORY = "/proc"  # Not even root, or compiled code, can create a 
 _CHILD_VARIABLE_PREFIXES = ("AWS_ACCESS_KEY", "AWS_SECRET", "AWS_SESSION_TOKEN", JOB_VARIABLE_PREFIX)
 _PROCESS_EVENTS = {"subprocess.Popen", "os.exec", "os.fork", "os.forkpty", "os.posix_spawn", "os.system"}
 _FILE_EVENTS = {"open", "os.chmod", "os.link", "os.mkdir", "os.rename", "os.symlink"}
-_REFUSED_EVENTS = {*_PROCESS_EVENTS, *_FILE_EVENTS, "os.chdir", "os.putenv", "os.unsetenv"}
+_REFUSED_EVENTS = {*_PROCESS_EVENTS, *_FILE_EVENTS, "Thread.start", "os.chdir", "os.putenv", "os.unsetenv"}
 _running_call: ContextVar["InWorkerCall | None"] = ContextVar("running_call", default=None)
 
 
@@ -104,9 +107,43 @@ class InWorkerCall(FunctionCall):
     def _emit_results(self, rows: IntArray | slice, results: Results) -> None:
         if results.exclusions:  # The read-only directory may have caused these too.
             self.refuse_call("excluded itself")
+        if results.failures and self.group.stage.config.module_name != SYNTHETIC_MODULE:
+            self.refuse_call("failed")
         if self._is_refused:  # A job may have caught the `PermissionError`.
             raise DiscardedCallError
         super()._emit_results(rows, results)
+
+
+@cache
+def _install_process_hooks() -> None:
+    def submit_task(
+        executor: ThreadPoolExecutor, task: Callable[..., Any], /, *arguments: Any, **options: Any
+    ) -> Any:
+        """The task belongs to the running call, but the executor's thread does not."""
+        if (call := _running_call.get()) is None:
+            return submit(executor, task, *arguments, **options)
+        return _run_as_call(
+            None, partial(submit, executor, _run_as_call, call, partial(task, *arguments, **options))
+        )
+
+    def start_thread(thread: threading.Thread) -> None:
+        """A thread does not inherit `_running_call`, so its operations could not be refused."""
+        _check_event("Thread.start", ())  # Python 3.11 raises no audit event for it.
+        start(thread)
+
+    start = threading.Thread.start
+    submit: Callable[..., Any] = ThreadPoolExecutor.submit
+    threading.Thread.start = start_thread  # type: ignore[assignment]
+    ThreadPoolExecutor.submit = submit_task  # type: ignore[assignment]
+    sys.addaudithook(_check_event)
+
+
+def _run_as_call(call: InWorkerCall | None, function: Callable[[], Any]) -> Any:
+    token = _running_call.set(call)
+    try:
+        return function()
+    finally:
+        _running_call.reset(token)
 
 
 @cache
@@ -115,7 +152,7 @@ def _install_hooks(loop: asyncio.AbstractEventLoop) -> None:
         _check_event("subprocess.Popen", ())
         return method(*arguments, **options)
 
-    sys.addaudithook(_check_event)
+    _install_process_hooks()
     for name in ("subprocess_exec", "subprocess_shell"):  # uvloop raises no audit event for these.
         setattr(loop, name, partial(start_process, getattr(loop, name)))
 

@@ -34,6 +34,7 @@ def read_process_settings() -> list[object]:
         _read_umask(),
         socket.getdefaulttimeout(),
         handlers,
+        threading.active_count(),
     ]
 
 
