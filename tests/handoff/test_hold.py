@@ -8,7 +8,7 @@ from skyledger.handoff import locator
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose, Retention
-from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, Piece
+from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, REPAIR_PIECES, Piece
 from skyledger.store.layout import format_path
 from tests.formats.builders import complete_jobs
 from tests.store.harness import (
@@ -148,6 +148,25 @@ async def test_lost_pack_does_not_hide_the_failed_repair_of_another():
     cluster.disks["lyra-store-0"].set_full()
     files = BlockFiles(seal.manifest, (lost_pack.kind,), LOCAL, ignores_losses=True)
     assert await cluster.connect_client(role=Role.REGISTRY).ensure_block_replicas([files]) == [DEGRADED]
+
+
+@simulate_test
+async def test_request_that_joins_a_running_repair_does_not_count_a_copy_lost_meanwhile():
+    cluster = await start_cluster(sites=["lyra"], store_count=5)
+    file, _ = await cluster.put_file(1000)
+    _, fast_store, slow_store = cluster.list_holders(file)
+    cluster.disks[slow_store].remove_file(format_path(file))
+    cluster.fabric.refusals.append(
+        (lambda event: event.method is REPAIR_PIECES and event.target == slow_store, ErrorCode.OVERLOADED)
+    )
+    requests = []
+    for _ in range(2):
+        cluster.disks[fast_store].remove_file(format_path(file))
+        requests.append(asyncio.create_task(cluster.ensure_replicas("lyra", [file], LOCAL)))
+        await asyncio.sleep(1)
+    cluster.fabric.refusals.clear()
+    assert await requests[1] == [HELD]
+    assert len(cluster.list_holders(file)) == 3
 
 
 @simulate_test

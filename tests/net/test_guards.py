@@ -4,6 +4,7 @@ import ssl
 
 import pytest
 from cryptography.hazmat.primitives import hashes, serialization
+from msgspec.structs import replace
 
 from skyledger.config.cluster import Role
 from skyledger.net import certificates, codec
@@ -41,7 +42,11 @@ async def exchange_bytes(harness, data, context=None):
             writer.write(data)
             decoder, frames = FrameDecoder(), []
             while not frames and (chunk := await reader.read(4096)):
-                frames = [frame for frame in decoder.decode_frames([chunk]) if frame.kind != FrameKind.PONG]
+                frames = [
+                    frame
+                    for frame in decoder.decode_frames([chunk])
+                    if frame.kind not in (FrameKind.PONG, FrameKind.HELLO)
+                ]
             return frames
     except (ConnectionError, ssl.SSLError):
         return []
@@ -164,3 +169,12 @@ async def test_connection_without_a_handshake_is_closed(harness, monkeypatch):
     reader, writer = await asyncio.open_connection(node.host, node.port)
     with contextlib.closing(writer):
         assert await asyncio.wait_for(reader.read(), TIMEOUT_S) == b""
+
+
+@run_on_loop
+async def test_reply_of_another_node_at_the_address_of_the_target_is_refused(harness):
+    _, worker = await harness.start_processes(SERVER, "a-worker")
+    nodes = harness.cluster.nodes
+    nodes["a-store-1"] = replace(nodes[SERVER], name="a-store-1")
+    with expect_error(ErrorCode.UNREACHABLE, f"{SERVER} answers at"):
+        await worker.network.call("a-store-1", ECHO, b"", timeout_s=TIMEOUT_S)

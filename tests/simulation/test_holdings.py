@@ -12,11 +12,12 @@ from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.control import DrainSite, ResumeSite
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.sites import OFFER_BLOCK
-from skyledger.protocol.store import FETCH_RANGES, READ_RANGES, REPAIR_PIECES
+from skyledger.protocol.storage import SEND_HEARTBEAT
+from skyledger.protocol.store import FETCH_RANGES, PUT_PIECES, READ_RANGES, REPAIR_PIECES
 from skyledger.protocol.work import REPORT_WORK
 from tests.simulation import hosts
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
-from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN
+from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN, Settings
 
 SMALL_CLUSTER = {
     "policy": Policy(),
@@ -203,4 +204,40 @@ def test_added_stores_revoke_no_done_job_while_nodes_have_the_old_list(old_roles
         await wait_for_status(cluster, LYRA, lambda status: not status.problems)
 
     with patch_entry_point(hosts.run_store), patch_entry_point(hosts.run_registry):
+        run_test()
+
+
+@simulate_cluster(shares=ONLY_LYRA, **SMALL_CLUSTER)
+async def test_copies_on_a_store_that_the_leader_no_longer_hears_are_replaced(cluster):
+    await publish_campaign(cluster)
+    host = max(cluster.list_hosts(LYRA, Role.STORE), key=lambda host: len(host.disk.list_intact_files()))
+    cluster.fabric.refusals.append(
+        (lambda event: event.method is SEND_HEARTBEAT and event.source == host.name, ErrorCode.UNREACHABLE)
+    )
+    await asyncio.sleep(8)
+    host.destroy()
+    await cluster.wait_for_repairs()
+
+
+def test_copies_that_a_worker_had_to_put_on_one_host_are_repaired():
+    config = Settings().build_cluster_config()
+    config.sites[LYRA] = replace(config.sites[LYRA], stores=("a.invalid:1", "a.invalid:2", "b.invalid:1"))
+
+    @simulate_cluster(shares=ONLY_LYRA, **SMALL_CLUSTER)
+    async def run_test(cluster):
+        def is_refused(event):
+            return event.method is PUT_PIECES and "worker" in event.source and event.target == last_store.name
+
+        first_store, _, last_store = cluster.list_hosts(LYRA, Role.STORE)
+        cluster.fabric.refusals.append((is_refused, ErrorCode.UNREACHABLE))
+        await cluster.submit_campaign()
+        await cluster.wait_for_acceptance()
+        packs = [file for file in first_store.disk.list_intact_files() if file.kind == FileKind.INPUT]
+        assert packs
+        await cluster.wait_until(
+            lambda: all(map(last_store.disk.has_intact_copy, packs)), "both hosts have them"
+        )
+        await wait_for_status(cluster, LYRA, lambda status: not status.problems)
+
+    with mock.patch.object(Settings, "build_cluster_config", return_value=config):
         run_test()

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from unittest import mock
 
 import pytest
 
@@ -27,7 +28,7 @@ from tests.simulation.scripting import (
     start_submission,
     wait_until_blocked,
 )
-from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+from tests.simulation.settings import LYRA, NORTHMOOR, SMALL_CONSTANTS, WESTHAVEN
 from tests.simulation.test_outages import fence_northmoor
 
 
@@ -109,6 +110,7 @@ async def test_an_input_that_is_corrupt_at_every_source_is_reported(cluster: Sim
     assert "its files are lost" in (await explain_missing_input(cluster, reader)).detail
 
 
+@mock.patch.dict(SMALL_CONSTANTS, {"skyledger.registry.leader.stores.REPLACE_COPIES_AFTER_S": 60.0})
 @simulate_cluster()
 async def test_stores_that_missed_a_fence_or_lost_their_disks_enforce_it(cluster: SimulatedCluster) -> None:
     await cluster.wait_for_event(  # A store accepts no upload before its first heartbeat.

@@ -1,6 +1,7 @@
 from collections import Counter
 
 from skyledger.config.cluster import ClusterConfig, SiteConfig
+from skyledger.node.reloading import _update_addresses
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.store.placement import SMALL_FILE_BYTES, Placement, get_block_key, get_file_key
 
@@ -65,3 +66,17 @@ def test_ring_positions_load_the_stores_of_any_site_evenly():
     assert set(
         Counter(store for position in positions for store in target.rank_stores(position)[:2]).values()
     ) == {3, 4}
+
+
+def test_placement_follows_a_store_that_moves_to_the_host_of_another():
+    cluster, new_cluster = (
+        ClusterConfig({"lyra": SiteConfig(("registry:1",), ("a:1", "b:1", address))})
+        for address in ("c:1", "a:2")
+    )
+    placement = Placement(cluster, "lyra")
+    first, second, moved = placement.stores
+    assert placement.select_stores([first, moved, second], 2) == [first, moved]
+    _update_addresses(cluster, new_cluster)
+    assert placement.select_stores([first, moved, second], 2) == [first, second]
+    assert placement.get_mount(first) == placement.get_mount(moved)
+    assert placement.drop_colocated(placement.stores) == placement.stores

@@ -110,6 +110,19 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
                     nodes[name] = Node(name, site, role, *split_address(address))
         return nodes
 
+    @cached_property
+    def store_host_counts(self) -> dict[str, int]:
+        """By site."""
+        return {site: self._count_store_hosts(site) for site in self.sites}
+
+    def _count_store_hosts(self, site: str) -> int:
+        return len({self.nodes[store].host for store in self.list_nodes(site, Role.STORE)})
+
+    def move_node(self, node: Node) -> None:
+        """Apply a node's new address in a running process."""
+        self.nodes[node.name] = node
+        self.store_host_counts[node.site] = self._count_store_hosts(node.site)
+
     def list_nodes(self, site: str, role: Role) -> list[str]:
         return [node.name for node in self.nodes.values() if node.site == site and node.role == role]
 

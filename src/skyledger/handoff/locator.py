@@ -52,7 +52,7 @@ class Locator:
     async def _check_store(self, store: str, files: list[FileRef]) -> list[bool]:
         if not self._peers.is_down(store):
             reply = await self._peers.call_store(store, CHECK_FILES, files)
-            if not isinstance(reply, RpcError):
+            if not isinstance(reply, RpcError) and reply.is_admitted:
                 return [state == FileState.HELD for state in reply.states]
         return [False] * len(files)
 

@@ -119,6 +119,7 @@ class Replicator:
         validate_files(files)
         if unknown_sites := [site for site in options.sites if site not in self._peers.placements]:
             raise RpcError(ErrorCode.INVALID, f"source sites {unknown_sites} are not in the cluster")
+        self._inventory.check_admission()
         unread_files = await self._reread_files(files) if options.rereads_copy else set()
         holders = await self._locator.find_likely_holders(files, self._copy_count)
         indexes = [index for index, stores in enumerate(holders) if len(stores) < self._copy_count]
@@ -164,16 +165,15 @@ class Replicator:
             for source in remote_sites
             if file not in self._absent_files or health[source].is_unreachable  # A fetch probes it.
         }
+        counted_holders = holders
         for _ in range(MAX_ATTEMPTS):
             needs_fetch = not holders and any(sources.values())
             if needs_fetch and self._receiver.is_writable and await self._fetch_file(file, options, sources):
-                holders = [self._name]
+                holders = counted_holders = [self._name]
             if self._inventory.retention.is_refused(file):
                 break
             if holders:
-                replicate = partial(self._replicate_file, file, holders, options)
-                key = file, options.purpose == Purpose.REPAIR  # A handoff must not wait in the repair queue.
-                result = await self._replications.share_call(key, replicate)
+                result = await self._share_replication(file, holders, counted_holders, options)
                 if result is not None:
                     return result
             elif needs_fetch and not self._receiver.is_writable:
@@ -183,7 +183,8 @@ class Replicator:
                 self._absent_files.pop(file, None)
                 break
             search = await self._locator.search_sites(file, [site, *live_sites])
-            holders = self._peers.placements[site].drop_colocated(search[site].holders)
+            holders = search[site].holders
+            counted_holders = self._peers.placements[site].drop_colocated(search[site].admitted_holders)
             sources = {source: search[source].holders for source in live_sites}
             if not holders and not any(sources.values()):
                 self._absent_files[file] = None
@@ -210,15 +211,33 @@ class Replicator:
                     return True
         return self._inventory.get_state(file) == FileState.HELD
 
+    async def _share_replication(
+        self, file: FileRef, holders: list[str], counted_holders: list[str], options: FetchOptions
+    ) -> Availability | None:
+        """Like `_replicate_file`. An earlier call's result may count a copy that has been lost since."""
+        is_own_call = False
+
+        async def replicate_file() -> Availability | None:
+            nonlocal is_own_call
+            is_own_call = True
+            return await self._replicate_file(file, holders, counted_holders, options)
+
+        key = file, options.purpose == Purpose.REPAIR  # A handoff must not wait in the repair queue.
+        result = await self._replications.share_call(key, replicate_file)
+        if result == Availability.HELD and not is_own_call:
+            [stores] = await self._locator.find_likely_holders([file], self._copy_count)
+            return result if len(stores) >= self._copy_count else None
+        return result
+
     async def _replicate_file(
-        self, file: FileRef, holders: list[str], options: FetchOptions
+        self, file: FileRef, holders: list[str], counted_holders: list[str], options: FetchOptions
     ) -> Availability | None:
         """Copy `file` inside the site. Return None if no copy of it can be read."""
 
         async def read_range(offset: int, size: int) -> Buffer:
             return (await self._reader.read_ranges([(file, offset, size)], holders=holders))[0]
 
-        upload = Upload(file, read_range, list(holders))
+        upload = Upload(file, read_range, list(counted_holders))
         method = REPAIR_PIECES if options.purpose == Purpose.REPAIR else PUT_PIECES
         async with self._copy_slots:
             with self._inventory.track_copies([file]):

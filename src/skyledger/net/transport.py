@@ -64,6 +64,7 @@ async def open_network(
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(network.close)
         if name in cluster.nodes:
+            validator.update_hello(node=name)
             listener = network.create_listener()
             stack.push_async_callback(listener.close)
             if pass_to_front_end:
@@ -123,6 +124,9 @@ class TlsNetwork(Endpoint):
             timeout_s = deadline - self._loop.time()
         reply = await connection.send_request(method, encode_body(request), timeout_s)
         server = self._cluster.nodes[target]
+        if (node := connection.peer_hello.node) not in (None, target) and not method.is_diagnostic:
+            # With two spellings of one address, one store would otherwise confirm two copies.
+            raise RpcError(ErrorCode.UNREACHABLE, f"{node} answers at {server.address}; expected {target}")
         self.validator.record_reply(method, server.site, server.role, connection.peer_hello)
         return decode_body(reply, method.reply_type)
 

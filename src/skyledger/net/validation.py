@@ -19,6 +19,7 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     site_incarnation: int = 0
     cluster_version: int = INITIAL_CLUSTER_VERSION  # A registry node sends its ledger replica's version.
     max_cluster_version: int = INITIAL_CLUSTER_VERSION  # The highest that the process's build supports.
+    node: str | None = None  # A certificate proves only a site and a role.
 
 
 INITIAL_HELLO = Hello()

@@ -35,7 +35,7 @@ def _update_addresses(cluster: ClusterConfig, new_cluster: ClusterConfig) -> Non
     for name, node in new_cluster.nodes.items():
         if node != cluster.nodes[name]:
             logger.info("%s has moved from %s to %s", name, cluster.nodes[name].address, node.address)
-            cluster.nodes[name] = node
+            cluster.move_node(node)
 
 
 def _update_link_caps(cluster: ClusterConfig, new_cluster: ClusterConfig) -> None:

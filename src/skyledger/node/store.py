@@ -42,6 +42,7 @@ from skyledger.store.scrub import run_scrub
 from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
 from skyledger.store.site_service import open_site_storage
+from skyledger.system.clock import get_time
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor, MonitorGroup
 from skyledger.system.errors import NodeRefusedError
@@ -130,10 +131,14 @@ async def run_store(
                 has_queue=network.limiter.is_overloaded or upload_queue.estimate_delay() > 0,
                 has_refused_callers=network.limiter.has_refused_callers,
                 store_count=store_count,
+                colocated_file_count=inventory.colocated_file_count,
             )
 
         while True:
-            update = await _send_heartbeat(leader, build_heartbeat())
+            heartbeat, sent_at = build_heartbeat(), get_time()
+            update = await _send_heartbeat(leader, heartbeat)
+            if update and heartbeat.disk_failure is None:
+                inventory.admitted_until = sent_at + update.admission_s
             if site_storage:
                 site_storage.monitor.may_create_marker = update is not None and update.may_create_marker
             if update:

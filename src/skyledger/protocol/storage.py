@@ -1,6 +1,7 @@
 """Between a site's registry and its stores."""
 
 import enum
+import math
 
 import msgspec
 
@@ -122,6 +123,7 @@ class StoreHeartbeat(Message, frozen=True):
     has_queue: bool = False  # Uploads wait at this store, or it refuses calls.
     has_refused_callers: bool = False  # Callers at this site wait to repeat a call after OVERLOADED.
     store_count: int = 0  # The length of the site's `stores` list when this store started.
+    colocated_file_count: int = 0  # Files that arrived with `Piece.is_colocated`, since the store started.
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.
@@ -155,6 +157,8 @@ class RetentionUpdate(Message, frozen=True):
     blocks: list[Retention]
     superseded_campaigns: tuple[CampaignRetention, ...] = ()
     may_create_marker: bool = False  # The site's storage has never been used.
+    # Until this long after the heartbeat, the leader starts an audit if the store falls silent.
+    admission_s: float = math.inf
 
 
 MAX_REQUESTED_BLOCKS = 32

@@ -33,6 +33,7 @@ class Piece(Message, frozen=True):
     file: FileRef
     offset: int
     data: bytes
+    is_colocated: bool = False  # The writer had to put two copies on one host, although the site has more.
 
 
 class FileRanges(Message, frozen=True):
@@ -52,6 +53,7 @@ class CheckReply(Message, frozen=True):
     contents_token: int | None
     is_site_wide: bool = False  # The states are those on the site's storage, not on one store's disk.
     store_count: int = 0  # As in `StoreHeartbeat`. A caller with a shorter list cannot search the whole site.
+    is_admitted: bool = True  # Otherwise its copies can be read, but do not count.
 
 
 class ReplicaRequest(Message, frozen=True):

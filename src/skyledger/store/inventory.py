@@ -1,16 +1,19 @@
 """What one store knows about the files that it serves. State changes only on the event loop."""
 
 import abc
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from random import Random
 
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.concurrency import split_batches
 from skyledger.store.retention import RetentionTable
+from skyledger.system.clock import get_time
 
 DELETE_BATCH_FILES = 64
 
@@ -23,9 +26,22 @@ class Inventory(abc.ABC):
         self.retention = RetentionTable()
         self.contents_token = random.getrandbits(63)
         self.refused_file_count = 0
+        self.colocated_file_count = 0
+        self.admitted_until = -math.inf
         self.unswept_blocks: dict[BlockKey, None] = {}  # Accepted, and not yet compared with the manifest.
         self.unreadable_files: dict[FileRef, FileRanges] = {}  # With the read that failed.
         self._copies_in_flight: Counter[FileRef] = Counter()
+
+    @property
+    def is_admitted(self) -> bool:
+        """Whether this store's copies count. A leader cannot notice the loss of an expired store."""
+        return self.is_site_wide or get_time() < self.admitted_until
+
+    def check_admission(self) -> None:
+        if not self.is_admitted:
+            raise RpcError(
+                ErrorCode.UNAVAILABLE, "no registry leader has accepted this store's recent heartbeats"
+            )
 
     @abc.abstractmethod
     async def commit_files(self, staged: Sequence[tuple[FileRef, str]]) -> list[FileState]:

@@ -38,8 +38,9 @@ class Placement:
 
     def __init__(self, cluster: ClusterConfig, site: str) -> None:
         self.stores = cluster.list_nodes(site, Role.STORE)
-        self._hosts = {store: cluster.nodes[store].host for store in self.stores}
-        self._host_count = len(set(self._hosts.values()))
+        self._site = site
+        # `move_node` updates both in place.
+        self._nodes, self._host_counts = cluster.nodes, cluster.store_host_counts
         self._names = np.array(self.stores, dtype=object)
         self._seeds = np.array([xxh3_64_intdigest(store.encode()) for store in self.stores], dtype=np.uint64)
         # The order of the hashes separates hosts that are listed together, and may fail together.
@@ -51,7 +52,7 @@ class Placement:
 
     def get_mount(self, store: str) -> str:
         """Stores of one host share a view of site storage. A site with one host has no better witness."""
-        return self._hosts[store] if self._host_count > 1 else store
+        return self._nodes[store].host if self._host_counts[self._site] > 1 else store
 
     def _rank_stores(self, key: PlacementKey) -> Sequence[str]:
         if isinstance(key, int):
@@ -64,17 +65,20 @@ class Placement:
 
     def select_stores(self, candidates: Iterable[str], count: int, holders: Sequence[str] = ()) -> list[str]:
         """Return the first `count` candidates, preferring hosts that neither they nor `holders` use yet."""
-        used_hosts = {self._hosts[store] for store in holders}
+        used_hosts = {self._nodes[store].host for store in holders}
         selected: list[str] = []
         colocated: list[str] = []
         for store in candidates:
-            (colocated if self._hosts[store] in used_hosts else selected).append(store)
-            used_hosts.add(self._hosts[store])
-            if len(selected) + (len(colocated) if len(used_hosts) == self._host_count else 0) >= count:
+            (colocated if self._nodes[store].host in used_hosts else selected).append(store)
+            used_hosts.add(self._nodes[store].host)
+            if (
+                len(selected) + (len(colocated) if len(used_hosts) == self._host_counts[self._site] else 0)
+                >= count
+            ):
                 break
         return (selected + colocated)[:count]
 
     def drop_colocated(self, holders: Sequence[str]) -> list[str]:
         """Return the holders that count as copies: one for each host, unless every host has one."""
-        by_host = {self._hosts[store]: store for store in holders}
-        return list(holders if len(by_host) == self._host_count else by_host.values())
+        by_host = {self._nodes[store].host: store for store in holders}
+        return list(holders if len(by_host) == self._host_counts[self._site] else by_host.values())

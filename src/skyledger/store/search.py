@@ -18,6 +18,7 @@ class _Answer(NamedTuple):
     contents_token: int | None
     is_site_wide: bool
     store_count: int
+    is_admitted: bool
 
 
 _Answers = dict[str, _Answer]  # By store.
@@ -32,6 +33,7 @@ class SearchResult:
     # The contents tokens of the searched stores, if each is sure that the file is ABSENT.
     absence_tokens: list[int | None] | None
     is_in_flight: bool
+    admitted_holders: list[str]  # The `holders` whose copies count.
 
 
 def should_search_all_stores(peers: StorePeers, *, has_silent_source: bool) -> bool:
@@ -81,7 +83,7 @@ async def _ask_stores(
         if isinstance(reply, CheckReply):
             for file, state in zip(by_store[store], reply.states, strict=True):
                 answers[file][store] = _Answer(
-                    state, reply.contents_token, reply.is_site_wide, reply.store_count
+                    state, reply.contents_token, reply.is_site_wide, reply.store_count, reply.is_admitted
                 )
 
     await process_items(ask_store, by_store, SEARCH_BATCH_SIZE)
@@ -100,4 +102,7 @@ def _summarize_answers(answers: _Answers, placement: Placement) -> SearchResult:
     missing_count = len(tokens) + states.count(FileState.NOT_VISIBLE)
     is_complete = FileState.REFUSED in states or len(holders) + missing_count == store_count
     is_absent = missing_count == store_count and is_proven and None not in tokens
-    return SearchResult(holders, is_complete, tokens if is_absent else None, FileState.IN_FLIGHT in states)
+    admitted_holders = [store for store in holders if answers[store].is_admitted]
+    return SearchResult(
+        holders, is_complete, tokens if is_absent else None, FileState.IN_FLIGHT in states, admitted_holders
+    )

@@ -59,14 +59,14 @@ class FileServer:
             if piece.file.kind not in _WRITABLE_KINDS[caller.role]:
                 raise RpcError(ErrorCode.FORBIDDEN, f"role {caller.role} may not write {piece.file}")
             _validate_piece(piece)
-        if not (self._inventory.retention.is_loaded or self._inventory.is_site_wide):
-            raise RpcError(
-                ErrorCode.UNAVAILABLE, "no registry leader has admitted this store since its start"
-            )
+        self._inventory.check_admission()
         for piece in pieces:
             if piece.offset == 0:
                 self._inventory.count_if_revoked(piece.file)
-        return await self._receiver.write_pieces(pieces)
+        states = await self._receiver.write_pieces(pieces)
+        for piece, state in zip(pieces, states, strict=True):
+            self._inventory.colocated_file_count += piece.is_colocated and state == FileState.HELD
+        return states
 
     async def _fetch_ranges(self, caller: Identity, requests: list[FileRanges]) -> FetchReply:
         received_at = get_time()
@@ -91,7 +91,9 @@ class FileServer:
         validate_files(files)
         states = await self._inventory.check_files(files)
         token = self._inventory.contents_token if self._inventory.retention.is_loaded else None
-        return CheckReply(states, token, self._inventory.is_site_wide, self._store_count)
+        return CheckReply(
+            states, token, self._inventory.is_site_wide, self._store_count, self._inventory.is_admitted
+        )
 
 
 async def _answer_ping(_caller: Identity, _request: None) -> None:

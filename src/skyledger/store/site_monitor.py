@@ -1,5 +1,6 @@
 """Detects that a store cannot read its site's storage."""
 
+from collections.abc import Callable
 from contextlib import suppress
 
 from skyledger.blobs.interface import ThrottledError
@@ -13,12 +14,12 @@ MAX_THROTTLED_CHECKS = 30
 class StorageMonitor(CallMonitor):
     """Storage that only refuses writes has not failed: stores must still serve and delete its files."""
 
-    def __init__(self, store: str, storage: SiteStorage, witnesses: list[str]) -> None:
-        """`witnesses` are the stores whose writes, if visible here, show that the storage is shared."""
+    def __init__(self, store: str, storage: SiteStorage, list_witnesses: Callable[[], list[str]]) -> None:
+        """The witnesses are the stores whose writes, if visible here, show that the storage is shared."""
         super().__init__(storage.address.url)
         self.store = store
         self.storage = storage
-        self.witnesses = witnesses
+        self.list_witnesses = list_witnesses
         self.may_create_marker = False
         self.has_marker = False
         self.outage_count = 0  # How often the marker became unreadable.
@@ -47,5 +48,5 @@ class StorageMonitor(CallMonitor):
         if self.may_create_marker:
             with suppress(FileNotFoundError):
                 return self.storage.check_marker()
-            self.storage.create_marker(self.store, self.witnesses)
+            self.storage.create_marker(self.store, self.list_witnesses())
         return self.run_call("read", self.storage.check_marker)

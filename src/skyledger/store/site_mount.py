@@ -92,7 +92,7 @@ class MountVerifier:
         return await self._storage.start_read(partial(self._storage.has_probe, probe))
 
     async def _compare_probes(self) -> None:
-        witnesses, address = self._monitor.witnesses[:MAX_WITNESSES], self._storage.address
+        witnesses, address = self._monitor.list_witnesses()[:MAX_WITNESSES], self._storage.address
         reports: dict[str, MountReport] = {}
         agreeing: dict[str, MountReport] = {}
         disagreeing: dict[str, MountReport] = {}

@@ -29,9 +29,13 @@ class SiteStorageService:
         disk: Disk,
         random: Random,
     ) -> None:
-        ranking, get_mount = placement.rank_stores(name.encode()), placement.get_mount
-        others = [store for store in ranking if get_mount(store) != get_mount(name)]
-        self.monitor = StorageMonitor(name, storage, placement.select_stores(others, len(others)))
+        def list_witnesses() -> list[str]:
+            """A store's host can change while this one runs."""
+            ranking, get_mount = placement.rank_stores(name.encode()), placement.get_mount
+            others = [store for store in ranking if get_mount(store) != get_mount(name)]
+            return placement.select_stores(others, len(others))
+
+        self.monitor = StorageMonitor(name, storage, list_witnesses)
         self._verifier = MountVerifier(self.monitor, placement, network, random)
         self.inventory = SiteInventory(placement, self.monitor, self._verifier, disk, random)
         self._writes = WriteCoordinator(storage, self._verifier, self.inventory.retention)

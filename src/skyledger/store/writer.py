@@ -27,6 +27,7 @@ class Upload:
     holders: list[str] = field(default_factory=list)
     failures: dict[str, str] = field(default_factory=dict)  # Reasons, by store.
     is_refused: bool = False
+    is_colocated: bool = False
 
 
 async def write_copies(
@@ -39,7 +40,10 @@ async def write_copies(
             missing_count = copy_count - len(upload.holders)
             if missing_count > 0 and not upload.is_refused:
                 key, tried = get_file_key(upload.file), {*upload.holders, *upload.failures}
-                for store in peers.choose_targets(key, missing_count, tried, upload.holders):
+                targets = peers.choose_targets(key, missing_count, tried, upload.holders)
+                stores = upload.holders + targets
+                upload.is_colocated = len(peers.placements[peers.site].drop_colocated(stores)) < len(stores)
+                for store in targets:
                     by_store.setdefault(store, []).append(upload)
         if not by_store:
             return
@@ -57,7 +61,9 @@ async def _write_to_store(peers: StorePeers, store: str, uploads: list[Upload], 
             return
         # MessagePack encodes any buffer as bytes, so no copy is needed.
         pieces = [
-            Piece(upload.file, offset, cast(bytes, await upload.read_range(offset, size)))
+            Piece(
+                upload.file, offset, cast(bytes, await upload.read_range(offset, size)), upload.is_colocated
+            )
             for upload, offset, size in batch
         ]
         timeout_s = CALL_TIMEOUT_S + sum(piece.file.size for piece in pieces) / MIN_COMMIT_BYTES_PER_S

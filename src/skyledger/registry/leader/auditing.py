@@ -63,6 +63,7 @@ class Auditor:
         self._urgent_queue, self._replica_queue = CheckQueue(), CheckQueue()
         # An earlier leader may have seen a store change.
         self.has_store_changed = bool(self._tokens or context.machine.campaigns)
+        self._are_stores_known = asyncio.Event()
         self._audit_changed: EventSource[()] = EventSource()
         context.problem_sources += [self._describe_pending_audit, self._describe_failed_repairs]
 
@@ -72,6 +73,7 @@ class Auditor:
         for campaign in reversed(context.machine.campaigns.values()):
             self._add_campaign(campaign)
         context.observe_entries(self._observe_entry)
+        context.start_task(self._follow_first_heartbeats)
         events = changed, self._monitor.contents_changed
         context.run_on_events(self._run_audit, *events, min_interval_s=AUDIT_INTERVAL_S)
         context.run_on_events(self._mark_overdue_blocks, changed, min_interval_s=REPORT_AUDIT_AFTER_S)
@@ -221,7 +223,15 @@ class Auditor:
                     self._context.start_task(self._run_checks, queue)
         self._audit_changed.emit()
 
+    async def _follow_first_heartbeats(self) -> None:
+        audited_stores = set(self._context.machine.audited_tokens)
+        await self._monitor.wait_for_first_heartbeats()
+        self._are_stores_known.set()
+        if await self._monitor.wait_for_expired_admissions() - audited_stores:  # These have no token to lose.
+            self._invalidate_holdings(is_reported=False)
+
     async def _run_checks(self, queue: CheckQueue) -> None:
+        await self._are_stores_known.wait()  # Until a store's first heartbeat, its copies may not count.
         while item := queue.take_block():
             audit, block = item
             audit.start_check(block)
@@ -235,6 +245,11 @@ class Auditor:
 
     async def _run_audit(self) -> float | None:
         self._observe_tokens()
+        monitor = self._monitor
+        is_running = any(audit.reported_blocks for audit in self._audits.values())
+        if monitor.has_colocated_files and not is_running and monitor.can_separate_copies():
+            monitor.has_colocated_files = False
+            self._invalidate_holdings(is_reported=True)
         is_settled = True
         for audit in self._audits.values():
             blocks = audit.find_failed_blocks() - audit.failed_blocks[Availability.LOST]
@@ -244,7 +259,7 @@ class Auditor:
             await self._context.commit_entry(StoresAudited(self._tokens))
         if not any(audit.find_unsettled_blocks() for audit in self._audits.values()):
             await self._monitor.store_list.forget_removed_stores()
-        return self._monitor.compute_expiry_delay()
+        return AUDIT_INTERVAL_S if monitor.has_colocated_files else monitor.compute_expiry_delay()
 
     async def _mark_overdue_blocks(self) -> float | None:
         for audit in self._audits.values():

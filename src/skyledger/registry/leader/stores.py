@@ -1,5 +1,6 @@
 """Follows the site's stores through their heartbeats, and tells them what they may delete (R8)."""
 
+import asyncio
 import bisect
 import itertools
 from collections import defaultdict
@@ -34,6 +35,7 @@ from skyledger.system.events import EventSource
 MAX_HEARTBEAT_DELAY_S = 2.5
 # A store that restarts within this time costs no extra copies.
 REPLACE_COPIES_AFTER_S = 20.0
+FIRST_HEARTBEAT_POLL_INTERVAL_S = 0.1
 MAX_CACHED_UPDATES = 4
 MAX_LOGGED_UPDATES = 256  # About 25 s of ledger writes, which is many heartbeats.
 MAX_NAMED_STORES = 5
@@ -83,6 +85,7 @@ class StoreMonitor:
         self._predecessor_tokens: dict[str, int] = {}
         self._retention_log = RetentionLog(context.machine.ledger)
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
+        self.has_colocated_files = False  # Since the auditor last cleared it.
         self._binding = StorageBinding(context)
         self.store_list = StoreList(context)
         context.problem_sources.append(self._find_disk_problems)
@@ -100,6 +103,9 @@ class StoreMonitor:
         was_expired = get_time() - self._last_report_times[heartbeat.store] >= REPLACE_COPIES_AFTER_S
         if was_expired or previous is heartbeat or previous.contents_token != heartbeat.contents_token:
             self.contents_changed.emit()
+        if heartbeat.colocated_file_count > previous.colocated_file_count:
+            self.has_colocated_files = True
+            self.contents_changed.emit()
         if heartbeat.disk_failure is None:
             del self._last_report_times[heartbeat.store]
             self._last_report_times[heartbeat.store] = get_time()
@@ -108,9 +114,11 @@ class StoreMonitor:
             self._degraded[heartbeat.store] = heartbeat
         else:
             self._degraded.pop(heartbeat.store, None)
-        update = self._retention_log.get_update(heartbeat.ledger_sequence)
-        if may_create_marker:
-            update = msgspec.structs.replace(update, may_create_marker=True)
+        update = msgspec.structs.replace(
+            self._retention_log.get_update(heartbeat.ledger_sequence),
+            may_create_marker=may_create_marker,
+            admission_s=REPLACE_COPIES_AFTER_S,
+        )
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
             return msgspec.structs.replace(update, blocks=update.blocks + requested)
         return update
@@ -142,9 +150,30 @@ class StoreMonitor:
             [] if self._context.machine.storage.url and len(stores) < len(self._last_report_times) else stores
         )
 
-    def count_writable_stores(self) -> int:
+    def _find_unwritable_stores(self) -> set[str]:
         stores = {store for store, heartbeat in self._degraded.items() if not heartbeat.is_writable}
-        return len(self._heartbeats) - len(stores | (self._heartbeats.keys() & self.list_down_stores()))
+        return stores | (self._heartbeats.keys() & self.list_down_stores())
+
+    def count_writable_stores(self) -> int:
+        return len(self._heartbeats) - len(self._find_unwritable_stores())
+
+    def can_separate_copies(self) -> bool:
+        """Return whether enough hosts have a writable store that no writer needs to colocate copies."""
+        cluster, site = self._context.cluster, self._context.site
+        hosts = {
+            cluster.nodes[store].host for store in self._heartbeats.keys() - self._find_unwritable_stores()
+        }
+        return len(hosts) >= min(cluster.get_pack_copies(site), cluster.store_host_counts[site])
+
+    async def wait_for_first_heartbeats(self) -> None:
+        """Return once this leader has heard every store, or found the others down."""
+        while self._last_report_times.keys() - self._heartbeats.keys() - set(self.list_down_stores()):
+            await asyncio.sleep(FIRST_HEARTBEAT_POLL_INTERVAL_S)
+
+    async def wait_for_expired_admissions(self) -> set[str]:
+        """Outlast the previous leader's admissions, and return the stores that this one has not heard."""
+        await asyncio.sleep(REPLACE_COPIES_AFTER_S)
+        return self._last_report_times.keys() - self._heartbeats.keys()
 
     def can_store_packs(self) -> bool:
         return self.count_writable_stores() >= self._context.cluster.get_pack_copies(self._context.site)
