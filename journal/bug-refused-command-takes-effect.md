@@ -22,5 +22,6 @@ The search for other effects behind exit code 2 found three:
 
 **Limits.** A copy that is delayed past 10,000 later requests is judged again. A refused publication (exit code 3) never reaches the ledger, so a delayed copy
 can still publish the same campaign once it passes every check. A refused supersession leaves its pause and the undo in the audit log.
+`cluster init` may create missing files before it refuses a corrupt key.
 
 **Cost.** Three fields in entries and one in snapshots, in cluster version 4. About 20 bytes for each remembered request, plus a refusal's text.

@@ -8,6 +8,7 @@ from pyroaring import BitMap
 
 from skyledger import ExcludeJob
 from skyledger.client.jobs import ExclusionCounts, JobsClient
+from skyledger.client.outputs import find_output
 from skyledger.client.supersession import save_done_work
 from skyledger.config.campaign import Policy
 from skyledger.ledger.view import STALE_AFTER_S
@@ -132,6 +133,8 @@ async def test_cut_off_site_does_not_guess_the_latest_campaign(cluster):
             await run_command(client)
     with pytest.raises(RpcError, match="no ledger quorum"):
         await load_release_root(client, None, None)
+    with pytest.raises(RpcError, match="no ledger quorum"):
+        await find_output(client, None, int(cluster.plan.patches[0]), "catalog")
     assert await publish_release(client, CAMPAIGN) == release
     cluster.heal_site(NORTHMOOR)
     with pytest.raises(ReleaseRefusedError, match="from dr1 to dr2"):

@@ -21,7 +21,6 @@ from skyledger.cli.common import (
     SiteOption,
     print_json,
     run_as_operator,
-    warn_if_stale,
 )
 from skyledger.client.lookup import JobKey
 from skyledger.client.operator import OperatorClient
@@ -46,7 +45,6 @@ def download_output(
         raise InputError("--output is required with --json, and if standard output is a terminal")
 
     async def download_to(file: IO[bytes], client: OperatorClient) -> JobOutput:
-        await warn_if_stale(client)
         output = await find_output(client, campaign, key, name)
         await copy_output(client, output, file)
         return output

@@ -28,6 +28,7 @@ from skyledger.cli.common import (
     print_text,
     run_as_operator,
     run_coroutine,
+    warn_if_stale,
 )
 from skyledger.cli.jobs_get import parse_job_key
 from skyledger.client.lookup import JobKey, find_job
@@ -117,6 +118,7 @@ async def _run_from_cluster(
 ) -> Results:
     config = load_campaign(campaign_path) if campaign_path else None
     await client.avoid_stale_peers()
+    await warn_if_stale(client)
     outline = await client.get_outline(campaign or (config.name if config else None))
     expander = PlanExpander(await load_plan(client, outline))
     job, stage_name = find_job(expander, key), "patch" if isinstance(key, int) else "image"

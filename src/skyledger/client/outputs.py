@@ -34,7 +34,7 @@ class JobOutput(NamedTuple):
 
 async def find_output(client: OperatorClient, campaign: str | None, key: JobKey, name: str) -> JobOutput:
     await client.avoid_stale_peers()
-    outline = await client.get_outline(campaign)
+    outline = await client.get_outline(await client.resolve_campaign(campaign))
     expander = PlanExpander(await load_plan(client, outline))
     block, job = find_job(expander, key)
     stage = outline.pipeline.patch if isinstance(key, int) else outline.pipeline.image
