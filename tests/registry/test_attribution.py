@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from skyledger.config.campaign import Policy
 from skyledger.protocol.control import RetryJobs
 from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import DurationSample
@@ -22,8 +23,12 @@ IMAGE_JOB_COUNT = 220
 class RunningSite(SiteHarness):
     """Each worker's name starts with the letter that names its machine."""
 
-    def __init__(self, on_exhausted="exclude", max_attempts=2):
-        super().__init__(LedgerHarness(on_exhausted=on_exhausted, max_attempts=max_attempts))
+    def __init__(self, on_exhausted="exclude", max_attempts=2, exclude_after_s=0):
+        super().__init__(
+            LedgerHarness(
+                on_exhausted=on_exhausted, max_attempts=max_attempts, exclude_after_s=exclude_after_s
+            )
+        )
         self.failure_counts = Counter()  # By machine and job.
 
     def run_rounds(self, workers, should_fail, round_count=200, message="OSError: bad", interval_s=0.25):
@@ -66,6 +71,23 @@ def test_a_bad_job_is_proven_by_two_extra_attempts(workers, max_attempts):
     assert site.list_states() == {ExhaustedState.PROVEN: [BAD_JOB]}
     assert site.failure_counts.total() == max_attempts + 2
     assert len(site.failure_counts) == len({name[0] for name in workers})
+
+
+@pytest.mark.parametrize("workers", [["a"], ["a", "b"]])
+@pytest.mark.parametrize("is_outage", [False, True])
+def test_only_a_failure_that_outlasts_exclude_after_s_is_proven(workers, is_outage):
+    site = RunningSite(exclude_after_s=Policy().exclude_after_s)
+    site.run_rounds(workers, is_bad_job, 240)
+    assert site.list_states() == {ExhaustedState.DEFERRED: [BAD_JOB]}
+    site.run_rounds(workers, lambda _, job: job == BAD_JOB and not is_outage)
+    assert site.list_states() == ({} if is_outage else {ExhaustedState.PROVEN: [BAD_JOB]})
+    assert site.count_done_jobs() == IMAGE_JOB_COUNT - (not is_outage)
+
+
+def test_second_confirmation_waits_longer_while_other_jobs_are_queued():
+    site = RunningSite(exclude_after_s=1)
+    site.run_rounds(["a"], is_bad_job, 12, interval_s=2)
+    assert site.scheduler.queue.can_lease() and site.list_states() == {ExhaustedState.DEFERRED: [BAD_JOB]}
 
 
 @pytest.mark.parametrize("workers", [["a"], ["a", "b"]])
@@ -134,6 +156,8 @@ def test_a_stage_without_a_success_proves_nothing():
         ("sh exited with code 1\ncat: /raw/7.fits: Permission denied", True),
         ("FileNotFoundError: no raw image for exposure 7", True),
         ("URLError: <urlopen error [Errno 111] Connection refused>", True),
+        ("OperationalError: unable to open database file", True),
+        ("HTTPError: HTTP Error 503: Service Unavailable", True),
         ("external_inputs.raw: /raw/7.fits changed while the job ran", True),
         ("FileNotFoundError: [Errno 2] No such file or directory: 'work/psf.fits'", False),
         ("FileNotFoundError: [Errno 2] No such file or directory: '/tmp/skyledger-job-1/psf.fits'", False),

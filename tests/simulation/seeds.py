@@ -77,6 +77,7 @@ def draw_settings(seed: int) -> Settings:
             keep_intermediates=random.random() < 0.5,
             max_unaccepted_jobs=random.choice((1, 8, 1000, 1000)),
             checkpoint_interval_s=random.choice((0.0, 0.4, 2.0)),
+            exclude_after_s=2.0,
             **({"on_exhausted": "exclude", "max_excluded_fraction": 1.0} if is_excluding else {}),
         ),
         # Every image stays readable after the loss of any one site.

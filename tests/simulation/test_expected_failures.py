@@ -19,8 +19,13 @@ from tests.simulation.scripting import simulate_cluster, start_campaign, wait_un
 from tests.simulation.settings import LYRA
 
 
-def create_policy(max_excluded_fraction: float | None = None) -> Policy:
-    return Policy(max_attempts=2, on_exhausted="exclude", max_excluded_fraction=max_excluded_fraction)
+def create_policy(max_excluded_fraction: float | None = None, exclude_after_s: float = 0) -> Policy:
+    return Policy(
+        max_attempts=2,
+        on_exhausted="exclude",
+        max_excluded_fraction=max_excluded_fraction,
+        exclude_after_s=exclude_after_s,
+    )
 
 
 def list_exclusion_reasons(cluster: SimulatedCluster) -> list[str]:
@@ -137,3 +142,15 @@ async def test_a_confirmed_failure_above_the_limit_waits_until_that_is_raised(
     await cluster.operators[LYRA].commit_action(None, RaiseExclusionLimit(0.1), "clouds")
     await cluster.finish_campaign()
     assert len(list_exclusion_reasons(cluster)) == 1
+
+
+@pytest.mark.slow
+@simulate_cluster(policy=create_policy(exclude_after_s=90), pipeline={"job_seconds": 0.1})
+async def test_a_partial_outage_within_exclude_after_s_excludes_nothing(cluster: SimulatedCluster) -> None:
+    with fail_jobs(cluster, lambda _, key: key == (int(cluster.plan.exposures.ids[0]), 1)):
+        await cluster.submit_campaign()
+        await asyncio.sleep(85)
+        status = await cluster.operators[LYRA].get_status()
+    assert "exclude_after_s" in "".join(status.problems) and not status.has_critical_problem()
+    await cluster.finish_campaign()
+    assert list_exclusion_reasons(cluster) == []

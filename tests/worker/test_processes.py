@@ -18,6 +18,7 @@ from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresCon
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
 from skyledger.formats.rows_header import decode_rows
 from skyledger.plan.builder import build_plan
+from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE
 from skyledger.registry.failures import names_infrastructure_fault
 from tests.worker.inline import import_inline_function
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
@@ -169,7 +170,7 @@ def test_each_kind_of_bad_command_fails_only_its_own_job(install_script):
     assert list_causes(site) == {
         1: "job.sh exited with code 2: cannot open scratch/flat",
         2: "job.sh was killed by signal 11 (Segmentation fault)",
-        3: "job.sh exceeded timeout_s = 2",
+        3: f"job.sh exceeded timeout_s = 2 {BLOCKED_PROCESS_MESSAGE}",
         4: "job.sh was killed by signal 9 (Killed)",
         6: "OutputError: output 'image': the command exited with code 0, but wrote no file 'image'",
         7: "job.sh was killed by signal 25 (File size limit exceeded)",
@@ -260,6 +261,13 @@ def test_timeout_in_uninterruptible_sleep_is_a_fault_of_the_infrastructure(insta
     assert names_infrastructure_fault(list_causes(site)[0])
 
 
+@pytest.mark.parametrize(("script", "expected"), [("sleep 100", True), ("while :; do :; done", False)])
+def test_timeout_counts_against_a_job_only_while_it_computes(install_script, script, expected):
+    site = install_script(script, timeout_s=1)
+    run_images(site, range(1), slot_count=1)
+    assert names_infrastructure_fault(site.failures[0].message) == expected
+
+
 @pytest.mark.slow
 def test_function_that_crashes_exits_or_hangs_fails_only_its_own_job(install_pipeline):
     site = install_pipeline(FUNCTIONS, image={"timeout_s": 2})
@@ -267,7 +275,7 @@ def test_function_that_crashes_exits_or_hangs_fails_only_its_own_job(install_pip
     assert list_causes(site) == {
         1: f"{PIPELINE_MODULE}:image was killed by signal 11 (Segmentation fault)",
         3: f"{PIPELINE_MODULE}:image exited with code 0",
-        5: f"{PIPELINE_MODULE}:image exceeded timeout_s = 2",
+        5: f"{PIPELINE_MODULE}:image exceeded timeout_s = 2 {BLOCKED_PROCESS_MESSAGE}",
         6: "ValueError: bad bias",
     }
     assert list_done_detectors(site) == [0, 2, 4, 7, 8] and list_exclusions(site) == ["cloud"]

@@ -166,6 +166,7 @@ class Policy(Section, frozen=True):
     push_borders_early: bool = True  # Has no effect. Released campaign files may set it.
     on_exhausted: Literal["block", "exclude"] = "block"
     max_excluded_fraction: Fraction | None = None
+    exclude_after_s: Seconds = 60.0
     allow_distant_rows: bool = False
 
     def build_spec(self) -> PolicySpec:

@@ -53,6 +53,7 @@ class Activity(Message, frozen=True):
     lease: RunningLease | None = None
     seal: PendingBlock | None = None
     checkpoint: PendingBlock | None = None
+    has_deferred_jobs: bool = False  # They wait for `policy.exclude_after_s`, which is no stall.
 
 
 class SiteReport(Message, frozen=True):

@@ -20,6 +20,7 @@ from skyledger.specs.stored import AddedIn
 
 MAX_COMPLETION_JOBS = 16384
 HUNG_STORAGE_MESSAGE = "in uninterruptible sleep; check for a hung mount or disk"
+BLOCKED_PROCESS_MESSAGE = "while waiting; check the mounts and servers that it uses"
 MAX_FAILURE_MESSAGE_LENGTH = 2000
 MAX_MERGED_EVENTS = 256
 MIN_HOLD_S = 1.0

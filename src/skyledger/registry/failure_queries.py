@@ -20,7 +20,7 @@ ExhaustedJobs = Mapping[ExhaustedState, JobsByBlock]
 
 
 def describe_waiting_jobs(campaign: SiteCampaign, states: ExhaustedJobs) -> list[Problem]:
-    """Return the problems of the exhausted jobs that nothing will resolve without an operator."""
+    """Return the problems of the exhausted jobs that wait for an operator, a machine or a deferral."""
     if campaign.policy.on_exhausted == "block":
         return describe_failed_jobs(campaign)[1]
     return [
@@ -28,7 +28,7 @@ def describe_waiting_jobs(campaign: SiteCampaign, states: ExhaustedJobs) -> list
             problem, cause=f"{problem.cause}; not excluded: {state.value}", is_blocking=state.needs_operator
         )
         for state, jobs in states.items()
-        if state.needs_operator or state is ExhaustedState.NEEDS_MACHINE
+        if state.needs_operator or state in (ExhaustedState.NEEDS_MACHINE, ExhaustedState.DEFERRED)
         for problem in describe_failed_jobs(campaign, jobs)[1]
     ]
 

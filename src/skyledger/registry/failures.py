@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.protocol.work import HUNG_STORAGE_MESSAGE, Failure
+from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE, Failure
 from skyledger.registry.progress import BlockProgress
 from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE
 from skyledger.specs.stored import StoredArray
@@ -25,8 +25,17 @@ _NETWORK_ERRNOS = (errno.ENOTCONN, errno.ECONNREFUSED, errno.ECONNRESET, errno.E
 _INFRASTRUCTURE_MESSAGES = (
     LOSS_MESSAGE,
     HUNG_STORAGE_MESSAGE,
+    BLOCKED_PROCESS_MESSAGE,
     UNCOVERED_CODE_MESSAGE,
     *map(os.strerror, _STORAGE_ERRNOS + _NETWORK_ERRNOS),
+)
+# Libraries that replace the system's message with their own.
+_LIBRARY_ERROR = re.compile(
+    r"unable to open database file|database is locked|disk I/O error|database or disk is full"  # SQLite
+    r"|could not connect to|can't connect to|lost connection to|server closed the connection"  # SQL clients
+    r"|failure in name resolution|name or service not known|could not resolve host|network is unreachable"
+    r"|service unavailable|bad gateway|gateway time-?out|too many requests",  # HTTP
+    re.IGNORECASE,
 )
 _FILE_MESSAGES = (os.strerror(errno.ENOENT), os.strerror(errno.EACCES))
 _EXTERNAL_PATH = re.compile(r"(?<![\w./])/(?!\S*skyledger-job-|proc/)\w")  # Not in the attempt's directory.
@@ -50,6 +59,7 @@ class ExhaustedState(enum.StrEnum):
 
     PROVEN = "its failure is confirmed"
     CONFIRMING = "extra attempts are testing whether the job or a machine is at fault"
+    DEFERRED = "it gets another attempt after policy.exclude_after_s, in case the cause is an outage"
     NEEDS_MACHINE = "it must also fail on a second machine, and no other machine can run it now"
     BROKEN_MACHINES = "the machines that must confirm the failure also fail jobs that have succeeded"
     NO_SUCCESS = "no job of its stage has succeeded that could test the site's machines"
@@ -76,6 +86,7 @@ def names_infrastructure_fault(message: str) -> bool:
     return (
         any(text in message for text in _INFRASTRUCTURE_MESSAGES)
         or any(map(_EXTERNAL_PATH.search, file_errors))
+        or _LIBRARY_ERROR.search(message) is not None
         or _INPUT_ERROR.search(message) is not None
     )
 

@@ -18,10 +18,10 @@ def read_cpu_seconds(pid: int) -> float:
     return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
-def is_uninterruptible(pid: int) -> bool:
-    """Return whether a thread of the process is in uninterruptible sleep, usually for a disk or a mount."""
+def read_thread_states(pid: int) -> set[bytes]:
+    """Return the threads' states: R is runnable, S asleep, and D waiting for a disk or a mount."""
     paths = glob.glob(f"/proc/{pid}/task/*/stat")
-    return any(read_proc_file(path).rpartition(b")")[2].startswith(b" D") for path in paths)
+    return {read_proc_file(path).rpartition(b")")[2][1:2] for path in paths}
 
 
 def list_descendants(pid: int) -> list[int]:

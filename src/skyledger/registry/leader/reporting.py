@@ -134,6 +134,7 @@ class Reporter:
                 lease=self._describe_oldest_lease(),
                 seal=self._sealer.get_oldest_block(),
                 checkpoint=self._checkpointer.find_waiting_block(campaign),
+                has_deferred_jobs=ExhaustedState.DEFERRED in exhausted,
             ),
             refused_workers=scheduler.list_refused_workers() if scheduler else (),
             refused_job_count=campaign.state.refused_job_count,

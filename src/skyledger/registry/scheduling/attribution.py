@@ -6,7 +6,8 @@
    another machine is healthy it gets only probes. Retries prefer machines where the job has not failed.
 3. An exhausted job gets *confirmations*: extra attempts, one at a time, on a machine whose latest outcome is
    not a failure. Two that are the job's fault, on two machines if the site has two, let the policy exclude
-   it (`FailureHistory`). A success separates them, so one outage cannot cause both.
+   it (`FailureHistory`). A success separates them, so no outage of a whole machine can cause both. So does
+   `policy.exclude_after_s`, for an outage of something that only some jobs use.
 4. A confirmation that names a storage error, or whose job keeps losing workers, is an *interruption*. So is
    an attempt that a worker with a local fault gives back again. It is evidence of nothing. The job runs again
    after a delay that doubles, and blocks the campaign once that delay shows a persistent fault.
@@ -36,6 +37,9 @@ from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.stragglers import DurationEstimator
 
 MIN_PREFERENCE_S = 5.0
+BUSY_DEFERRAL_RATIO = (
+    30  # To `policy.exclude_after_s`. While other jobs wait, a deferral leaves no slot idle.
+)
 MAX_BLOCKS_PER_GRANT = 16
 MAX_MACHINES_PER_REVIEW = 8
 RETURN_CAUSE = "workers keep giving the job back for a local fault"
@@ -146,8 +150,12 @@ class FailureAttributor:
         self.machines.handle_tick(now)
         self.probes.clear_cache()
         self._confirmable_jobs = {}
+        deferral_s = self._campaign.policy.exclude_after_s
+        if self._histories and self._queue.can_lease():
+            deferral_s *= BUSY_DEFERRAL_RATIO
         for key, history in list(self._histories.items()):
             if self._campaign.is_assigned(*key):
+                history.update_deferrals(now, deferral_s if self._is_excluding else 0.0)
                 self._review_block(key[0], history, now)
             else:
                 del self._histories[key]
@@ -265,7 +273,8 @@ class FailureAttributor:
             machines = self._find_machines(block, demand)
             confirmed = history.confirmed if self._is_excluding and not machines.only_machine else {}
             waiting = BitMap.intersection(jobs, *(confirmed.get(name, BitMap()) for name in machines.working))
-            yield ExhaustedState.CONFIRMING, jobs - waiting
+            yield ExhaustedState.CONFIRMING, jobs - waiting - history.deferred
+            yield ExhaustedState.DEFERRED, (jobs - waiting) & history.deferred
             if machines.has_broken_machine:
                 yield ExhaustedState.BROKEN_MACHINES, waiting
             else:
@@ -282,7 +291,7 @@ class FailureAttributor:
             if not self.machines.is_usable(machine, demand):
                 history.record_interruption(machine, jobs, now)
         stage_jobs = self._confirmable_jobs.setdefault(self._campaign.get_stage_name(block), {})
-        if available := unproven - history.active - history.delayed:
+        if available := unproven - history.active - history.delayed - history.deferred:
             stage_jobs[block] = available
 
     def _select_returned_jobs(self, block: int, history: FailureHistory) -> BitMap:

@@ -1,5 +1,6 @@
 """Where the jobs of one block have failed, and which of those failures were the jobs' own faults (R20)."""
 
+from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -23,6 +24,10 @@ class FailureHistory:
     confirmed_once: BitMap = field(default_factory=BitMap)
     confirmed_twice: BitMap = field(default_factory=BitMap)
     confirmed_on_two_machines: BitMap = field(default_factory=BitMap)
+    # The `confirmed_once` jobs that wait for their next confirmation, by start of the wait, oldest first.
+    deferrals: deque[tuple[float, BitMap]] = field(default_factory=deque)
+    deferred: BitMap = field(default_factory=BitMap)  # The union of `deferrals`.
+    due: BitMap = field(default_factory=BitMap)  # The `confirmed_once` jobs whose wait has ended.
     refunded: BitMap = field(default_factory=BitMap)  # The jobs that lost an attempt to a machine's fault.
     lost: BitMap = field(default_factory=BitMap)  # The jobs for which lost workers have used an attempt.
     # The jobs whose latest attempt proved nothing because of a fault of the infrastructure.
@@ -80,6 +85,16 @@ class FailureHistory:
             self.delayed = BitMap()
             self.failed_at = now  # The wait for a preferred machine starts when the jobs can run.
 
+    def update_deferrals(self, now: float, delay_s: float) -> None:
+        """A job's second confirmation starts `delay_s` after its first, so no shorter outage causes both."""
+        if jobs := self.confirmed_once - self.deferred - self.due:
+            self.deferrals.append((now, jobs))
+            self.deferred |= jobs
+        while self.deferrals and now - self.deferrals[0][0] >= delay_s:
+            _, jobs = self.deferrals.popleft()
+            self.deferred -= jobs
+            self.due |= jobs
+
     def attribute_to_jobs(self, machine: str, jobs: BitMap) -> None:
         if confirmed := self._take_pending_jobs(machine, jobs):
             repeated = confirmed & self.confirmed_once
@@ -99,6 +114,8 @@ class FailureHistory:
             self._take_pending_jobs(machine, jobs)
         job_sets = self.confirmed_once, self.confirmed_twice, self.confirmed_on_two_machines
         for job_set in (*self.confirmed.values(), *job_sets, self.refunded, self.interrupted):
+            job_set.difference_update(jobs)
+        for job_set in (self.deferred, self.due, *(item for _, item in self.deferrals)):
             job_set.difference_update(jobs)
         self.returned.clear()  # The block's other jobs may have been given back because of `jobs`.
 

@@ -19,8 +19,8 @@ from typing import NamedTuple
 
 from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.resources import MIB_PER_GB, Resources
-from skyledger.protocol.work import HUNG_STORAGE_MESSAGE
-from skyledger.system.procfs import is_uninterruptible, list_descendants
+from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE
+from skyledger.system.procfs import list_descendants, read_thread_states
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
 from skyledger.worker.processes import fork_server, supervisor
 from skyledger.worker.processes.environment import build_job_environment
@@ -83,12 +83,17 @@ class ChildProcess:
         await _stop_supervisor(self._reader, self._writer)
 
     async def describe_timeout(self, limit: str) -> str:
-        """Call before `stop`. A hung mount keeps a thread in uninterruptible sleep, and is no job's fault."""
+        """Call before `stop`. A job that waits for a mount or a server may not be at fault (R20)."""
+        is_uninterruptible, runnable_count = True, 0
         for _ in range(STATE_SAMPLE_COUNT):
-            if not any(map(is_uninterruptible, list_descendants(self.supervisor_pid))):
-                return f"exceeded {limit}"
+            states = set[bytes]().union(*map(read_thread_states, list_descendants(self.supervisor_pid)))
+            is_uninterruptible &= b"D" in states
+            runnable_count += b"R" in states
             await asyncio.sleep(STATE_SAMPLE_INTERVAL_S)
-        return f"exceeded {limit} {HUNG_STORAGE_MESSAGE}"
+        if is_uninterruptible:
+            return f"exceeded {limit} {HUNG_STORAGE_MESSAGE}"
+        is_computing = runnable_count == STATE_SAMPLE_COUNT
+        return f"exceeded {limit}" if is_computing else f"exceeded {limit} {BLOCKED_PROCESS_MESSAGE}"
 
     def build_error(
         self, event: str, log: str, error_type: type[ProcessError] = ProcessError
