@@ -11,6 +11,7 @@ from skyledger.cli.main import main
 from skyledger.config.campaign import load_campaign
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import encode_plan
+from skyledger.protocol.records import SuccessionKeys
 
 FILES = {
     "visits.csv": "id,ra,dec,rotation,raw\n1,10.0,20.0,0,a.fits\n2,30.0,20.0,0,b.fits\n",
@@ -37,6 +38,8 @@ FILES = {
         ("shard_order = 4", "shard_order = 0", "sky"),
         ("lyra = 40", "lyra = 10", "shares"),
         ("max_attempts = 3", "max_attempts = 9", "policy"),
+        ('"dr1"', '"dr1"\nkeep_exclusions = false', "keep_exclusions"),
+        ('"dr1"', '"dr1"\nignore_reruns_of = ["dr0"]', "ignore_reruns_of"),
     ],
 )
 def test_changed_section_is_refused_by_name(tmp_path, monkeypatch, capsys, old, new, section):
@@ -49,6 +52,7 @@ def test_changed_section_is_refused_by_name(tmp_path, monkeypatch, capsys, old, 
         (tmp_path / name).write_text(text)
     config, client = load_campaign(tmp_path / "campaign.toml"), AsyncMock()
     spec = SimpleNamespace(plan=None, reuse=None, shares=config.shares, policy=config.policy.build_spec())
+    spec.succession_keys = SuccessionKeys(None, ())
     client.get_records.return_value.spec = spec
     client.stores.read_file.return_value = encode_plan(build_plan(config))
     monkeypatch.setattr(common, "open_operator", lambda *_: contextlib.nullcontext(client))

@@ -75,6 +75,7 @@ def test_rejected_result_returns_through_no_earlier_relative(ending):
         assert jobs == add_readers(plan, list_exposure_images(plan))
         assert await run_campaign(cluster, "d", plan, reuse_from="c") == set()
         assert await run_campaign(cluster, "e", plan, reuse_from="a", ignore_reruns_of=("b",)) == set()
+        assert await run_campaign(cluster, "f", plan, reuse_from="e") == jobs
 
     run_script()
 

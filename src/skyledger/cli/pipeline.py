@@ -16,6 +16,7 @@ from skyledger.cli.common import (
 )
 from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
+from skyledger.client.reuse_review import check_update_reuse
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
@@ -52,6 +53,9 @@ def update_pipeline(
                         f"pipeline.version = {spec.version!r} already names other code or settings"
                     )
                 update = stored
+        check_update_reuse(
+            await client.get_records(config.name), update, config.pipeline.get_reuse_versions()
+        )
         return await client.update_pipeline(config.name, update, reason), update.code_digest
 
     previous_version, code_digest = run_as_operator(cluster_path, site, commit_update)

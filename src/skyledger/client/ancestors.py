@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
 from skyledger.client.succession import Ancestor, Ancestry
@@ -43,20 +45,42 @@ async def _read_rejections(
     campaigns: Mapping[str, CampaignListing],
     sources: Mapping[str, Ancestor],
 ) -> dict[str, tuple[RerunRule, ...]]:
-    """R18.5: a campaign's rules apply to each earlier source that shares an ancestor with it."""
+    """R18.5: a campaign's rules apply to the results of related earlier campaigns, in any source."""
     for name in config.ignore_reruns_of:
         if name not in campaigns:
             raise InputError(f"ignore_reruns_of: campaign {name!r} does not exist")
-    rejections: dict[str, tuple[RerunRule, ...]] = {}
-    for name, campaign in campaigns.items():  # Oldest first.
-        if rejections and campaign.sources and name not in (config.name, *config.ignore_reruns_of):
-            spec = (sources[name].records if name in sources else await client.get_records(name)).spec
-            for source in rejections:
-                if spec.reuse and _list_lineage(spec) & _list_lineage(sources[source].records.spec):
-                    rejections[source] += spec.reuse.list_own_rules()
-        if name in sources:
-            rejections[name] = ()
+    rejections: dict[str, tuple[RerunRule, ...]] = dict.fromkeys(sources, ())
+    successors = {
+        name: (sources[name].records if name in sources else await client.get_records(name)).spec
+        for name, campaign in campaigns.items()
+        if sources and campaign.sources
+    }
+    earlier_names: set[str] = set()
+    for name in campaigns:  # Oldest first.
+        if (
+            (spec := successors.get(name))
+            and spec.reuse
+            and name not in (config.name, *config.ignore_reruns_of)
+        ):
+            rules = spec.reuse.list_own_rules()
+            for source, ancestor in sources.items():
+                lineage = _list_lineage(ancestor.records.spec)
+                if lineage.isdisjoint(_list_lineage(spec)):
+                    continue
+                if source in earlier_names:
+                    rejections[source] += rules
+                elif any(
+                    _may_ignore_rules(successors[item], name) for item in lineage - earlier_names - {name}
+                ):
+                    origins = tuple(sorted(lineage & earlier_names))
+                    rejections[source] += tuple(replace(rule, campaigns=origins) for rule in rules)
+        earlier_names.add(name)
     return rejections
+
+
+def _may_ignore_rules(spec: CampaignSpec, campaign: str) -> bool:
+    """Cluster version 3 did not store `ignore_reruns_of`."""
+    return spec.succession_keys is None or campaign in spec.succession_keys.ignore_reruns_of
 
 
 def _list_lineage(spec: CampaignSpec) -> set[str]:

@@ -1,12 +1,13 @@
 """Carries operators' exclusions over to a new campaign (R17.3, R18.5)."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from skyledger.client.renamed_jobs import RenameResolver
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.redaction import redact_credentials
 from skyledger.ledger.exclusions import list_operator_exclusions
@@ -17,6 +18,16 @@ from skyledger.protocol.control import AuditRecord, ExcludeJobs, JobSet
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.system.errors import InputError
 
+_CHANGE_MESSAGE = (
+    "keep_exclusions: these excluded jobs have a changed row, detector or patch_order, or a [[rerun]] rule; "
+    'set keep_exclusions = "unchanged" to run them, or true to keep them excluded'
+)
+_AMBIGUITY_MESSAGE = (
+    "keep_exclusions: the new plan may have these excluded jobs under another exposure id, detector name or "
+    'patch_order; remove their rows from the exposure table, or set keep_exclusions = "unchanged" and repeat '
+    "`skyledger jobs exclude` before workers start them"
+)
+
 
 def carry_exclusions(
     predecessors: Sequence[tuple[CampaignRecords, PlanExpander]],
@@ -24,49 +35,71 @@ def carry_exclusions(
     config: CampaignConfig,
 ) -> list[AuditRecord]:
     """Return the exclusions with their jobs renumbered. Raise `InputError` if one may be obsolete."""
-    carried, problems = [], []
+    carried, changes, ambiguities = [], [], []
     seen_jobs: defaultdict[int, BitMap] = defaultdict(BitMap)
     rerun_ids = [
         item for rule in config.list_rerun_rules() if rule.stage == "image" for item in rule.exposures
     ]
     for records, earlier in reversed(predecessors):  # The latest exclusion refers to the latest row.
-        matcher = PlanMatcher(earlier, expander)
+        resolver = RenameResolver(matcher := PlanMatcher(earlier, expander))
         for record, action in list_operator_exclusions(records.actions):
             jobs_by_block: defaultdict[int, BitMap] = defaultdict(BitMap)
-            changed_ids = set()
-            for block, jobs, changed_jobs in _match_jobs(matcher, action, rerun_ids):
+            changed_ids, changed_patches = set(), set()
+            matches, ambiguous_names = _match_jobs(matcher, resolver, action, rerun_ids)
+            for block, (jobs, changed_jobs) in matches.items():
                 jobs -= seen_jobs[block]
                 seen_jobs[block] |= jobs
                 jobs_by_block[block] |= jobs - changed_jobs if config.keep_exclusions == "unchanged" else jobs
                 if config.keep_exclusions is None and (indexes := list(jobs & changed_jobs)):
-                    exposure_indexes = expander.expand_image_block(block).exposure_index[indexes]
-                    changed_ids.update(expander.plan.exposures.ids[exposure_indexes].tolist())
-            if changed_ids:
-                problems.append(f"exposure {', '.join(map(str, sorted(changed_ids)))}: {record.reason!r}")
+                    if expander.plan.graph.is_patch_block(block):
+                        changed_patches.update(expander.list_patches(block)[indexes].tolist())
+                    else:
+                        exposure_indexes = expander.expand_image_block(block).exposure_index[indexes]
+                        changed_ids.update(expander.plan.exposures.ids[exposure_indexes].tolist())
+            for kind, keys in (("exposure", changed_ids), ("patch", changed_patches)):
+                if keys:
+                    changes.append(f"{kind} {', '.join(map(str, sorted(keys)))}: {record.reason!r}")
+            if ambiguous_names and config.keep_exclusions != "unchanged":
+                ambiguities.append(f"{', '.join(ambiguous_names)} of {records.spec.name}: {record.reason!r}")
             if job_sets := [
                 JobSet(block, serialize_jobs(jobs)) for block, jobs in jobs_by_block.items() if jobs
             ]:
                 carried.append(
                     replace(record, reason=redact_credentials(record.reason), action=ExcludeJobs(job_sets))
                 )
-    if problems:
-        summary = (
-            "keep_exclusions: these excluded images have a changed row or detector, or a [[rerun]] rule; "
-            'set keep_exclusions = "unchanged" to run them, or true to keep them excluded'
-        )
-        raise InputError("\n  ".join([summary, *problems]))
+    if problems := [
+        "\n  ".join([summary, *lines])
+        for summary, lines in ((_CHANGE_MESSAGE, changes), (_AMBIGUITY_MESSAGE, ambiguities))
+        if lines
+    ]:
+        raise InputError("\n".join(problems))
     return carried
 
 
 def _match_jobs(
-    matcher: PlanMatcher, action: ExcludeJobs, rerun_ids: Sequence[str]
-) -> Iterator[tuple[int, BitMap, BitMap]]:
-    """Yield a block of the new plan, its jobs that `action` excluded, and those of them that changed."""
+    matcher: PlanMatcher, resolver: RenameResolver, action: ExcludeJobs, rerun_ids: Sequence[str]
+) -> tuple[dict[int, tuple[BitMap, BitMap]], list[str]]:
+    """Return the new plan's jobs that `action` excluded, and those of them that changed, by block.
+
+    The list is `Replacements.ambiguous_names`.
+    """
+    matches: defaultdict[int, tuple[BitMap, BitMap]] = defaultdict(lambda: (BitMap(), BitMap()))
+    excluded_jobs, graph = {}, matcher.other.plan.graph
     for job_set in action.jobs:
-        jobs = np.array(BitMap.deserialize(job_set.jobs).to_array(), np.int64)
-        for block, pairs in matcher.pair_jobs(job_set.block, jobs).items():
-            is_changed = np.zeros(len(pairs.jobs), np.bool_)
-            if not matcher.other.plan.graph.is_patch_block(block):
-                is_changed |= ~matcher.find_unchanged_images(job_set.block)[pairs.jobs]
-                is_changed |= select_exposure_jobs(matcher.other, block, rerun_ids)[pairs.other_jobs]
-            yield block, BitMap(pairs.other_jobs), BitMap(pairs.other_jobs[is_changed])
+        excluded_jobs[job_set.block] = np.array(BitMap.deserialize(job_set.jobs).to_array(), np.int64)
+        for block, pairs in matcher.pair_jobs(job_set.block, excluded_jobs[job_set.block]).items():
+            matches[block][0].update(pairs.other_jobs)
+            if not graph.is_patch_block(block):
+                is_changed = ~matcher.find_unchanged_images(job_set.block)[pairs.jobs]
+                matches[block][1].update(pairs.other_jobs[is_changed])
+    replacements = resolver.find_replacements(excluded_jobs)
+    for (block, job), has_changed in replacements.jobs.items():
+        matches[block][0].add(job)
+        if has_changed:
+            matches[block][1].add(job)
+    for block, (jobs, changed_jobs) in matches.items():
+        if not graph.is_patch_block(block):
+            changed_jobs |= jobs & BitMap(
+                np.flatnonzero(select_exposure_jobs(matcher.other, block, rerun_ids))
+            )
+    return matches, replacements.ambiguous_names

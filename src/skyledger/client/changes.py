@@ -5,10 +5,11 @@ import dataclasses
 from typing import Any
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
+from skyledger.client.succession import build_succession_keys
 from skyledger.config.campaign import CampaignConfig, Policy
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan, decode_plan, encode_plan
@@ -30,6 +31,9 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
         sections.append("rerun")
     if spec.reuse and config.pipeline.get_reuse_versions() != spec.reuse.reuse_versions:
         sections.append("reuse_versions")
+    if spec.succession_keys:
+        keys = asdict(build_succession_keys(config))
+        sections += [key for key, value in asdict(spec.succession_keys).items() if keys[key] != value]
     return sections
 
 

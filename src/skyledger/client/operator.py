@@ -180,7 +180,7 @@ class OperatorClient:
     ) -> tuple[operator.SubmitRequest, bytes]:
         """Return the request and the encoded plan that it names."""
         from skyledger.client.reuse_review import check_reuse_declared
-        from skyledger.client.succession import Ancestry
+        from skyledger.client.succession import Ancestry, build_succession_keys
         from skyledger.plan.plan import encode_plan
 
         for site in config.shares:
@@ -211,6 +211,7 @@ class OperatorClient:
                 for key, name in config.exposures.columns.items()
                 if key in ("id", "detector") and name
             },
+            build_succession_keys(config),
         )
         return operator.SubmitRequest(spec, owners, succession, ancestry.campaign_count), contents
 

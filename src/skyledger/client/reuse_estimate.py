@@ -173,7 +173,7 @@ class _Estimator:
         if self._owners[block] not in (record.holders if stage == "patch" else [record.owner]):
             outcomes[:] = _Outcome.FILES_ELSEWHERE
         for rule in rules:
-            if rule.matches_origin(record.owner, version):
+            if rule.matches_origin(campaign, record.owner, version):
                 if rule.exposures:
                     outcomes[select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]] = (
                         _Outcome.RERUN

@@ -1,13 +1,16 @@
 """What `submit` refuses or points out about a successor's reuse (R18.2)."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 
 from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.pipeline.command_files import names_whole_directory
+from skyledger.protocol.operator import CampaignRecords
 from skyledger.specs.pipeline import UNRECORDED_ENVIRONMENT, PipelineSpec
 from skyledger.specs.reuse import STAGE_NAMES, Origin, ReuseSource, ReuseSpec, StageName, has_same_code
 from skyledger.system.errors import InputError
+
+_WHOLE_DIRECTORY_CAUSE = "its command gets the whole {pipeline} directory, which no digest covers"
 
 
 def check_reuse_declared(ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec) -> None:
@@ -17,7 +20,7 @@ def check_reuse_declared(ancestry: Ancestry, reuse: ReuseSpec, pipeline: Pipelin
         if origins := list(_list_undecided_origins(ancestry, reuse, pipeline, stage)):
             versions = sorted({origin.pipeline.version for origin in origins})
             cause = (
-                "its command gets the whole {pipeline} directory, which no digest covers"
+                _WHOLE_DIRECTORY_CAUSE
                 if pipeline.version in versions
                 else f"version = {json.dumps(pipeline.version)} is its only known change"
             )
@@ -29,6 +32,31 @@ def check_reuse_declared(ancestry: Ancestry, reuse: ReuseSpec, pipeline: Pipelin
             )
     if problems:
         raise InputError("\n".join(problems))
+
+
+def check_update_reuse(
+    records: CampaignRecords, update: PipelineSpec, reuse_versions: Mapping[StageName, Sequence[str]]
+) -> None:
+    """Raise `InputError` if `update` would reuse results that need a waiver which `reuse_versions` lacks."""
+    spec = records.spec
+    if (reuse := spec.reuse) is None:
+        return
+    for stage in sorted({spec.graph.get_stage_name(item.block) for item in records.blocks if not item.seal}):
+        reviewed = reuse.list_reusable_versions(spec.pipeline, stage)
+        for campaign, version in reuse.list_reusable_versions(update, stage):
+            if version in reuse_versions.get(stage, ()):
+                continue
+            if version in reuse.reuse_versions.get(stage, ()):
+                cause = f"reuse_versions had {json.dumps(version)} at submission, and cannot change"
+            elif (campaign, version) not in reviewed and names_whole_directory(update.stages[stage]):
+                cause = _WHOLE_DIRECTORY_CAUSE
+            else:
+                continue
+            raise InputError(
+                f"pipeline.{stage}: {cause}, so the update would reuse the results of {campaign}, version "
+                f"{version}. If they are valid, list that version in reuse_versions; otherwise submit "
+                "the file under a new name with --supersede"
+            )
 
 
 def lacks_environment(pipeline: PipelineSpec, origin: Origin, stage: StageName) -> bool:
@@ -43,20 +71,38 @@ def _list_undecided_origins(
     for ancestor, source in zip(ancestry.sources, reuse.sources, strict=True):
         # If all the source's images run again, its patch jobs of another version just run too.
         has_images = bool(_list_candidates(ancestor, source, reuse, pipeline, "image"))
-        for origin in _list_candidates(ancestor, source, reuse, pipeline, stage):
+        accepted_origins = _list_candidates(ancestor, source, reuse, pipeline, stage)
+        # `--supersede` gets more of the open campaign's blocks accepted after this check.
+        is_running = ancestor is ancestry.superseded
+        for origin in _list_candidates(ancestor, source, reuse, pipeline, stage, is_running=is_running):
             version = origin.pipeline.version
             is_open = (
-                names_whole_directory(pipeline.stages[stage]) if version == pipeline.version else has_images
+                names_whole_directory(pipeline.stages[stage])
+                if version == pipeline.version
+                else has_images and origin in accepted_origins
             )
             if is_open and version not in reuse.reuse_versions.get(stage, ()):
                 yield origin
 
 
 def _list_candidates(
-    ancestor: Ancestor, source: ReuseSource, reuse: ReuseSpec, pipeline: PipelineSpec, stage: StageName
+    ancestor: Ancestor,
+    source: ReuseSource,
+    reuse: ReuseSpec,
+    pipeline: PipelineSpec,
+    stage: StageName,
+    *,
+    is_running: bool = False,
 ) -> list[Origin]:
-    """Return the origins of a source's results that differ at most in version, and are not all rejected."""
+    """Return the origins of a source's results that differ at most in version, and are not all rejected.
+
+    With `is_running`, include the results that the source may still accept.
+    """
     accepted: set[tuple[str, str]] = set()
+    for running in ancestor.records.list_pipelines() if is_running else ():
+        accepted.add((ancestor.name, running.version))
+        if inherited := ancestor.records.spec.reuse:
+            accepted.update(inherited.list_reusable_versions(running, stage))
     for block, record in enumerate(ancestor.records.blocks):
         if record.seal and ancestor.records.spec.graph.get_stage_name(block) == stage:
             accepted |= ancestor.list_origins(record.seal)
@@ -66,14 +112,15 @@ def _list_candidates(
         for origin in reuse.origins
         if (origin.campaign, origin.pipeline.version) in accepted
         and reuse.list_differences(pipeline, origin, stage) in ([], ["version"])
-        and not any(rule.matches_origin("", origin.pipeline.version) for rule in rules)
+        and not any(rule.matches_origin(origin.campaign, "", origin.pipeline.version) for rule in rules)
     ]
 
 
 def find_reuse_warnings(ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec) -> Iterator[str]:
     for ancestor, source in zip(ancestry.sources, reuse.sources, strict=True):
         for stage in STAGE_NAMES:
-            for origin in _list_candidates(ancestor, source, reuse, pipeline, stage):
+            is_running = ancestor is ancestry.superseded
+            for origin in _list_candidates(ancestor, source, reuse, pipeline, stage, is_running=is_running):
                 subject = f"the {stage} results of {origin.campaign}, version {origin.pipeline.version},"
                 if lacks_environment(pipeline, origin, stage):
                     yield (

@@ -18,7 +18,7 @@ from skyledger.plan.shards import Shards
 from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import Succession
 from skyledger.protocol.operator import CampaignRecords
-from skyledger.protocol.records import BlockRecord
+from skyledger.protocol.records import BlockRecord, SuccessionKeys
 from skyledger.specs.reuse import (
     Origin,
     RerunRule,
@@ -109,6 +109,10 @@ class Ancestry:
         owners = list(map(choose_owner, range(graph.shard_count), owners))
         image_blocks = range(graph.shard_count, graph.block_count)
         return owners + list(map(choose_owner, image_blocks, assign_image_blocks(graph, owners, shares)))
+
+
+def build_succession_keys(config: CampaignConfig) -> SuccessionKeys:
+    return SuccessionKeys(config.keep_exclusions, tuple(sorted(set(config.ignore_reruns_of))))
 
 
 def _pair_blocks(plan: Plan, source: Plan) -> Iterator[tuple[int, int]]:

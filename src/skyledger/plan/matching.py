@@ -77,6 +77,10 @@ class PlanMatcher:
             pairs[other_block] = JobPairs(jobs[selected], find_indexes(other_keys, keys[selected]))
         return pairs
 
+    def find_paired_images(self, exposure_index: IntArray, detector: IntArray) -> BoolArray:
+        """Return which images have a job with the same key in the other plan."""
+        return encode_image_keys(*self._map_images(exposure_index, detector)) >= 0
+
     def map_inputs(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
         """Return each image's key in the other plan, or `NOT_FOUND` unless a patch job sees it as equal."""
         plan, other = self.expander.plan, self.other.plan

@@ -1,7 +1,7 @@
 """The facts that the ledger holds."""
 
 import enum
-from typing import Annotated
+from typing import Annotated, Literal
 
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileRef, Message, Seal
@@ -11,6 +11,13 @@ from skyledger.specs.reuse import Origin, ReuseSpec
 from skyledger.specs.stored import AddedIn
 
 MAX_CATALOG_SCHEMA_BYTES = 2 << 20
+
+
+class SuccessionKeys(Message, frozen=True):
+    """The campaign file's keys that take effect only at submission. A repeated `submit` compares them."""
+
+    keep_exclusions: bool | Literal["unchanged"] | None
+    ignore_reruns_of: tuple[str, ...]
 
 
 class CampaignSpec(Message, frozen=True):
@@ -25,6 +32,7 @@ class CampaignSpec(Message, frozen=True):
     submitted_by: str = ""
     reuse: Annotated[ReuseSpec | None, AddedIn(2)] = None
     key_columns: Annotated[dict[str, str], AddedIn(4)] = {}  # `exposures.columns.id` and `.detector`, if set.
+    succession_keys: Annotated[SuccessionKeys | None, AddedIn(4)] = None
 
     def list_sources(self) -> list[str]:
         return [source.campaign for source in self.reuse.sources] if self.reuse else []

@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from skyledger.formats.columns import convert_to_numpy, decode_optional_strings, decode_strings, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE, Digests, compute_input_digests, hash_input_keys
-from skyledger.formats.reused_rows import SourceRows, factorize_versions
+from skyledger.formats.reused_rows import SourceRows, decode_origins, factorize_versions
 from skyledger.plan.arrays import BoolArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.matching import JobPairs, PlanMatcher, encode_image_keys, select_exposure_jobs
@@ -49,6 +49,9 @@ def apply_rerun_rules(
             if values:
                 strings, codes = decode_strings(source.table[column])
                 is_match &= np.isin(strings, values)[codes[pairs.other_jobs]]
+        if rule.campaigns:
+            campaigns, codes = decode_origins(source.table)
+            is_match &= np.isin([*campaigns, source.campaign], rule.campaigns)[codes[pairs.other_jobs]]
         if rule.exposures:
             is_match &= select_exposure_jobs(expander, block, rule.exposures)[pairs.jobs]
         pairs = pairs.select_pairs(~is_match)

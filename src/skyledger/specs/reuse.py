@@ -30,9 +30,12 @@ class RerunRule(StoredMap, frozen=True):
     exposures: tuple[str, ...] = ()  # A patch job matches if it reads one of these exposures.
     sites: tuple[str, ...] = ()
     versions: tuple[str, ...] = ()
+    # The campaigns that ran the jobs. Set for a source that is later than the rule's campaign.
+    campaigns: Annotated[tuple[str, ...], AddedIn(4)] = ()
 
-    def matches_origin(self, site: str, version: str) -> bool:
-        return site in (self.sites or [site]) and version in (self.versions or [version])
+    def matches_origin(self, campaign: str, site: str, version: str) -> bool:
+        pairs = ((campaign, self.campaigns), (site, self.sites), (version, self.versions))
+        return all(value in values for value, values in pairs if values)
 
 
 class ReuseSource(StoredMap, frozen=True):

@@ -1,0 +1,190 @@
+"""Finds the jobs of a new plan that replace earlier jobs under another key (R18.5)."""
+
+import re
+from collections import defaultdict
+from collections.abc import Mapping
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from skyledger.client.lookup import JobRef, locate_patches
+from skyledger.plan.arrays import FloatArray, IntArray
+from skyledger.plan.matching import PlanMatcher
+from skyledger.plan.plan import Plan
+from skyledger.plan.ranks import find_job_numbers
+
+# Exposures with different ids may be one observation if their pointings and times are this close.
+MAX_SEPARATION_RAD = np.radians(1 / 60)
+MAX_TIME_DIFFERENCE_DAYS = 1 / 24
+
+_Image = tuple[int, int]  # The planner's exposure index and detector.
+
+
+class Replacements(NamedTuple):
+    """What becomes of jobs whose keys the new plan lacks. A job that was only removed has no entry."""
+
+    jobs: dict[JobRef, bool]  # The replacing jobs, with whether their row or geometry changed.
+    ambiguous_names: list[str]  # Describes the earlier jobs whose replacement cannot be determined.
+
+
+class RenameResolver:
+    def __init__(self, matcher: PlanMatcher) -> None:
+        self._earlier, self._plan = matcher.expander.plan, matcher.other.plan
+        self._matcher = matcher
+        self._reverse_matcher = PlanMatcher(matcher.other, matcher.expander)
+
+    def find_replacements(self, jobs_by_block: Mapping[int, IntArray]) -> Replacements:
+        """`jobs_by_block` has earlier jobs. The result omits the jobs that `PlanMatcher.pair_jobs` finds."""
+        result, expander = Replacements({}, []), self._matcher.expander
+        has_same_detectors = self._earlier.camera.detector_names == self._plan.camera.detector_names
+        patches: list[int] = []
+        images_by_id: defaultdict[str, set[_Image]] = defaultdict(set)
+        for block, jobs in jobs_by_block.items():
+            if self._earlier.graph.is_patch_block(block):
+                patches += expander.list_patches(block)[jobs].tolist()
+                continue
+            images = expander.expand_image_block(block)
+            indexes, detectors = images.exposure_index[jobs], images.detector[jobs]
+            if has_same_detectors and self._matcher.find_paired_images(indexes, detectors).all():
+                continue
+            for image in zip(indexes.tolist(), detectors.tolist(), strict=True):
+                images_by_id[_normalize_name(self._earlier.exposures.ids[image[0]])].add(image)
+        if patches and self._earlier.patch_order != self._plan.patch_order:
+            self._replace_patches(np.array(patches), result)
+        changes: dict[_Image, bool] = {}
+        for exposure_id, group in images_by_id.items():
+            if (found := self._replace_images(exposure_id, group)) is None:
+                result.ambiguous_names.append(f"exposure {self._earlier.exposures.ids[min(group)[0]]}")
+            else:
+                changes |= found
+        if changes:
+            indexes, detectors = np.array(list(changes)).T
+            blocks = self._matcher.other.find_image_blocks(indexes, detectors)
+            numbers = find_job_numbers(self._matcher.other, blocks, indexes, detectors)
+            result.jobs.update(
+                zip(map(JobRef, blocks.tolist(), numbers.tolist()), changes.values(), strict=True)
+            )
+        return result
+
+    def _replace_patches(self, patches: IntArray, result: Replacements) -> None:
+        """A larger patch replaces `patches` only if it contains no other earlier patch."""
+        earlier, plan = self._earlier, self._plan
+        order = min(earlier.patch_order, plan.patch_order)
+        earlier_shift, cells = (
+            2 * (earlier.patch_order - order),
+            plan.patches >> 2 * (plan.patch_order - order),
+        )
+        is_overlapping = np.isin(cells, patches >> earlier_shift)
+        is_mixed = np.isin(cells, np.setdiff1d(earlier.patches, patches) >> earlier_shift)
+        replacements = plan.patches[is_overlapping & ~is_mixed].tolist()
+        result.jobs.update(dict.fromkeys(locate_patches(plan, replacements), True))
+        merged_patches = patches[np.isin(patches >> earlier_shift, cells[is_mixed])]
+        result.ambiguous_names.extend(f"patch {patch}" for patch in merged_patches.tolist())
+
+    def _replace_images(self, exposure_id: str, images: set[_Image]) -> dict[_Image, bool] | None:
+        """Return the replacements of one exposure's `images` with whether each changed, or None."""
+        earlier, plan = self._earlier, self._plan
+        names = {image: _get_detector_name(earlier, image) for image in images}
+        is_whole_exposure = images == set(_list_images(earlier, self._earlier_indexes[exposure_id]))
+        if exposure_id not in self._indexes and "/" in exposure_id:  # Plan format 2 has "EXPOSURE/DETECTOR".
+            exposure_id, name = map(_normalize_name, exposure_id.rsplit("/", 1))
+            names, is_whole_exposure = dict.fromkeys(images, name), False
+        if exposure_id not in self._indexes:
+            return self._replace_by_position(images)
+        candidates = _list_images(plan, self._indexes[exposure_id])
+        is_paired = self._reverse_matcher.find_paired_images(*np.array(candidates).T)
+        added = {
+            _get_detector_name(plan, candidates[row]): candidates[row] for row in np.flatnonzero(~is_paired)
+        }
+        paired_names = {_get_detector_name(plan, image) for image in candidates} - added.keys()
+        names = {image: name for image, name in names.items() if name not in paired_names}
+        changes = {
+            added[name]: not self._is_unchanged(image, added[name])
+            for image, name in names.items()
+            if name in added
+        }
+        is_complete = len(changes) == len(names)
+        # A table with a row for each image may gain other images of an exposure.
+        if is_whole_exposure and not (is_complete and earlier.exposures.detector_codes is not None):
+            return {
+                image: len(added) > 1 or not self._is_unchanged(min(images), image)
+                for image in added.values()
+            } | changes
+        return changes if is_complete or not added else None
+
+    def _replace_by_position(self, images: set[_Image]) -> dict[_Image, bool] | None:
+        """An equal row that contains the earlier id proves that another column now gives the id."""
+        changes = {}
+        nearby = {index: self._list_nearby_images(index) for index in {image[0] for image in images}}
+        for image in images:
+            if candidates := nearby[image[0]]:
+                values = map(_normalize_name, self._earlier.rows.get_row(*image).values())
+                if _normalize_name(self._earlier.exposures.ids[image[0]]) not in values:
+                    return None
+                matches = [candidate for candidate in candidates if self._is_unchanged(image, candidate)]
+                if len(matches) != 1:
+                    return None
+                changes[matches[0]] = False
+        return changes
+
+    def _list_nearby_images(self, earlier_index: int) -> list[_Image]:
+        """Return the images of the exposures with a new id that may be the earlier exposure."""
+        indexes, vectors = self._added_exposures
+        vector = self._earlier.exposures.compute_axes(np.array([earlier_index]))[2]
+        rows = slice(*vectors[2].searchsorted(vector[2] + [-MAX_SEPARATION_RAD, MAX_SEPARATION_RAD]))
+        indexes = indexes[rows][np.linalg.norm(vectors[:, rows] - vector, axis=0) <= MAX_SEPARATION_RAD]
+        differences = abs(self._plan.exposures.mjd[indexes] - self._earlier.exposures.mjd[earlier_index])
+        return _list_images(self._plan, indexes[~(differences > MAX_TIME_DIFFERENCE_DAYS)].tolist())
+
+    def _is_unchanged(self, image: _Image, replacement: _Image) -> bool:
+        return _describe_image(self._earlier, image) == _describe_image(self._plan, replacement)
+
+    @cached_property
+    def _earlier_indexes(self) -> dict[str, list[int]]:
+        return _index_exposures(self._earlier)
+
+    @cached_property
+    def _indexes(self) -> dict[str, list[int]]:
+        return _index_exposures(self._plan)
+
+    @cached_property
+    def _added_exposures(self) -> tuple[IntArray, FloatArray]:
+        """The indexes and boresight vectors of the exposures with a new id, by ascending declination."""
+        added_ids = self._indexes.keys() - self._earlier_indexes.keys()
+        indexes = np.array([index for key in added_ids for index in self._indexes[key]], np.int64)
+        vectors = self._plan.exposures.compute_axes(indexes)[2]
+        order = vectors[2].argsort()
+        return indexes[order], vectors[:, order]
+
+
+def _normalize_name(name: object) -> str:
+    """Ignore letter case, and an integer's leading zeros and zero decimals."""
+    text = str(name).casefold()
+    return match[1] if (match := re.fullmatch(r"0*(\d+)(\.0*)?", text)) else text
+
+
+def _index_exposures(plan: Plan) -> dict[str, list[int]]:
+    indexes: dict[str, list[int]] = {}
+    for index, exposure_id in enumerate(plan.exposures.ids.tolist()):
+        indexes.setdefault(_normalize_name(exposure_id), []).append(index)
+    return indexes
+
+
+def _list_images(plan: Plan, indexes: list[int]) -> list[_Image]:
+    return [(index, detector) for index in indexes for detector in range(plan.camera.detector_count)]
+
+
+def _get_detector_name(plan: Plan, image: _Image) -> str:
+    code = plan.exposures.get_detector_codes(*np.array([image]).T).item()
+    return _normalize_name(plan.camera.detector_names[code])
+
+
+def _describe_image(plan: Plan, image: _Image) -> str:
+    """Return a text that is equal for images with equal rows and geometry, even if a value is NaN."""
+    (index, detector), exposures = image, plan.exposures
+    pointing = [
+        column.item(index) for column in (exposures.ra, exposures.dec, exposures.rotation, exposures.mjd)
+    ]
+    band = exposures.band_names[exposures.band_codes[index]]
+    return repr((pointing, band, plan.camera.corners[detector].tolist(), plan.rows.get_row(*image)))

@@ -1,0 +1,130 @@
+"""An exclusion whose job has another key in a successor carries over, or `submit` refuses (R18.5)."""
+
+from types import SimpleNamespace
+
+import pytest
+from pyroaring import BitMap
+
+from skyledger.client.carried_exclusions import carry_exclusions
+from skyledger.client.selection import JobFilter, select_jobs
+from skyledger.config.campaign import load_campaign
+from skyledger.plan.builder import build_plan
+from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.control import AuditRecord, ExcludeJobs, JobSet
+from skyledger.system.errors import InputError
+
+CHANGE, AMBIGUITY = "have a changed row", "may have these excluded jobs"
+
+
+@pytest.fixture
+def build_campaign(tmp_path):
+    def write_and_plan(
+        rows=("1,20", "2,21"), header="id,ra", detectors=(), patch_order=8, keys="", columns=""
+    ):
+        (tmp_path / "visits.csv").write_text(
+            f"{header},dec,rotation\n" + "".join(f"{row},-25,10\n" for row in rows)
+        )
+        corners = [(0, 0), (0.1, 0), (0.1, 0.1), (0, 0.1)]
+        lines = [f"{name},{x + index / 4},{y}\n" for index, name in enumerate(detectors) for x, y in corners]
+        (tmp_path / "corners.csv").write_text("".join(["detector,x,y\n", *lines]))
+        camera = 'path = "corners.csv", parity = "x_east", angle_unit = "deg"'
+        (tmp_path / "campaign.toml").write_text(f"""
+            name = "dr1"
+            {keys}
+            exposures = {{ path = "visits.csv", angle_unit = "deg", columns = {{ {columns} }} }}
+            camera = {{ {camera if detectors else "detector_size_deg = [0.2, 0.2]"} }}
+            sky = {{ patch_order = {patch_order}, shard_order = 4 }}
+            pipeline.synthetic = {{}}
+        """)
+        config = load_campaign(tmp_path / "campaign.toml")
+        return SimpleNamespace(config=config, plan=build_plan(config))
+
+    return write_and_plan
+
+
+def carry_jobs(earlier, job_filter, successor):
+    job_sets = [
+        JobSet(block, jobs.serialize()) for block, jobs in select_jobs(earlier.plan, job_filter, None).items()
+    ]
+    record = AuditRecord(0.0, "lyra", "operator", "clouds", ExcludeJobs(job_sets))
+    records = SimpleNamespace(actions=[record], spec=earlier.config)
+    carried = carry_exclusions(
+        [(records, PlanExpander(earlier.plan))], PlanExpander(successor.plan), successor.config
+    )
+    return {item.block: BitMap.deserialize(item.jobs) for record in carried for item in record.action.jobs}
+
+
+@pytest.mark.parametrize(
+    ("earlier_keys", "earlier_image", "successor_keys", "image"),
+    [
+        ({"detectors": ["n1", "n2"]}, ("1", "n2"), {"detectors": ["N1", "N2"]}, ("1", "N2")),
+        ({"detectors": ["n1", "n2"]}, ("1", None), {"detectors": ["east", "west"]}, ("1", None)),
+        ({}, ("1", None), {"detectors": ["n1", "n2"]}, ("1", None)),
+        ({}, ("1", None), {"detectors": ["0", "1"]}, ("1", None)),
+        ({"detectors": ["n1", "n2"]}, ("1", None), {"detectors": ["n1", "n2", "n3"]}, ("1", None)),
+        ({"rows": ["001,20", "002,21"]}, ("1", None), {"rows": ["001,20", "002,21", "x,22"]}, ("001", None)),
+        (
+            {"rows": ["500/3,20", "500/4,21"]},
+            ("500/3", None),
+            {"header": "expid,detector,ra", "rows": ["500,3,20", "500,4,21"]},
+            ("500", "3"),
+        ),
+    ],
+    ids=["letter case", "names", "camera", "numbered camera", "added detector", "text ids", "plan format 2"],
+)
+def test_exclusion_follows_a_renamed_image(
+    build_campaign, earlier_keys, earlier_image, successor_keys, image
+):
+    earlier, successor = (
+        build_campaign(**earlier_keys),
+        build_campaign(**successor_keys, keys="keep_exclusions = true"),
+    )
+    expected = select_jobs(successor.plan, JobFilter([image]), None)
+    assert carry_jobs(earlier, JobFilter([earlier_image]), successor) == expected
+
+
+def test_equal_row_identifies_an_image_after_a_change_of_the_id_column(build_campaign):
+    keys = {"header": "image,visit,detector,ra", "rows": ["5003,500,3,20", "5004,500,4,21"]}
+    earlier, successor = (build_campaign(**keys, columns=f'id = "{name}"') for name in ("image", "visit"))
+    expected = select_jobs(successor.plan, JobFilter([("500", "3")]), None)
+    assert carry_jobs(earlier, JobFilter([("5003", None)]), successor) == expected
+
+
+@pytest.mark.parametrize(
+    ("detector", "keys", "message"),
+    [
+        (None, {"detectors": ["east", "west"]}, CHANGE),
+        ("n1", {"detectors": ["east", "west"], "keys": "keep_exclusions = true"}, AMBIGUITY),
+        (None, {"rows": ["101,20.001", "102,21"], "keys": "keep_exclusions = true"}, AMBIGUITY),
+    ],
+)
+def test_uncertain_replacement_is_refused_until_the_file_decides(build_campaign, detector, keys, message):
+    earlier, job_filter = build_campaign(detectors=["n1", "n2"]), JobFilter([("1", detector)])
+    with pytest.raises(InputError, match=f"(?s){message}.*exposure 1.*'clouds'"):
+        carry_jobs(earlier, job_filter, build_campaign(**keys))
+    assert (
+        carry_jobs(earlier, job_filter, build_campaign(**keys | {"keys": 'keep_exclusions = "unchanged"'}))
+        == {}
+    )
+
+
+@pytest.mark.parametrize("keys", [{"rows": ["2,21", "3,22"]}, {"detectors": ["n1", "n2"]}])
+def test_removed_image_needs_no_decision(build_campaign, keys):
+    earlier = build_campaign(detectors=["n1", "n2", "n3"])
+    assert carry_jobs(earlier, JobFilter([("1", "n3")]), build_campaign(**keys)) == {}
+
+
+def test_excluded_patch_follows_its_area_to_another_order(build_campaign):
+    coarse, fine = (build_campaign(patch_order=order, keys="keep_exclusions = true") for order in (7, 9))
+    parents = fine.plan.patches >> 4
+    parent = max(parents.tolist(), key=parents.tolist().count)
+    large, small = (
+        JobFilter(patches=[parent]),
+        JobFilter(patches=fine.plan.patches[parents == parent].tolist()),
+    )
+    assert carry_jobs(coarse, large, fine) == select_jobs(fine.plan, small, None)
+    assert carry_jobs(fine, small, coarse) == select_jobs(coarse.plan, large, None)
+    with pytest.raises(InputError, match=CHANGE):
+        carry_jobs(coarse, large, build_campaign(patch_order=9))
+    with pytest.raises(InputError, match=AMBIGUITY):
+        carry_jobs(fine, JobFilter(patches=small.patches[:1]), coarse)
