@@ -149,7 +149,13 @@ class OperatorClient:
 
     async def resolve_campaign(self, campaign: str | None) -> str:
         """Return `campaign`, or else the ledger's latest. A command uses that name in all its requests."""
-        if name := campaign or await self.confirm_ledger():
+        try:
+            name = campaign or await self.confirm_ledger()
+        except RpcError as error:
+            if error.code != ErrorCode.UNAVAILABLE:
+                raise
+            raise RpcError(error.code, f"{error}, so it cannot choose a default for --campaign") from error
+        if name:
             return name
         raise UnknownCampaignError(ErrorCode.NOT_FOUND, "no campaign exists yet")
 
