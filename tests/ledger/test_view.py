@@ -70,12 +70,19 @@ def test_fence_preview_counts_the_done_jobs_that_are_not_accepted():
     ledger.accept_blocks(NORTHMOOR, build_seal(I0))
     report = SiteReport(
         NORTHMOOR,
+        version=(1, 1),
         campaign=CAMPAIGN,
         done_blocks=((I0, 1, 100), (I1, 1, 60)),
         capacity=Capacity(image_seconds=120.0),
     )
     cost = estimate_fence_cost(ledger.campaign, report, build_status(ledger, age_s=9.0).sites)
     assert cost == FenceCost(4, 128, 60, 2.0, unrunnable_job_count=0, report_age_s=9.0)
+
+
+def test_fence_preview_without_a_report_has_an_unknown_loss():
+    ledger = LedgerHarness()
+    cost = estimate_fence_cost(ledger.campaign, SiteReport(NORTHMOOR), build_status(ledger, age_s=9.0).sites)
+    assert cost == FenceCost(5, 228, None, None, unrunnable_job_count=0, report_age_s=9.0)
 
 
 def test_accepted_count_does_not_fall_at_a_cancellation():

@@ -1,9 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from skyledger.protocol.control import DrainSite, FenceSite, Pause
+from skyledger.protocol.control import DrainSite, FenceSite, Pause, Resume, ResumeSite, UpdatePipeline
 from skyledger.protocol.ledger import Reassign, Rejoin
 from skyledger.protocol.records import MoveReason
+from skyledger.protocol.resources import Resources
 from skyledger.protocol.sites import Capacity, SiteReport
 from skyledger.registry.entries import PendingReassignment
 from skyledger.registry.scheduling.reassignment import (
@@ -22,6 +23,8 @@ from tests.ledger.fixtures import (
     LYRA,
     NORTHMOOR,
     P0,
+    P1,
+    PIPELINE,
     WESTHAVEN,
     LedgerHarness,
 )
@@ -31,6 +34,7 @@ ALL_BLOCKS = range(5)
 LARGE = Capacity(slot_count=128, can_work=True, is_known=True)
 SMALL = Capacity(slot_count=1, can_work=True, is_known=True, has_runnable_jobs=True)
 NO_WORKERS = Capacity(is_known=True)
+NO_REBALANCING = replace(SMALL, has_silent_workers=True)
 
 
 class ReassigningSite(SiteHarness):
@@ -39,13 +43,15 @@ class ReassigningSite(SiteHarness):
     def __init__(self, owner=NORTHMOOR, graph=GRAPH):
         super().__init__(LedgerHarness([owner] * 5, graph, fence_after_s=100, reassign="all"))
         self.reassigner = ReassignmentMachine(self.machine)
+        self.peer_worker_sizes = ()
 
     def observe_sites(self, now, capacity=LARGE, is_ledger_fresh=True, **silent_seconds):
         """Return the last instruction, unless it only withholds blocks."""
         self.copy_ledger()
+        peer_capacity = replace(LARGE, worker_sizes=self.peer_worker_sizes)
         reports = {
             site: SiteReport(site, (1, 1), self.machine.ledger.sequence, CAMPAIGN, capacity=item)
-            for site, item in ((NORTHMOOR, capacity), (LYRA, LARGE))
+            for site, item in ((NORTHMOOR, capacity), (LYRA, peer_capacity))
         }
         event = SitesObserved(reports, silent_seconds, is_ledger_fresh, self.scheduler)
         self.instructions = self.reassigner.handle_event(event, now)
@@ -68,6 +74,30 @@ def test_silent_site_is_fenced_only_after_the_timeout_and_with_a_fresh_ledger():
     command = site.observe_sites(0, westhaven=101)
     assert (command.reason, command.previous_owner) == (MoveReason.FENCE, WESTHAVEN)
     assert list_blocks(command) == list(ALL_BLOCKS)
+
+
+@pytest.mark.parametrize("is_operator_fence", [False, True])
+def test_delayed_fence_is_void_after_the_site_has_returned(is_operator_fence):
+    def plan_fence():
+        if is_operator_fence:
+            site.ledger.commit_action(FenceSite(WESTHAVEN))
+            return site.observe_sites(0)
+        site.ledger.move_blocks(WESTHAVEN, LYRA)
+        return site.observe_sites(0, westhaven=101)
+
+    site = ReassigningSite(owner=WESTHAVEN)
+    for _ in range(2):
+        delayed_command = plan_fence()
+        if is_operator_fence:
+            site.ledger.commit_action(ResumeSite(WESTHAVEN))
+        else:
+            site.ledger.apply_command(WESTHAVEN, Rejoin())
+        site.ledger.machine.restore(site.ledger.machine.take_snapshot())
+        assert site.ledger.apply_command(NORTHMOOR, delayed_command).refusal
+        assert site.ledger.campaign.list_unaccepted_blocks(WESTHAVEN) == list(ALL_BLOCKS)
+        assert not site.ledger.machine.ledger.out_of_service_sites
+    assert not site.ledger.apply_command(NORTHMOOR, plan_fence()).refusal
+    assert not site.ledger.campaign.list_unaccepted_blocks(WESTHAVEN)
 
 
 def test_site_that_was_fenced_for_silence_rejoins():
@@ -155,6 +185,54 @@ def test_pause_is_no_stall():
     site = ReassigningSite()
     site.ledger.commit_action(Pause())
     assert [site.observe_sites(now, Capacity()) for now in (0, 1e6)] == [None, None]
+
+
+def build_site_with_oversized_jobs():
+    """Image jobs need 2 cores, one job of I1 is done, and the leader has seen only a worker with 1 core."""
+    site = ReassigningSite()
+    site.peer_worker_sizes = (Resources(cores=2),)
+    pipeline = replace(PIPELINE, version="2", image=replace(PIPELINE.image, cores=2))
+    assert site.ledger.commit_action(UpdatePipeline(pipeline)) is None
+    site.copy_ledger()
+    site.complete_jobs(I1, [0])
+    assert not site.poll_work("small", 1, resources=Resources(cores=1))
+    return site
+
+
+def test_oversized_block_with_a_done_job_stays_for_the_whole_stall_timeout():
+    site = build_site_with_oversized_jobs()
+    assert site.observe_sites(0, NO_REBALANCING) is None
+    entry = site.observe_sites(31, NO_REBALANCING)
+    assert list_blocks(entry) == [P0, I0, BORDER]
+    site.apply_entry(entry)
+    (command,) = site.reassigner.handle_event(MovesCommitted(CAMPAIGN), 31)
+    assert command.reason == MoveReason.STALL
+    site.ledger.apply_command(NORTHMOOR, command)
+    assert [site.observe_sites(now, NO_REBALANCING) for now in (32, 200)] == [None, None]
+    assert list_blocks(site.observe_sites(201, NO_REBALANCING)) == [P1, I1]
+
+
+def test_move_of_unstarted_oversized_blocks_is_void_if_a_job_is_done_first():
+    site = build_site_with_oversized_jobs()
+    site.observe_sites(0, NO_REBALANCING)
+    entry = site.observe_sites(31, NO_REBALANCING)
+    assert isinstance(entry, PendingReassignment)
+    site.complete_jobs(I0, [0])
+    site.apply_entry(entry)
+    assert site.reassigner.handle_event(MovesCommitted(CAMPAIGN), 31) == []
+
+
+@pytest.mark.parametrize("is_ledger_fresh", [False, True])
+@pytest.mark.parametrize("is_local", [False, True])
+def test_pause_restarts_the_timeout_of_oversized_jobs(is_local, is_ledger_fresh):
+    site = build_site_with_oversized_jobs()
+    site.observe_sites(0, NO_REBALANCING)
+    if not is_local:
+        site.ledger.commit_action(Pause())
+    assert site.observe_sites(1000, replace(NO_REBALANCING, is_paused=is_local), is_ledger_fresh) is None
+    site.ledger.commit_action(Resume())
+    assert [site.observe_sites(now, NO_REBALANCING) for now in (2000, 2030)] == [None, None]
+    assert site.observe_sites(2031, NO_REBALANCING)
 
 
 def test_silent_slots_count_until_they_are_replaced_or_the_grace_period_ends():

@@ -1,7 +1,5 @@
 """A job goes to a worker that has time to finish it, at another site if necessary."""
 
-from msgspec.structs import replace
-
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.resources import Resources
 from tests.ledger.fixtures import BORDER, I0, I1, LYRA, P1
@@ -42,7 +40,7 @@ def test_young_workers_try_jobs_whose_estimate_exceeds_every_limit():
     assert not poll_pilot(site, "old", 400)
 
 
-def test_an_interrupted_job_needs_more_time_and_finally_another_site(monkeypatch):
+def test_an_interrupted_job_needs_more_time_and_finally_another_site():
     site = test_reassignment.ReassigningSite()
     leave_one_job(site)
     run_until_limit(site, 100, now=0)
@@ -52,11 +50,9 @@ def test_an_interrupted_job_needs_more_time_and_finally_another_site(monkeypatch
     assert not poll_pilot(site, "new", 1000, now=2000)
     (problem,) = site.scheduler.find_oversized_jobs()
     assert "need time_limit_s = 1001; the largest has time_limit_s = 1000" in problem.cause
-    assert site.observe_sites(2000) is site.observe_sites(2100) is None
-    monkeypatch.setattr(
-        test_reassignment, "LARGE", replace(test_reassignment.LARGE, worker_sizes=(Resources(),))
-    )
-    command = site.observe_sites(2100)
+    assert site.observe_sites(2000) is site.observe_sites(2201) is None
+    site.peer_worker_sizes = (Resources(),)
+    command = site.observe_sites(2201)
     assert command.reason == MoveReason.STALL
     assert [(move.block, move.owner) for move in command.moves] == [(P1, LYRA), (I1, LYRA)]
 

@@ -135,8 +135,14 @@ def _print_site(name: str, site: SiteStatus, *, as_json: bool) -> None:
 
 def _print_cost(name: str, cost: FenceCost) -> None:
     print(f"fencing {name} moves {cost.block_count:,} blocks with {cost.moved_job_count:,} jobs")
-    print(f"it revokes {cost.lost_job_count:,} done jobs, about {cost.lost_slot_hours:,.2f} slot-hours")
-    if cost.report_age_s > STALE_AFTER_S:
-        print(f"{name} last reported {cost.report_age_s:,.0f} s ago; what it has done since is revoked too")
+    if cost.lost_job_count is None:
+        print("it revokes an unknown number of done jobs: all of those jobs may be done")
+        print(f"this site's registry leader has had no report of {name} since its election")
+    else:
+        print(f"it revokes {cost.lost_job_count:,} done jobs, about {cost.lost_slot_hours:,.2f} slot-hours")
+        if cost.report_age_s > STALE_AFTER_S:
+            print(
+                f"{name} last reported {cost.report_age_s:,.0f} s ago; what it has done since is revoked too"
+            )
     if cost.unrunnable_job_count:
         print(f"{cost.unrunnable_job_count:,} jobs can run at no other site in service, and wait for {name}")

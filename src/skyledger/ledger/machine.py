@@ -187,6 +187,10 @@ class LedgerMachine:
             _refuse_if_abandoned(campaign)
         if command.reason != MoveReason.FENCE and proposal.site != previous_owner:
             raise _RefusalError(f"{proposal.site} cannot give up the blocks of {previous_owner}")
+        if command.return_count is not None and command.return_count != self.ledger.count_returns(
+            previous_owner
+        ):
+            raise _RefusalError(f"site {previous_owner} has rejoined or was resumed meanwhile")
         stale = [move.block for move in command.moves if not rules.is_movable(campaign, previous_owner, move)]
         if stale:
             raise _RefusalError("blocks were accepted or reassigned meanwhile", stale)

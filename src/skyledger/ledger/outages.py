@@ -82,11 +82,13 @@ def estimate_fence_cost(campaign: Campaign, report: SiteReport, sites: Sites) ->
         count * ((capacity.patch_seconds if graph.is_patch_block(block) else capacity.image_seconds) or 0.0)
         for block, count in lost
     )
+    # A new leader has no report of a silent site unless the third site's leader relays one.
+    is_known = report.version != (0, 0) or not revoked
     return FenceCost(
         block_count=len(movable),
         moved_job_count=campaign.count_jobs(movable),
-        lost_job_count=sum(count for _, count in lost),
-        lost_slot_hours=slot_seconds / 3600,
+        lost_job_count=sum(count for _, count in lost) if is_known else None,
+        lost_slot_hours=slot_seconds / 3600 if is_known else None,
         unrunnable_job_count=campaign.count_jobs(immovable),
         report_age_s=sites[site].age_s,
     )

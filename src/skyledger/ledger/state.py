@@ -1,6 +1,7 @@
 """The ledger's facts. The ledger's replicas and each site's copy are all instances of `Ledger`."""
 
 from skyledger.ledger.campaign import Campaign
+from skyledger.protocol.control import Rejoined, ResumeSite
 from skyledger.protocol.ledger import LedgerDelta, SiteModes
 
 
@@ -22,6 +23,15 @@ class Ledger:
     def latest_campaign(self) -> Campaign | None:
         """The only campaign that can be open."""
         return next(reversed(self.campaigns.values()), None)
+
+    def count_returns(self, site: str) -> int:
+        """Return how often `site` has rejoined, or an operator has resumed it."""
+        resumed, rejoined = ResumeSite(site), Rejoined()
+        return sum(
+            record.action == resumed or (record.action == rejoined and record.site == site)
+            for campaign in self.campaigns.values()
+            for record in campaign.actions
+        )
 
     def build_delta(self, base_sequence: int) -> LedgerDelta:
         campaigns = [campaign.build_delta(base_sequence) for campaign in self.campaigns.values()]

@@ -78,6 +78,8 @@ class Reassign(Message, frozen=True, tag="reassign"):
     reason: MoveReason
     previous_owner: str
     moves: list[Move]
+    # For a fence: `Ledger.count_returns(previous_owner)` in the proposer's copy. A later return voids it.
+    return_count: Annotated[int | None, AddedIn(4)] = None
 
 
 class Rejoin(Message, frozen=True, tag="rejoin"):

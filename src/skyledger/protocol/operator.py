@@ -145,8 +145,8 @@ class Status(msgspec.Struct, kw_only=True):
 class FenceCost(msgspec.Struct):
     block_count: int
     moved_job_count: int
-    lost_job_count: int  # Done and not accepted, as of the site's last report.
-    lost_slot_hours: float
+    lost_job_count: int | None  # Done and not accepted, as of the site's last report. None without a report.
+    lost_slot_hours: float | None
     unrunnable_job_count: int  # Jobs that no site in service can take stay with the fenced site.
     report_age_s: float
 

@@ -64,6 +64,7 @@ class ReassignmentMachine:
         self._stalled_since: float | None = None
         self._stall_count = (-1, 0)  # An `ownership_sequence`, and `_count_stalls` at that sequence.
         self._oversized_since: dict[Resources, float] = {}  # By the demand that no worker fits.
+        self._pending_reason = MoveReason.REBALANCE  # Of the latest `PendingReassignment`, unless drained.
         self._recipient: str | None = None
         self._recipient_since = 0.0
         self._link_rate = LinkRateEstimator()
@@ -71,7 +72,8 @@ class ReassignmentMachine:
     @property
     def tracks_own_site(self) -> bool:
         """Whether it needs `SitesObserved` events even while no other site's report arrives."""
-        return self._stalled_since is not None or self._registry.ledger.site_modes.is_disabled(self._site)
+        is_stalled = self._stalled_since is not None or bool(self._oversized_since)
+        return is_stalled or self._registry.ledger.site_modes.is_disabled(self._site)
 
     def handle_event(self, event: Event, now: float) -> list[Instruction]:
         """The instructions must be finished, in order, or have failed before the next event."""
@@ -80,7 +82,7 @@ class ReassignmentMachine:
         if (campaign := self._registry.latest_campaign) is None:
             return []
         report = event.reports[self._site]
-        self._track_stall(campaign, report, now)
+        self._track_stall(campaign, event.scheduler, report, now)
         self._link_rate.record_report(report, now)
         withheld = frozenset(
             self._find_withheld_blocks(event.scheduler, report, now) if event.scheduler else ()
@@ -89,7 +91,9 @@ class ReassignmentMachine:
         commands = self._plan_commands(campaign, event, withheld, now) if can_propose else []
         return [WithholdBlocks(withheld), *commands]
 
-    def _track_stall(self, campaign: SiteCampaign, report: SiteReport, now: float) -> None:
+    def _track_stall(
+        self, campaign: SiteCampaign, scheduler: Scheduler | None, report: SiteReport, now: float
+    ) -> None:
         # Workers may leave during a pause, which is no stall.
         is_paused = report.capacity.is_paused or campaign.ledger.is_paused
         is_over = campaign.ledger.is_cancelled or campaign.ledger.is_complete
@@ -97,6 +101,9 @@ class ReassignmentMachine:
             self._stalled_since = None
         elif self._stalled_since is None:
             self._stalled_since = now
+        is_running = report.capacity.is_known and not (is_over or is_paused)
+        oversized = scheduler.list_oversized_blocks() if scheduler and is_running else []
+        self._oversized_since = {demand: self._oversized_since.get(demand, now) for demand, _ in oversized}
 
     def _find_withheld_blocks(self, scheduler: Scheduler, report: SiteReport, now: float) -> set[int]:
         """Return the blocks that this site must not start, because an operator has fenced or drained it."""
@@ -126,9 +133,12 @@ class ReassignmentMachine:
             return []
         if commands := self._propose_pending_moves(campaign):
             return commands
-        if moves := self._plan_oversized_moves(scheduler, reports, now):
+        if moves := self._plan_oversized_moves(scheduler, reports, now, includes_started=True):
             return [Reassign(campaign.name, MoveReason.STALL, site, moves)]
-        if site in modes.drained:
+        self._pending_reason = MoveReason.REBALANCE
+        if moves := self._plan_oversized_moves(scheduler, reports, now, includes_started=False):
+            self._pending_reason = MoveReason.STALL
+        elif site in modes.drained:
             moves = self._plan_drain(scheduler, reports, withheld, now)
         else:
             moves = self._plan_rebalance(scheduler, reports, now)
@@ -143,7 +153,8 @@ class ReassignmentMachine:
         for site in sorted(silent_sites.union(modes.fenced) - {self._site}):
             moves = self._plan_takeover(campaign, reports, site)
             if moves or site not in (*modes.silent, *modes.fenced):
-                return Reassign(campaign.name, MoveReason.FENCE, site, moves)
+                return_count = self._registry.ledger.count_returns(site)
+                return Reassign(campaign.name, MoveReason.FENCE, site, moves, return_count)
         return None
 
     def _plan_takeover(self, campaign: SiteCampaign, reports: Reports, owner: str) -> list[Move]:
@@ -163,13 +174,17 @@ class ReassignmentMachine:
             return []
         return Balancer(campaign, reports).plan_takeover(self._site)
 
-    def _plan_oversized_moves(self, scheduler: Scheduler, reports: Reports, now: float) -> list[Move]:
-        """Give the blocks whose remaining jobs fit no worker here to the sites where they fit one."""
+    def _plan_oversized_moves(
+        self, scheduler: Scheduler, reports: Reports, now: float, *, includes_started: bool
+    ) -> list[Move]:
+        """Give the blocks whose remaining jobs fit no worker here to the sites where they fit one.
+
+        `includes_started` revokes done jobs, so it always waits as long as a site without workers does.
+        """
         campaign, site = scheduler.campaign, self._site
-        oversized = scheduler.list_oversized_blocks() if reports[site].capacity.is_known else []
-        self._oversized_since = {demand: self._oversized_since.get(demand, now) for demand, _ in oversized}
-        for demand, blocks in oversized:
-            may_recover = any(size.can_hold(demand) for size in scheduler.leases.machines_by_size)
+        for demand, blocks in scheduler.list_oversized_blocks() if self._oversized_since else ():
+            sizes = scheduler.leases.machines_by_size
+            may_recover = includes_started or any(size.can_hold(demand) for size in sizes)
             if now - self._oversized_since[demand] <= self._compute_stall_timeout(campaign, may_recover):
                 continue
             recipients = {
@@ -179,6 +194,8 @@ class ReassignmentMachine:
             }
             movable = find_movable_blocks(campaign.ledger, site, recipients)
             moved = {block for block in blocks if block in movable and not scheduler.leases.is_leased(block)}
+            if not includes_started:
+                moved = {block for block in moved if not scheduler.is_started(block, now)}
             # A shard follows its interior, whose images would otherwise all cross a link.
             all_readers = [campaign.graph.readers[block] for block in moved]
             moved.update(readers[0] for readers in all_readers if len(readers) == 1 and readers[0] in movable)
@@ -237,7 +254,7 @@ class ReassignmentMachine:
             campaign.describe_move(move.block, self._site) if modes.is_disabled(move.owner) else move
             for move in campaign.list_pending_moves()
         ]
-        reason = MoveReason.DRAIN if self._site in modes.drained else MoveReason.REBALANCE
+        reason = MoveReason.DRAIN if self._site in modes.drained else self._pending_reason
         return [Reassign(campaign.name, reason, self._site, moves)] if moves else []
 
 
@@ -262,5 +279,7 @@ def _find_started_blocks(scheduler: Scheduler, now: float) -> set[int]:
 def _count_stalls(campaign: SiteCampaign) -> int:
     """Return the most times that one of the site's unaccepted blocks has moved because of a stall."""
     events = (event for event in campaign.ledger.history if event.reason == MoveReason.STALL)
-    counts = Counter(record.block for event in events for record in event.blocks)
+    counts = Counter(  # An event also has the readers that stay (R7).
+        record.block for event in events for record in event.blocks if record.owner != event.previous_owner
+    )
     return max((counts[block] for block in campaign.ledger.unaccepted_blocks[campaign.site]), default=0)
