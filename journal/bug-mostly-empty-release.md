@@ -10,6 +10,7 @@ the dropped rows beyond that number, and refuses if the sum exceeds the catalog'
 such as a whole list of targets, which counts cannot tell from radians.
 
 **Tests.** `tests/release/test_dropped_rows.py`, and `test_default_limit_refuses_most_of_a_small_stage`.
+Simulation seed 910015 excluded 10 of 16 patches, and was now rightly refused. All seeds therefore state `max_excluded_fraction = 1`, which the old allowance gave their small plans.
 
 **Rejected.** Failing an attempt with a distant row would break every pipeline that lets skyledger trim a larger catalog, and would miss results that are already accepted.
 A first version with the haversine formula took 86 s for 1.8M patches, half of them emptied. Dot products take 5 s.

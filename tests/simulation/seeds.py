@@ -78,7 +78,8 @@ def draw_settings(seed: int) -> Settings:
             max_unaccepted_jobs=random.choice((1, 8, 1000, 1000)),
             checkpoint_interval_s=random.choice((0.0, 0.4, 2.0)),
             exclude_after_s=2.0,
-            **({"on_exhausted": "exclude", "max_excluded_fraction": 1.0} if is_excluding else {}),
+            on_exhausted="exclude" if is_excluding else "block",
+            max_excluded_fraction=1.0,  # The workload may exclude most of a stage, since stages are so small.
         ),
         # Every image stays readable after the loss of any one site.
         site_sets=tuple(itertools.combinations(SITES, 2)) if seed % 16 == RESTRICTED_SEED else (),
