@@ -13,7 +13,7 @@ from tests.net.harness import run_on_loop
 
 READER_METHODS = {
     *("campaign.status", "campaign.outline", "campaign.records", "monitor.ledger", "monitor.reports"),
-    *("campaign.list", "jobs.failures"),
+    *("campaign.list", "jobs.failures", "ledger.confirm_copy"),
     *(
         "node.status",
         "describe_node",
