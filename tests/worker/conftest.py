@@ -1,6 +1,7 @@
 import sys
 import textwrap
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -8,7 +9,8 @@ from msgspec import structs
 
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
-from skyledger.worker.processes import runner
+from skyledger.worker.processes import inspection, runner
+from tests.worker.inline import parse_function
 from tests.worker.pipelines import calibrate_image, concatenate_inputs
 from tests.worker.site import PIPELINE_MODULE, FakeSite, build_one_shard_plan
 
@@ -58,7 +60,11 @@ def create_site(monkeypatch):
 def install_pipeline(create_site, tmp_path, monkeypatch):
     """Return a factory of sites whose pinned pipeline is the module `source`, with the given stage keys."""
 
-    def install(source, **stage_keys):
+    def install(source, *, inspects_in_child=False, **stage_keys):
+        if not inspects_in_child:
+            monkeypatch.setattr(
+                inspection, "inspect_function", partial(parse_function, inspection.inspect_function)
+            )
         plan = create_site().plan
         del sys.modules[PIPELINE_MODULE]
         (tmp_path / f"{PIPELINE_MODULE}.py").write_text(source)

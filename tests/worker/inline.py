@@ -1,8 +1,9 @@
 """Replaces child processes for functions that are not in a file, or that run on virtual time."""
 
+import ast
 import sys
 
-from skyledger.pipeline.loader import load_function
+from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.worker.function_calls import FunctionCall
 
 
@@ -15,3 +16,20 @@ async def import_inline_function(pipeline, name, _fork_server):
     if config.module_name in pipeline.code.files:  # A child would read the file again.
         sys.modules.pop(config.module_name, None)
     return load_function(name, config)
+
+
+async def parse_function(inspect_function, pipeline, name, fork_server):
+    """Save the interpreter start of `inspect_function`, where the source shows the call style."""
+    config = pipeline.spec.stages[name]
+    function_name = (config.function or config.batch_function).partition(":")[2]
+    path = None if config.in_worker else pipeline.code.files.get(config.module_name)
+    for node in reversed(ast.parse(path.read_bytes()).body if path else []):
+        if getattr(node, "name", None) == function_name:
+            is_generator = any(isinstance(child, ast.Yield) for child in ast.walk(node))
+            async_style = CallStyle.ASYNC_GENERATOR if is_generator else CallStyle.ASYNC
+            return FunctionStage(
+                config, None, CallStyle.SYNC if isinstance(node, ast.FunctionDef) else async_style
+            )
+    if path and path.read_text().startswith("from tests.worker.pipelines import"):  # It has no side effects.
+        return await import_inline_function(pipeline, name, fork_server)
+    return await inspect_function(pipeline, name, fork_server)

@@ -54,7 +54,9 @@ def test_import_changes_neither_the_worker_nor_the_next_version(install_pipeline
             "socket.setdefaulttimeout(60)"
         )
         body = f"assert os.environ['GAIN'] == '{gain}' and '/gain{gain - 1}' not in sys.path"
-        return install_pipeline(SOURCE.format(header=header, body=body), image={"in_worker": in_worker})
+        return install_pipeline(
+            SOURCE.format(header=header, body=body), inspects_in_child=True, image={"in_worker": in_worker}
+        )
 
     def update_pipeline():
         assert "GAIN" not in os.environ and "/gain1" not in sys.path and not socket.getdefaulttimeout()

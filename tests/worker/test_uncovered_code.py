@@ -33,14 +33,14 @@ def test_job_that_loads_uncovered_code_fails_by_name(install_function, statement
     assert names_infrastructure_fault(message)  # The policy must not exclude the job.
 
 
-def test_import_that_loads_uncovered_code_is_a_problem_of_the_worker(install_function):
+def test_import_that_loads_uncovered_code_is_a_problem_of_the_worker(install_pipeline):
     async def wait_for_load():
         async with site.start_worker(1):
             await wait_until(
                 lambda: site.polls and (site.polls[-1].problem or site.polls[-1].pipeline_version)
             )
 
-    site = install_function("pass", header=f"{HEADER}; __import__(NAME)")
+    site = install_pipeline(f"{HEADER}; __import__(NAME); image = patch = print", inspects_in_child=True)
     uvloop.run(wait_for_load())
     assert MESSAGE in site.polls[-1].problem
 
