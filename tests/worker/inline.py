@@ -24,12 +24,13 @@ async def parse_function(inspect_function, pipeline, name, fork_server):
     function_name = (config.function or config.batch_function).partition(":")[2]
     path = None if config.in_worker else pipeline.code.files.get(config.module_name)
     for node in reversed(ast.parse(path.read_bytes()).body if path else []):
+        is_sample_import = isinstance(node, ast.ImportFrom) and node.module == "tests.worker.pipelines"
+        if is_sample_import and function_name in [alias.asname for alias in node.names]:
+            return FunctionStage(config, None, CallStyle.SYNC)
         if getattr(node, "name", None) == function_name:
             is_generator = any(isinstance(child, ast.Yield) for child in ast.walk(node))
             async_style = CallStyle.ASYNC_GENERATOR if is_generator else CallStyle.ASYNC
             return FunctionStage(
                 config, None, CallStyle.SYNC if isinstance(node, ast.FunctionDef) else async_style
             )
-    if path and path.read_text().startswith("from tests.worker.pipelines import"):  # It has no side effects.
-        return await import_inline_function(pipeline, name, fork_server)
     return await inspect_function(pipeline, name, fork_server)
