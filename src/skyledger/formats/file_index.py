@@ -18,10 +18,10 @@ class FileIndex:
     `last_key` falls as necessary to keep `max_entry_count`. Another pass must then cover the later keys.
     """
 
-    def __init__(self, max_entry_count: int, first_key: int = 0, last_key: int = MAX_KEY) -> None:
+    def __init__(self, max_entry_count: int, first_key: int = 0) -> None:
         self._max_entry_count = max_entry_count
         self.first_key = first_key
-        self.last_key = last_key
+        self.last_key = MAX_KEY
         self._parts = [np.empty(0, ENTRY_DTYPE)]  # The first is sorted and distinct.
         self._unsorted_count = 0
 

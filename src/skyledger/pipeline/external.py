@@ -6,6 +6,8 @@ from collections.abc import Mapping
 from skyledger.config.command import expand_placeholders
 from skyledger.specs.pipeline import ExternalInputSpec
 
+COPY_PLACEHOLDERS = frozenset(("site", "attempt"))  # Paths that differ only in these name copies of one file.
+
 
 class MissingValueError(LookupError):
     """A placeholder has no value for this job."""
@@ -36,7 +38,7 @@ def list_copy_paths(spec: ExternalInputSpec, job: object) -> list[str]:
     """Return the paths of the job's file at all sites. Every site and attempt gets the same list."""
 
     def get_value(placeholder: str) -> object:
-        return f"{{{placeholder}}}" if placeholder in ("site", "attempt") else get_job_value(job, placeholder)
+        return f"{{{placeholder}}}" if placeholder in COPY_PLACEHOLDERS else get_job_value(job, placeholder)
 
     paths = []
     for template in spec.list_paths():

@@ -9,6 +9,7 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.specs.pipeline import PipelineSpec
 
 OBJECTS_PER_PATCH = 1 << 32  # object_id is the patch, then the row's index in its leaf.
 MAX_KEY = (1 << 64) - 1  # The highest key of an entry in `formats.file_index`.
@@ -56,13 +57,19 @@ class FileQuery(Message, frozen=True):
     blocks: list[AcceptedBlock]
     names: list[str]
     stale_sites: list[str]
+    plan: FileRef
+    pipelines: list[PipelineSpec]  # All of the campaign's versions.
     first_key: int = 0
-    last_key: int = MAX_KEY
+    with_local_keys: bool = True  # Also index each file by its site and path, which takes more entries.
 
 
 class FileEntries(Message, frozen=True):
     records: bytes  # Items of `formats.file_index.ENTRY_DTYPE`.
     last_key: int  # `records` omits the files with a higher key.
+
+
+def list_input_names(pipelines: list[PipelineSpec]) -> list[str]:
+    return sorted({name for pipeline in pipelines for name, _ in pipeline.list_external_inputs()})
 
 
 def describe_file_conflict(cause: str) -> Problem:

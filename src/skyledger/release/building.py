@@ -3,11 +3,12 @@
 import asyncio
 
 from skyledger.net.rpc import RpcError
+from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.records import Release
-from skyledger.protocol.release import BuildRequest, FileQuery, describe_file_conflict
+from skyledger.protocol.release import BuildRequest, FileQuery, describe_file_conflict, list_input_names
 from skyledger.release import hats, layout
 from skyledger.release.accepted import hash_release, list_accepted_blocks
 from skyledger.release.collection.model import (
@@ -19,10 +20,11 @@ from skyledger.release.collection.model import (
 )
 from skyledger.release.collection.schemas import choose_schema
 from skyledger.release.dropped_rows import check_dropped_rows
-from skyledger.release.external_inputs import find_campaign_conflict
+from skyledger.release.external_inputs import find_stored_conflict
 from skyledger.release.leaf_index import index_tables, merge_leaf_records
 from skyledger.release.operations import build_operations
 from skyledger.release.ownership import build_ownership
+from skyledger.release.partitioned_index import TemporaryFileError
 from skyledger.release.reasons import check_sealed_reasons
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import gather_pair
@@ -43,6 +45,8 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
             await stores.put_files([(release.documents[path], data) for path, data in contents.items()])
     except ReleaseRefusedError as error:
         return PublishReply(error.reasons, error.is_permanent)
+    except TemporaryFileError as error:
+        return PublishReply([f"at a store of {stores.site}, {error}"])
     except RpcError as error:
         if error.is_overload:
             raise
@@ -66,11 +70,15 @@ def describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Re
 
 
 async def _check_external_inputs(stores: StoreClient, request: BuildRequest) -> None:
-    records = request.records
-    if any(pipeline.list_external_inputs() for pipeline in records.list_pipelines()):
-        plan = await _read_plan(stores, request)
-        query = FileQuery(list_accepted_blocks(records), [], request.stale_sites)
-        if cause := await find_campaign_conflict(stores, plan, records.list_pipelines(), query):
+    async def load_expander() -> PlanExpander:
+        return PlanExpander(await _read_plan(stores, request))
+
+    records, pipelines = request.records, request.records.list_pipelines()
+    if names := list_input_names(pipelines):
+        query = FileQuery(
+            list_accepted_blocks(records), names, request.stale_sites, records.spec.plan, pipelines
+        )
+        if cause := await find_stored_conflict(stores, query, load_expander):
             raise ReleaseRefusedError([str(describe_file_conflict(cause))], is_permanent=True)
 
 

@@ -4,7 +4,6 @@ import asyncio
 
 from cachetools import TTLCache
 
-from skyledger.formats.file_index import MAX_MESSAGE_ENTRIES, FileIndex
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import decode_plan
@@ -27,11 +26,10 @@ from skyledger.protocol.release import (
     FileQuery,
     LeafIndex,
 )
-from skyledger.release.accepted import read_manifests
 from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
 from skyledger.release.dropped_rows import count_patch_rows
-from skyledger.release.external_inputs import fill_index, find_stored_conflict, index_manifests
+from skyledger.release.external_inputs import collect_entries, find_stored_conflict, index_stored_manifests
 from skyledger.release.leaf_index import index_leaves
 from skyledger.release.reasons import find_sealed_credentials
 from skyledger.release.sources import StoreSource
@@ -58,10 +56,8 @@ class ReleaseService:
         network.register_handler(COUNT_PATCH_ROWS, self._count_patch_rows)
         network.register_handler(VERIFY_SHARD, self._verify_shard)
         network.register_handler(INDEX_FILES, self._index_files)
-        network.register_handler(COLLECT_FILES, self._collect_files)
-        network.register_handler(
-            FIND_FILE_CONFLICT, lambda _, query: find_stored_conflict(self._stores, query)
-        )
+        network.register_handler(COLLECT_FILES, lambda _, query: collect_entries(self._stores, query))
+        network.register_handler(FIND_FILE_CONFLICT, self._find_file_conflict)
 
     async def evict_idle_plans(self) -> None:
         while True:
@@ -86,14 +82,10 @@ class ReleaseService:
 
     async def _index_files(self, _caller: Identity, query: FileQuery) -> FileEntries:
         async with self._task_slots:
-            manifests = await read_manifests(self._stores, query.blocks)
-            return await asyncio.to_thread(
-                index_manifests, manifests, query.names, query.first_key, query.last_key
-            )
+            return await index_stored_manifests(self._stores, query, lambda: self._load_expander(query.plan))
 
-    async def _collect_files(self, _caller: Identity, query: FileQuery) -> FileEntries:
-        await fill_index(self._stores, query, index := FileIndex(MAX_MESSAGE_ENTRIES))
-        return await asyncio.to_thread(index.encode_entries)
+    async def _find_file_conflict(self, _caller: Identity, query: FileQuery) -> str:
+        return await find_stored_conflict(self._stores, query, lambda: self._load_expander(query.plan))
 
     async def _verify_shard(self, _caller: Identity, request: AuditRequest) -> AuditResult:
         async with self._task_slots:

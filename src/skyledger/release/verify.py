@@ -38,8 +38,9 @@ from skyledger.release.collection.directory import (
 from skyledger.release.collection.model import Collection
 from skyledger.release.collection.parquet import is_other_encoding
 from skyledger.release.exclusions import ExclusionEncoder
-from skyledger.release.external_inputs import find_exported_conflict, plan_comparisons
+from skyledger.release.external_inputs import find_exported_conflict
 from skyledger.release.layout import ReleaseSummary
+from skyledger.release.partitioned_index import TemporaryFileError
 from skyledger.release.sources import DirectorySource
 from skyledger.store.concurrency import split_batches
 from skyledger.system.errors import InputError
@@ -68,6 +69,8 @@ def verify_release(
             _audit_files(directory, summary, checksums, executor, process_count)
     except VerificationError as error:
         return VerificationReport(list(error.args), None)
+    except TemporaryFileError:
+        raise  # The export is neither intact nor damaged.
     except PARSE_ERRORS as error:
         return VerificationReport([str(error)], None)
     return VerificationReport([], summary)
@@ -119,10 +122,10 @@ def _audit_files(
         for result in results:
             auditor.add_result(result)
     auditor.check_totals()
-    for blocks, names in plan_comparisons(plan, auditor.operations.pipelines).items():
-        paths = {block: directory / path for block, path in auditor.manifest_paths.items() if block in blocks}
-        if conflict := find_exported_conflict(paths, names, executor):
-            raise VerificationError(conflict)
+    paths = {block: directory / path for block, path in auditor.manifest_paths.items()}
+    pipelines = auditor.operations.pipelines
+    if conflict := find_exported_conflict(directory / layout.PLAN_PATH, paths, pipelines, executor):
+        raise VerificationError(conflict)
     for table in collection.tables.values():
         for path, size in table.list_archive_sizes().items():  # The audit has hashed each leaf in it.
             check_value(f"the size of {path}", (directory / path).stat().st_size, size)

@@ -6,6 +6,7 @@ import msgspec
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
+from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.release import (
     VERIFY_SHARD,
     AcceptedBlock,
@@ -13,6 +14,7 @@ from skyledger.protocol.release import (
     AuditResult,
     CandidateSelection,
     FileQuery,
+    list_input_names,
 )
 from skyledger.release.accepted import (
     build_summary,
@@ -28,7 +30,7 @@ from skyledger.release.audit.release import (
     parse_root_digest,
 )
 from skyledger.release.candidate import load_release_root
-from skyledger.release.external_inputs import find_campaign_conflict
+from skyledger.release.external_inputs import find_stored_conflict
 from skyledger.release.fanout import StoreTask, run_store_tasks
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
@@ -77,6 +79,9 @@ async def verify_stored_release(
         progress.elapsed_s = get_time() - started_at
         report_progress(progress)
 
+    async def load_expander() -> PlanExpander:
+        return PlanExpander(plan)
+
     def build_task(shard: int) -> StoreTask[AuditRequest]:
         audit = auditor.describe_shard(shard)
         request = AuditRequest(audit, spec.plan, [blocks[block] for block in audit.blocks])
@@ -97,8 +102,11 @@ async def verify_stored_release(
             prepare_request=_sort_holders,
         )
         auditor.check_totals()
-        query = FileQuery(list(blocks.values()), [], stale_sites)
-        if conflict := await find_campaign_conflict(client.stores, plan, auditor.operations.pipelines, query):
+        pipelines = auditor.operations.pipelines
+        query = FileQuery(
+            list(blocks.values()), list_input_names(pipelines), stale_sites, spec.plan, pipelines
+        )
+        if conflict := await find_stored_conflict(client.stores, query, load_expander):
             raise VerificationError(conflict)
         report = VerificationReport([], summary)
     except VerificationError as error:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from skyledger.formats.manifest import OutputLocations
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.columns import InputColumn
 from skyledger.pipeline.inputs import InputTable, PatchInputs
-from skyledger.pipeline.rows import RowColumn
+from skyledger.pipeline.planned_jobs import build_image_batch, build_planned_batch
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.healpix import compute_centers
@@ -63,14 +63,7 @@ class LeasePreparer:
 
     def describe_jobs(self, block: int, jobs: IntArray, pipeline: PipelineSpec) -> ImageBatch | PatchBatch:
         """Blocks. Return a batch without patch inputs, which suffices for the paths of external inputs."""
-        if not self._plan.graph.is_patch_block(block):
-            return self._build_image_batch(block, jobs, pipeline, 1)
-        patches, order = self._expander.expand_shard(block).patches[jobs], self._plan.patch_order
-        no_inputs = cast(list[PatchInputs], [None] * len(jobs))
-        settings = pipeline.get_parameters("patch"), pipeline.patch.external_inputs
-        return PatchBatch(
-            patches, *compute_centers(patches, order), no_inputs, order, self._site, 1, *settings
-        )
+        return build_planned_batch(self._expander, block, jobs, pipeline, site=self._site, attempt=1)
 
     def _select_inputs(self, lease: LeaseState) -> _InputGraph:
         shard = self._expander.expand_shard(lease.grant.block)
@@ -83,25 +76,13 @@ class LeasePreparer:
         return _InputGraph(shard, np.flatnonzero(is_read), offsets, new_indexes.take(edges))
 
     def _describe_images(self, lease: LeaseState) -> ImageBatch:
-        batch = self._build_image_batch(lease.grant.block, lease.jobs, lease.pipeline, lease.grant.attempt)
+        grant = lease.grant
+        batch = build_image_batch(
+            self._expander, grant.block, lease.jobs, lease.pipeline, site=self._site, attempt=grant.attempt
+        )
         lease.provenance = {"exposure_id": batch.exposure_id, "detector": batch.detector}
         lease.detector_labels = self._plan.camera.labels_by_number
         return batch
-
-    def _build_image_batch(
-        self, block: int, jobs: IntArray, pipeline: PipelineSpec, attempt: int
-    ) -> ImageBatch:
-        images = self._expander.expand_image_block(block)
-        exposure_index, detector = images.exposure_index[jobs], images.detector[jobs]
-        return ImageBatch(
-            **vars(self._expander.describe_images(exposure_index, detector)),
-            site=self._site,
-            attempt=attempt,
-            parameters=pipeline.get_parameters("image"),
-            row=RowColumn(self._plan.rows, exposure_index, detector),
-            detector_names=self._plan.camera.names_by_number,
-            external_input_specs=pipeline.image.external_inputs,
-        )
 
     def _describe_patches(
         self, lease: LeaseState, inputs: _InputGraph, locations: OutputLocations

@@ -23,6 +23,7 @@ from skyledger.protocol.release import (
     AcceptedBlock,
     FileQuery,
     describe_file_conflict,
+    list_input_names,
 )
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.registry.leader.context import LeaderContext
@@ -37,6 +38,7 @@ CATCH_UP_TIMEOUT_S = 1.5
 @dataclass(slots=True)
 class _Comparison:
     names: list[str]
+    with_local_keys: bool = True
     index: FileIndex = field(default_factory=lambda: FileIndex(MAX_MESSAGE_ENTRIES))
     blocks: BitMap = field(default_factory=BitMap)  # The blocks that `index` covers.
 
@@ -69,9 +71,7 @@ class ExternalInputMonitor:
         campaign = self._context.machine.ledger.latest_campaign
         if campaign is None or campaign.is_closed:
             return None
-        names = sorted(
-            {name for pipeline in campaign.pipelines for name, _ in pipeline.list_external_inputs()}
-        )
+        names = list_input_names(campaign.pipelines)
         if self._subject != (campaign.name, names):
             self._subject = (campaign.name, names)
             self._comparisons = [_Comparison(names)]
@@ -93,7 +93,8 @@ class ExternalInputMonitor:
             elif comparison.index.last_key < MAX_KEY:
                 # An input with too many files is left to publication, so that it cannot hide the others.
                 comparisons.remove(comparison)
-                comparisons += [_Comparison([name]) for name in comparison.names if len(comparison.names) > 1]
+                if comparison.with_local_keys:
+                    comparisons += [_Comparison([name], with_local_keys=False) for name in comparison.names]
             return MIN_INTERVAL_S
         if campaign.is_complete:
             is_finished.set()
@@ -122,4 +123,7 @@ class ExternalInputMonitor:
             [AcceptedBlock(record.block, record.seal, record.holders) for record in records if record.seal],
             comparison.names,
             [site for site in self._context.other_sites if not self._peers.is_live(site)],
+            campaign.spec.plan,
+            campaign.pipelines,
+            with_local_keys=comparison.with_local_keys,
         )
