@@ -2,7 +2,8 @@
 """BR11, BR12 (known bug L3): without any fault, a done job stays done and does not run again.
 
 Lyra's worker has 0.3 GB for jobs, and the other sites' have 8 GB. Some images exceed their first limit of 0.2
-GB, and then need 0.4 GB. Their blocks move with the done jobs in them. The control gives Lyra's worker 8 GB.
+GB, and then need 0.4 GB. After twice `fence_after_s`, their blocks move with the done jobs in them.
+The control gives Lyra's worker 8 GB.
 With `--schema`, Lyra's catalogs have an integer column that is a float elsewhere, and its done patch jobs are
 revoked.
 """
@@ -56,7 +57,9 @@ def check_revocation():
                 ]
             image = "memory_gb = 0.2\nmax_memory_gb = 1"
         cluster.start_cluster()
-        cluster.submit_campaign("dr1", image=image, sky="patch_order = 7\nshard_order = 5")
+        cluster.submit_campaign(
+            "dr1", image=image, policy="fence_after_s = 15", sky="patch_order = 7\nshard_order = 5"
+        )
         start_time, counts = time.time(), []
 
         def record_status():

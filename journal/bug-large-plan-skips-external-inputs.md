@@ -1,0 +1,19 @@
+# A large plan did not compare all external inputs (3.11)
+
+**Found by** reading `docs/environments.md`, which stated part of it as a limit.
+
+**Symptom.** Above four million jobs, a raw file that was also another job's template could have two digests in a release that verified.
+A simulated cluster with a lowered threshold published such a release.
+
+**Cause.** Memory was bounded by reading all manifests again for each four million files. To avoid 100 passes, the check omitted each input whose path
+looked unique for each job. By reading, that guess was also wrong within one input: for `{exposure_id}{detector}`, for `{exposure_id}` in a table with one row
+for each detector, and after an update of the path.
+
+**Fix.** The guess is gone. One pass reads every manifest, and entries beyond four million go to a temporary file, in 1,024 partitions by key.
+Keeping the passes would have reread a year's 70 GB of manifests 100 times, within the 30 minutes that building a release may take.
+
+**Tests.** `test_raw_file_of_a_large_plan_is_compared_with_another_input` in `tests/simulation/test_file_conflicts.py`. It replaces a test that required the omission.
+`tests/release/test_external_inputs.py` covers the partitions.
+
+**Cost.** Publication and verification of a large campaign with raw files as external inputs read its manifests once more. The index alone took 195 CPU-seconds,
+399 MiB of memory and 11.6 GB of `TMPDIR` for 416 million random entries, on a loaded machine. Paths that differ by site double the entries. No whole campaign of that size was run.

@@ -1,0 +1,33 @@
+# A move for memory or cores revoked done jobs (1.17, partly fixed)
+
+**Found by** two independent testers (models), on known limits and on operations.
+
+**Symptom.** An operator paused a campaign, stopped a site's pilot and restarted its registry nodes one at a time. A one-core worker remained.
+After 30 s the site gave away its blocks, and its done jobs fell from 34 to 15. Without any fault, 12 to 14 done jobs were revoked 30 s after other
+jobs of their blocks had outgrown the site's memory.
+
+**Cause.** The move ignored pauses. Its timeout was 30 s if the leader had seen no fitting worker, which a new leader cannot know. It was also
+proposed without `PendingReassignment`, so a job could be done while the proposal was in flight.
+
+**Fix.** A started block now waits as long as at a site without workers: twice `fence_after_s`, 12 hours by default, during which `status` has a critical
+problem. A pause or a failover restarts that timeout. Only unstarted blocks move sooner, after the site has committed to refusing their outcomes.
+
+A first version also doubled the timeout for each unstarted border block that left, because its readers, which stay, counted as moved.
+
+**Tests.** The three tests of oversized jobs in `tests/registry/test_reassignment.py`. `test_time_limits.py` had required a block with 99 done jobs
+to move after one `fence_after_s`; it now waits for two.
+
+**Cost.** If a started block has a job that no worker of its site will ever fit, an unattended campaign waits 12 hours instead of 30 s.
+
+## What remains open
+
+If nobody acts before the timeout, those done jobs still run again. These designs were traced through the code, and none was built:
+
+| Design | Obstacle |
+| --- | --- |
+| Copy the done rows and packs to the new owner | The release would have results of a revoked epoch, which P2 forbids and `verify` refuses. Relabelling them would falsify their provenance |
+| Move only the remaining jobs | The plan fixes the blocks, and each has one owner, epoch and manifest |
+| Let another site's workers run them under the owner's epoch | It keeps every promise, but needs leases, reports and pack writes across sites, a site for each row, and a new release format |
+| Never move a started block | An unattended campaign never ends, and the only way to move the block, a fence, revokes all of the site's unaccepted jobs |
+
+Patch jobs that were done with a catalog schema that did not become the campaign's also still run again.
