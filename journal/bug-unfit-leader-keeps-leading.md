@@ -21,6 +21,9 @@ fenced, or gave up its blocks for a stall, and 400 to 1,203 done jobs were revok
 other two the transport's relay suffices. Other tests there require unchanged terms under shared faults and overload. Half of the transient
 simulation seeds now also cut links of single processes, in one direction or both, drawn from a random stream of their own.
 
+**Under CPU load** no run had a handover. Three runs of a whole cluster on one contended core had 6 elections after the first ones, against 4 at 8131c54.
+24 simulations with processes slowed 10 to 300 times had 10, against 8. These samples are too small to show whether the probes' CPU time matters.
+
 **Cost.** Every 2 s, a site's leader probes the other registry nodes and at most 32 stores, and the ledger's leader probes the registry nodes. While a target is down,
 their peers do so every 10 s. A handover refuses proposals for about one election timeout, and is otherwise a failover. There are four new methods and no new format.
 A site with over 32 stores hands over only for the sampled ones. Routes from workers and operators are not measured.
