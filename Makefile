@@ -22,8 +22,9 @@ test: .venv/installed-test
 test-slow: .venv/installed-test
 	$(PYTEST) -m "slow and not known_bug"
 
-test-known-bugs: .venv/installed-test
-	$(PYTEST) -m known_bug -rsX tests/known_bugs
+test-known-bugs: .venv/installed-test .venv/installed-earlier-builds
+	FIRST_RELEASE_PROGRAM=$(CURDIR)/.venv/first-release/bin/skyledger OTHER_PYARROW_PATH=$(CURDIR)/.venv/pyarrow-18 \
+		$(PYTEST) -m known_bug -rsX tests/known_bugs
 
 test-examples: .venv/installed-test
 	$(BIN)/pytest examples
@@ -39,6 +40,14 @@ lint: .venv/installed-lint
 	sed -n '/^dependencies/,/^]/s/^ *"\([^>]*\)>=\([0-9.]*\).*/\1==\2/p' $< >$(@D)/constraints.txt
 	$(@D)/bin/pip install --quiet --constraint $(@D)/constraints.txt --editable .
 	$(@D)/bin/python -m compileall -q src
+	touch $@
+
+# A copy without the history lacks the first release, and the script that needs it then skips.
+.venv/installed-earlier-builds: | $(BIN)/pip
+	$(BIN)/pip install --quiet --no-deps --upgrade --target .venv/pyarrow-18 pyarrow==18.0.0
+	if git cat-file -e a5ad806; then \
+		$(PYTHON) -m venv --clear .venv/first-release && git archive --output .venv/first-release.tar a5ad806 && \
+		.venv/first-release/bin/pip install --quiet .venv/first-release.tar; fi
 	touch $@
 
 $(BIN)/pip:

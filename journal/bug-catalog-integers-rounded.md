@@ -7,7 +7,8 @@ column had a null beside one of astropy's masked columns, or the text `-99.0`.
 The fixes of 4.5 and 4.6 had covered only text lengths and exposure tables.
 
 **Fix.** A plain column with nulls is taken from Arrow, and a null inside an astropy object is refused. So is an inferred float that would round an integer.
+A second tester showed that astropy infers the same way for Source Extractor and untyped IPAC text, which are now checked too.
 
-**Test.** The last two tests of `tests/tables/test_misreads.py`.
+**Test.** `tests/tables/test_misreads.py`.
 
 **Cost.** One comparison for each inferred float.

@@ -23,3 +23,10 @@ After a reboot of all machines, the site of a refused node waits until that node
 **Tests.** `tests/deploy/test_confirmation.py` and `test_durability.py`.
 
 **Cost.** One more call, only at the first start after an upgrade from a5ad806. That start needs two sites.
+
+**Second round.** An independent tester (a model) restored a rehearsal that had itself been upgraded, and so had the same id and was confirmed.
+`cluster upgrade` now makes a directory unconfirmed again if it has the derived id and no marker.
+
+**Still open.** Such a backup is accepted if it is restored after the real cluster's upgrade (`tests/known_bugs/known/upgraded_rehearsal_directory_is_accepted.py`).
+Confirming at every start would refuse the cluster's own old disks, whose nonces compaction has removed. The fix is to agree on a new random id after
+confirmation and pass it to the stores; time ran out.

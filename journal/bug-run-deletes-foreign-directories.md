@@ -13,3 +13,6 @@ The other deletions were read: exports, caches and job directories remove only p
 **Test.** `tests/testbed/test_processes.py::test_rerun_refuses_what_a_user_created_after_the_first_run`.
 
 **Cost.** A `cluster/` that an earlier build kept with `--keep-data` must be removed by hand.
+
+**Second round.** An independent tester (a model) broke the fix twice: `rm -r cluster/*` left the hidden marker, and a `cluster` that was a
+symbolic link had its target emptied. The marker is now visible, and a link is only unlinked.

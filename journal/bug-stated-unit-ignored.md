@@ -13,3 +13,7 @@ A first version refused any angle without a unit beside radians; a declination o
 **Tests.** `tests/plan/test_stated_values.py` and `tests/tables/test_misreads.py`.
 
 **Cost.** A survey in degrees within 7 by 1.7 degrees of (0, 0) needs `angle_unit`.
+
+**Second round.** An independent tester (a model) found two regressions in the fix: `RA_H` of the H band became hours, and a commented unit row with
+`MJD MJD` or `ADU` became a comment. A bare `H` now needs `angle_unit`, and angular units below two known columns always make a unit row.
+`RAHOURS`, an ICRS epoch of 1991.25 and a camera with two channels are read correctly too.

@@ -13,3 +13,6 @@ The property test then showed that the parser for large files took a reordered h
 **Test.** `tests/tables/test_misreads.py`.
 
 **Cost.** A preamble that is itself a small table with a recognised column is refused.
+
+**Second round.** An independent tester (a model) of the fix lost a row to ditto marks in the first column, and had a multi-line first field refused.
+A record is now refused if two of its lines, without their quotes, are rows. That tester also found that an empty FITS ASCII table failed its job; it is now read.

@@ -14,3 +14,6 @@ A cut inside the last field of delimited text leaves a valid table that lacks it
 **Test.** `tests/tables/test_misreads.py`.
 
 **Cost.** A file that has another delimiter, and both `.` and `,`, is scanned once more in Python.
+
+**Second round.** An independent tester (a model) of the fix showed that a second header with `2MASS_J` or `rad` still passed as a comment, and that
+`# ra and dec are J2000` and a binning of `2,2` were refused. Prose is now recognised by its function words, and the positions' decimal mark is trusted.

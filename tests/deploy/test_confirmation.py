@@ -2,9 +2,10 @@
 
 import pytest
 
-from skyledger.deploy.upgrade import write_derived_stamp
+from skyledger.deploy.upgrade import stamp_directories, write_derived_stamp
+from skyledger.net.certificates import create_certificates
 from skyledger.node.confirmation import check_local_directories
-from skyledger.node.stamp import build_stamp
+from skyledger.node.stamp import UNCONFIRMED_FILE, build_stamp
 from skyledger.raft.directory import LogRecord
 from skyledger.raft.state import HardState
 from skyledger.raft.storage import initialize_group
@@ -52,3 +53,16 @@ def test_upgrade_refuses_a_foreign_directory_only_beside_a_quorum():
     check_local_directories(CLUSTER, {name: disks[name] for name in NAMES[:3]})
     with pytest.raises(SkyledgerError, match=f"{NAMES[0]} has a foreign data directory"):
         check_local_directories(CLUSTER, disks)
+
+
+def test_directory_that_another_machine_upgraded_needs_confirmation_again(tmp_path):
+    create_certificates(CLUSTER, tmp_path)
+    arguments = CLUSTER, tmp_path / "cluster.toml", ["localhost"]
+    ((directory := tmp_path / "rehearsal" / NAMES[0]) / "ledger").mkdir(parents=True)
+    stamp_directories(*arguments, directory.parent)
+    (directory / UNCONFIRMED_FILE).unlink()
+    stamp_directories(*arguments, directory.parent)
+    assert not (directory / UNCONFIRMED_FILE).exists()
+    directory = directory.rename(tmp_path / NAMES[0])
+    stamp_directories(*arguments, tmp_path)
+    assert (directory / UNCONFIRMED_FILE).exists()

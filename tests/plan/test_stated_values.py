@@ -82,3 +82,31 @@ def test_readability_value_that_spells_a_null_is_matched(tmp_path):
     table = Table(tmp_path, ["region"], [column := Column("region", ["NA", ""])])
     rule = ReadabilityRule("region", values={"NA": ("a",)}, default=("b",))
     assert parse_site_sets(table, column, rule, {"a": 1, "b": 1}) == [("a",), ("b",)]
+
+
+@pytest.mark.parametrize("name", ["ra_hours_j2000", "RAHOURS"])
+def test_unit_inside_a_name_is_applied(load_table, name):
+    exposures = load_table(f"id,{name},dec\n1,10,20\n", ra=name).exposures
+    assert convert_to_degrees(exposures.ra) == pytest.approx([150])
+
+
+def test_suffix_that_may_be_a_band_or_hours_is_refused(load_table):
+    with pytest.raises(InputError, match="may be in hours"):
+        load_table("id,RA_H,dec\n1,10,20\n", ra="RA_H")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,detector,ra,dec,band\n1,blue,150,20,g\n2,red,150,20,i\n",
+        "id,RA (deg ICRS Ep=J1991.25),dec\n1,150,20\n2,150,21\n",
+    ],
+)
+def test_unambiguous_positions_are_accepted(load_table, text):
+    assert convert_to_degrees(load_table(text).exposures.ra) == pytest.approx([150, 150])
+
+
+@pytest.mark.parametrize("texts", [("5.000000e+00", "7.000000e+00"), ("5.000", "7")])
+def test_detectors_written_as_floats_keep_their_numbers(load_table, texts):
+    survey = load_table("id,ccd,ra,dec\n1,{},150,20\n1,{},151,20\n".format(*texts))
+    assert survey.camera.detector_numbers == (5, 7)

@@ -42,6 +42,9 @@ def read_values(path):
         ("id,ra,dec\n1,2,3\nid,ra,dec,band\n4,5,6,g\n", "header in line 3 differs"),
         ("1,2,3\nid,ra,dec\n4,5,6\n", "line 1 looks like a row"),
         ("# ra dec g r\n1 2 3 4\n# ra dec r g\n1 2 4 3\n", "header in line 3 differs"),
+        ("# ra dec 2MASS rad\n1 2 3 4\n# ra dec rad 2MASS\n1 2 4 3\n", "header in line 3 differs"),
+        ('field,id,ra,dec\n",1,2,3\n",4,5,6\n', "quote in line 2 encloses"),
+        (SEXTRACTOR_HEADER + f"1 {2**53 + 1}\n1 nan\n", "'FLUX_AUTO' would round"),
         ("# ra dec J H\n1 2 3 4\n# ra dec H J\n1 2 4 3\n", "header in line 3 differs"),
         ('id,ra,dec,note\n1,2,3,"\n4,5,6,"\n', "quote in line 2 encloses"),
         ("id seeing ra dec airmass\n1 2 3 4 5\n6  7 8 9\n", "line 3 has 4 fields"),
@@ -80,6 +83,9 @@ def test_ambiguous_text_is_refused_with_its_line(path, text, message):
         'ra dec\n# seeing 1.4 "\n1 2\n# seeing 0.9 "\n3 4\n',
         "# ra dec flux\n# positions in degrees\n1 2 9\n3 4 9\n",
         "# ra dec g r\n# ra dec in degrees\n1 2 9 9\n3 4 9 9\n",
+        "ra\tdec\tbinning\tairmass\n1.0\t2\t2,2\t1.234\n3\t4\t2,2\t1.234\n",
+        "ra dec g r i\n# ra and dec are J2000\n1 2 9 9 9\n3 4 9 9 9\n",
+        'note,ra,dec\n"two\nlines",1,2\n,3,4\n',
         "ra dec note\n1 2 cloudy\n3 4\n",
         "ra dec seeing airmass\n1 2 9 \n3 4  \n",
         "ra dec \n1 2\nra dec \n3 4 \n",
@@ -252,3 +258,14 @@ def test_integer_that_an_inferred_float_would_round_is_refused(path):
     path.write_text(f"ra,dec,source\n1,2,{2**53 + 1}\n1,2,-99.0\n")
     with pytest.raises(ValueError, match="'source' would round"):
         read_catalog(path)
+
+
+@pytest.mark.parametrize("other_units", ["MJD MJD none", "sec ADU 1/s"])
+def test_unit_row_is_recognized_by_the_positions(path, other_units):
+    path.write_text(f"#ra dec a b c\n#hours deg {other_units}\n1 2 3 4 5\n")
+    assert read_table(path, ["ra", "dec", "mjd"]).columns[0].unit == "hours"
+
+
+def test_fits_ascii_table_may_be_empty(path):
+    write_fits_column(path, fits.Column("ra", "F8.2", array=[]), fits.TableHDU)
+    assert read_values(path) == {"ra": []}

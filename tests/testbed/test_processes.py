@@ -158,3 +158,16 @@ def test_usage_includes_running_descendants(tmp_path):
     process = asyncio.run(run_process())
     assert process.cpu_s >= 0.2
     assert process.peak_rss_bytes >= 50 << 20
+
+
+def test_rerun_keeps_an_archived_or_refilled_cluster_directory(tmp_path):
+    paths = write_run_results(tmp_path / "output")
+    (paths.cluster / "ca.key").touch()
+    paths.cluster.symlink_to(archive := paths.cluster.rename(tmp_path / "archive"))
+    write_run_results(paths.directory)
+    assert (archive / "ca.key").exists()
+    for path in paths.cluster.glob("[!.]*"):  # As `rm cluster/*` does.
+        path.unlink()
+    (paths.cluster / "ca.key").touch()
+    with pytest.raises(InputError, match="not from an earlier run"):
+        write_run_results(paths.directory)

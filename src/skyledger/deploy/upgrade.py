@@ -16,6 +16,7 @@ from skyledger.node.stamp import (
     UNCONFIRMED_FILE,
     build_stamp,
     has_data,
+    read_stamp,
     write_file,
     write_stamp,
 )
@@ -43,12 +44,17 @@ def stamp_directories(
                         f"Only to repeat the upgrade of the whole cluster, delete {markers[name]}"
                     )
                 locks.enter_context(lock_data_directory(directories[name]))
-            disks = {name: LocalDisk(directories[name]) for name in names}
+            # A directory with the derived id and no marker was upgraded elsewhere, possibly in a rehearsal.
+            unmarked_names = [name for name in directories if not markers[name].exists()]
+            cluster_id = _derive_cluster_id(cluster, cluster_path)
+            disks = {
+                name: LocalDisk(directories[name])
+                for name in unmarked_names
+                if name in names or _read_cluster_id(directories[name], name) == cluster_id
+            }
             check_local_directories(cluster, disks)
             for name, disk in disks.items():
-                write_derived_stamp(
-                    disk, build_stamp(cluster, name, _derive_cluster_id(cluster, cluster_path))
-                )
+                write_derived_stamp(disk, build_stamp(cluster, name, cluster_id))
         for name, directory in directories.items():  # An interrupted call may have stamped the others.
             if _has_stamp(directory):
                 write_file(LocalDisk(data_directory), markers[name].name, b"")
@@ -67,6 +73,11 @@ def write_derived_stamp(disk: Disk, stamp: Stamp) -> None:
 
 def needs_stamp(directory: Path) -> bool:
     return directory.is_dir() and not _has_stamp(directory) and has_data(LocalDisk(directory))
+
+
+def _read_cluster_id(directory: Path, name: str) -> str | None:
+    stamp = read_stamp(LocalDisk(directory), name) if directory.is_dir() else None
+    return stamp.cluster_id if stamp else None
 
 
 def _has_stamp(directory: Path) -> bool:

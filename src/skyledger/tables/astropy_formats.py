@@ -15,7 +15,7 @@ from skyledger.tables.columns import Column, Request, TableChoiceError, check_qu
 from skyledger.tables.fits_checks import check_fits_columns
 from skyledger.tables.frames import check_coordinate_systems, check_frame_keywords
 from skyledger.tables.strict_warnings import raise_warnings
-from skyledger.tables.text_checks import check_lines
+from skyledger.tables.text_checks import check_inferred_floats, check_lines
 
 # Archives' files often break their standard in these ways, none of which changes a value.
 _HARMLESS_WARNINGS = "(?s).*({})".format(
@@ -46,6 +46,8 @@ def read_columns(path: Path, file_format: str, request: Request) -> list[Column]
                 return []  # No source was detected. astropy cannot read such a file.
             check_lines(lines, file_format)
             table = astropy.table.Table.read(lines, format=f"ascii.{file_format}", guess=False)
+            if file_format != "ecsv":
+                check_inferred_floats(lines, table)
             if file_format == "ipac":
                 _check_ipac_keywords(table)
         return _convert_table(table)
@@ -105,6 +107,8 @@ def _read_hdu(hdu: Any) -> Any:
         raise ValueError(
             "tiled table compression (ZTABLE) is not supported; decompress the file with funpack"
         )
+    if isinstance(hdu, fits.TableHDU) and not header["NAXIS2"]:  # astropy fails on it.
+        return astropy.table.Table(names=hdu.columns.names)
     check_fits_columns(hdu)
     # astropy ignores the conventional keywords for UCDs and descriptions.
     annotations = {

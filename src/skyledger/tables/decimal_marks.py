@@ -3,30 +3,32 @@
 import re
 from collections.abc import Iterable
 
-from skyledger.tables.columns import Column, clean_value
+from skyledger.tables.columns import Column, Request, clean_value
 
 _NUMBER = re.compile(r"[+-]?[\d.,]+(?:[eE][+-]?\d+)?")
 _AMBIGUOUS_NUMBER = re.compile(r"[+-]?[1-9]\d{0,2}[.,]\d{3}")
 
 
-def check_decimal_marks(columns: Iterable[Column]) -> None:
+def check_decimal_marks(columns: Iterable[Column], request: Request) -> None:
     """`columns` hold text. Raises `ValueError`."""
-    decimal_marks: set[str] = set()
-    ambiguous_numbers: dict[str, tuple[str, str]] = {}  # A column's name and value, by mark.
+    used_marks: set[str] = set()
+    trusted_marks: set[str] = set()  # The decimal marks of positions and other known columns.
+    ambiguous_numbers: list[tuple[str, str, str]] = []  # A mark, a column's name and one of its values.
     for column in columns:
         texts = list(filter(None, map(clean_value, column.values)))
-        if not all(map(_NUMBER.fullmatch, texts)):
+        if column.name in request.text_names or not all(map(_NUMBER.fullmatch, texts)):
             continue
         for mark in ".,":
-            numbers = [text for text in texts if text.count(mark) == 1]
-            if not all(map(_AMBIGUOUS_NUMBER.fullmatch, numbers)):
-                decimal_marks.add(mark)
-            elif numbers:
-                ambiguous_numbers[mark] = column.name, numbers[0]
-    if ambiguous_numbers and len(decimal_marks | ambiguous_numbers.keys()) > 1:
-        mark = min(ambiguous_numbers, key=lambda mark: (mark in decimal_marks, mark))
-        name, text = ambiguous_numbers[mark]
-        raise ValueError(
-            f"the file has numbers with both '.' and ',', so {text} in column {name!r} may have digit "
-            "grouping; write plain numbers with one decimal mark"
-        )
+            if not (numbers := [text for text in texts if text.count(mark) == 1]):
+                continue
+            used_marks.add(mark)
+            if request.count_matches([column.name]):
+                trusted_marks.add(mark)
+            if all(map(_AMBIGUOUS_NUMBER.fullmatch, numbers)):
+                ambiguous_numbers.append((mark, column.name, numbers[0]))
+    for mark, name, text in sorted(ambiguous_numbers):
+        if len(used_marks) > 1 and trusted_marks != {mark}:
+            raise ValueError(
+                f"the file has numbers with both '.' and ',', so {text} in column {name!r} may have digit "
+                "grouping; write plain numbers with one decimal mark"
+            )

@@ -32,7 +32,7 @@ def read_delimited_text(path: Path, request: Request) -> Table:
                 path, itertools.islice(file, header.line_number, None)
             )
     if header.delimiter != "," and all(map(path.read_bytes().__contains__, b".,")):
-        check_decimal_marks(column for column in table.columns if column.name not in request.text_names)
+        check_decimal_marks(table.columns, request)
     return table
 
 
@@ -132,9 +132,8 @@ class _RowReader:
         create_reader = partial(csv.reader, delimiter=delimiter, skipinitialspace=True)
         for row in create_reader(feed_lines()):
             fields, self._last_line = [field.strip() for field in row], record_lines[-1]
-            if any(
-                self._header.resembles_row(split_line(line, delimiter), fields) for line in record_lines[1:]
-            ):
+            unquoted_rows = (split_line(line.replace('"', "_"), delimiter) for line in record_lines)
+            if len(record_lines) > 1 and sum(map(self._header.has_row_values, unquoted_rows)) > 1:
                 raise ValueError(f"a quote in line {line_number} encloses the following rows")
             if delimiter == " " and (text := self._last_line.rstrip("\r\n")).endswith(" "):
                 # Unless spaces align the columns, each trailing one is an empty cell, as for a pandas NaN.
@@ -149,7 +148,7 @@ class _RowReader:
         if not "".join(fields).strip("-"):
             return False
         is_comment = fields[0].startswith("#") and not _SPREADSHEET_ERROR.fullmatch(fields[0])
-        if not self._header.list_numeric_indexes(fields) and self._read_header_line(
+        if (is_comment or not self._header.list_numeric_indexes(fields)) and self._read_header_line(
             line_number, fields, is_comment
         ):
             return False

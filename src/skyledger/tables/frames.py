@@ -17,7 +17,7 @@ def check_frame_keywords(*metadata: Mapping[Any, Any]) -> None:
 
 
 def check_position_name(name: str) -> None:
-    if match := _OTHER_FRAME.search(name):
+    if "ICRS" not in name.upper() and (match := _OTHER_FRAME.search(name)):
         raise ValueError(
             f"column {name!r} has the frame or equinox {match[0]}; convert its positions to ICRS"
         )

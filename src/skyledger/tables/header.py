@@ -10,6 +10,10 @@ from skyledger.tables.units import DEGREES_PER_UNIT, is_unit
 
 _DELIMITERS = ",;\t| "
 _NUMBER_START = re.compile(r"[+\-\N{MINUS SIGN}]?[.,]?\d")
+_NUMBER = re.compile(r"[-+.,:\d]+")
+_PROSE_WORDS = frozenset(
+    ["and", "are", "as", "at", "by", "for", "from", "in", "is", "of", "or", "the", "to", "with"]
+)
 _UNIT_ROW_MARKS = frozenset((*DEGREES_PER_UNIT, "h:m:s", "mm"))
 
 
@@ -24,6 +28,9 @@ class Header(NamedTuple):
         """Return whether `fields` has a number in each known column in which `row` has one."""
         indexes = self.list_numeric_indexes(row)
         return bool(indexes) and set(indexes) <= set(self.list_numeric_indexes(fields))
+
+    def has_row_values(self, fields: Sequence[str]) -> bool:
+        return len(self.list_numeric_indexes(fields)) >= min(len(self.known_indexes), 2) > 0
 
     def list_numeric_indexes(self, fields: Sequence[str]) -> list[int]:
         return [index for index in self.known_indexes if index < len(fields) and is_numeric(fields[index])]
@@ -89,7 +96,7 @@ def _select_candidates(candidates: list[Header]) -> list[Header]:
 def _is_first_row(fields: list[str], header: Header) -> bool:
     if header.delimiter == " " and len(fields) != len(header.names):
         return False
-    return len(header.list_numeric_indexes(fields)) >= min(len(header.known_indexes), 2) > 0
+    return header.has_row_values(fields)
 
 
 def _check_skipped_lines(lines: list[str], header: Header, row: list[str]) -> None:
@@ -108,9 +115,12 @@ def _check_skipped_lines(lines: list[str], header: Header, row: list[str]) -> No
 
 def is_unit_row(fields: list[str], header: Header, request: Request, *, is_comment: bool) -> bool:
     words = [field.strip("[]() ") for field in fields]
-    if _UNIT_ROW_MARKS.isdisjoint(map(str.lower, words)) or any(map(is_numeric, fields)):
+    indexes = {index for index, word in enumerate(words) if word.lower() in _UNIT_ROW_MARKS}
+    if not indexes or header.list_numeric_indexes(fields) or set(fields) <= set(header.names):
         return False
-    if request.count_matches(fields) >= 2:
+    if len(fields) == len(header.names) and len(indexes.intersection(header.known_indexes)) >= 2:
+        return True
+    if request.count_matches(fields) >= 2 or any(map(is_numeric, fields)):
         return False
     if not is_comment or (header.delimiter != " " and len(fields) == len(header.names)):
         return True
@@ -119,9 +129,10 @@ def is_unit_row(fields: list[str], header: Header, request: Request, *, is_comme
 
 def is_other_header(fields: list[str], header: Header, request: Request, *, is_comment: bool) -> bool:
     """Return whether a line that differs from `header` names the columns of the rows below it."""
-    if any(map(is_numeric, fields)) or not header.known_indexes:
+    new_words = {field.lower() for field in fields if field not in header.names}
+    if any(_NUMBER.fullmatch(word) for word in new_words) or not header.known_indexes:
         return False
-    if is_comment and not _UNIT_ROW_MARKS.isdisjoint({*map(str.lower, fields)} - {"h"}):  # H is also a band.
+    if is_comment and not _PROSE_WORDS.isdisjoint(new_words):
         return False
     has_same_width = len(fields) == len(header.names)
     name_count = sum(field in header.names or request.count_matches([field]) for field in fields)

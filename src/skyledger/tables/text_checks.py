@@ -2,6 +2,9 @@
 
 import re
 from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
 
 from skyledger.tables.header import is_numeric, split_line
 
@@ -15,6 +18,18 @@ def check_lines(lines: list[str], file_format: str) -> None:
         _check_ipac_rows(lines)
     else:
         _check_repeated_headers(lines, r"#[ \d]{3}\d [A-Z_]{2}")
+
+
+def check_inferred_floats(lines: list[str], table: Any) -> None:
+    """One "nan" among integers makes astropy infer floats. Raises `ValueError` if that rounded one."""
+    for column in table.itercols():
+        values = np.asarray(column)
+        if values.dtype.kind == "f" and (large_values := set(values[np.abs(values) >= 2.0**53].tolist())):
+            for text in re.findall(r"(?<!\S)[+-]?\d{16,20}(?!\S)", "\n".join(lines)):
+                if float(text) in large_values and int(text) != float(text):
+                    raise ValueError(
+                        f"the floats of column {column.name!r} would round {text}; write only integers"
+                    )
 
 
 def _list_uncommented_lines(lines: list[str], marks: str) -> Iterator[tuple[int, str]]:

@@ -28,7 +28,7 @@ def compute_unit_scale(unit: str, target_unit: str) -> float:
 
 def is_unit(text: str) -> bool:
     """Return whether `text` is a unit, or a unit row's mark for none."""
-    if text.lower() in DEGREES_PER_UNIT or re.fullmatch(r"-*|[hd]+:m+:s+", text):
+    if text.lower() in DEGREES_PER_UNIT or re.fullmatch(r"-*|none|[hd]+:m+:s+", text):
         return True
     import astropy.units
 
@@ -38,9 +38,9 @@ def is_unit(text: str) -> bool:
 def find_unit_in_name(name: str) -> str:
     """Return the angular unit of a name such as "RA (decimal hours)", "rotation_rad" or "raDeg", or ""."""
     stem, *suffixes = re.split(r"[(\[]", name)
+    # In a stem, "h" and "hr" may be a band or a resolution.
     words = [
-        *re.findall(r"[A-Z]?[a-z]+|[A-Z]+|°", stem)[1:][-1:],
-        *re.findall(r"[A-Za-z]+|°", " ".join(suffixes)),
+        word for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+|°", stem)[1:] if word.lower() not in ("h", "hr")
     ]
-    units = [word.lower() for word in words if word.lower() in DEGREES_PER_UNIT]
-    return units[-1] if units else "deg" if stem.lower().endswith("deg") else ""
+    words += re.findall(r"(?i)hour|radian|deg$", stem) + re.findall(r"[A-Za-z]+|°", " ".join(suffixes))
+    return next((word.lower() for word in reversed(words) if word.lower() in DEGREES_PER_UNIT), "")

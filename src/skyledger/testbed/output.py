@@ -12,7 +12,7 @@ from skyledger.release.layout import SUMMARY_PATH
 from skyledger.system.errors import InputError
 from skyledger.testbed.disks import remove_path
 
-MARKER_NAME = ".skyledger-run"
+CLUSTER_MARKER = "created-by-run"  # Not hidden, so that `rm cluster/*` removes it.
 
 _LOG_NAME = re.compile(r"(.+-(registry|store|worker)-\d+|link-.+-.+)\.log")
 
@@ -20,7 +20,7 @@ _LOG_NAME = re.compile(r"(.+-(registry|store|worker)-\d+|link-.+-.+)\.log")
 class OutputPaths:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.absolute()
-        self.lock = self.directory / MARKER_NAME  # Also lists the root digests that runs have exported.
+        self.lock = self.directory / ".skyledger-run"  # Also lists the root digests that runs have exported.
         self.release = self.directory / "release"
         self.new_release = self.directory / "new-release"
         self.previous_release = self.directory / "previous-release"
@@ -38,11 +38,12 @@ class OutputPaths:
     def create_cluster_directory(self) -> None:
         """The marker distinguishes it from a deployment, which has the same files."""
         self.cluster.mkdir()
-        (self.cluster / MARKER_NAME).touch()
+        (self.cluster / CLUSTER_MARKER).touch()
 
     def remove_cluster_directory(self) -> None:
         """Remove the marker last, so that the next run finishes an interrupted removal."""
-        for path in sorted(self.cluster.glob("*"), key=lambda path: path.name == MARKER_NAME):
+        paths = [] if self.cluster.is_symlink() else list(self.cluster.glob("*"))
+        for path in sorted(paths, key=lambda path: path.name == CLUSTER_MARKER):
             remove_path(path)
         remove_path(self.cluster)
 
@@ -63,7 +64,7 @@ class OutputPaths:
             *(self.lock.read_text().split() if self.lock.exists() else ()),
         }
         is_owned = {
-            self.cluster: (self.cluster / MARKER_NAME).exists(),
+            self.cluster: (self.cluster / CLUSTER_MARKER).exists(),
             self.logs: True,  # Only the processes' logs are deleted.
             self.status_log: True,
             self.report: {"format_version", "makespan_s"} <= report.keys(),

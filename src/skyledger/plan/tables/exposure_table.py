@@ -195,8 +195,10 @@ def _has_only_pointings(images: Exposures) -> bool:
     if (is_same_exposure := images.ids[1:] == images.ids[:-1]).any():
         return not np.diff([images.ra, images.dec, images.band_codes])[:, is_same_exposure].any()
     # Each image has its own id, so only positions that several detectors share reveal the exposures.
-    detector_positions = np.unique(np.array([images.ra, images.dec, images.detector_codes]), axis=1)
-    return bool(np.unique(detector_positions[:2], axis=1, return_counts=True)[1].min() > 1)
+    detector_positions = np.unique(
+        np.array([images.ra, images.dec, images.band_codes, images.detector_codes]), axis=1
+    )
+    return bool(np.unique(detector_positions[:-1], axis=1, return_counts=True)[1].min() > 1)
 
 
 def _get_angle_unit(column: Column, config: ExposuresConfig) -> str:
@@ -224,6 +226,12 @@ def _check_angle_units(
             raise InputError(
                 f"{table.path}: column {column.name!r} has the unknown unit {column.unit!r}; {remedy}"
             )
+    if (
+        not units["ra"]
+        and re.search(r"(?i)[\W_]hr?$", name := columns["ra"].name)
+        and angles["ra"].max() <= 24
+    ):
+        raise InputError(f"{table.path}: {name} may be in hours; name it '{name} (hours)', or {remedy}")
     small_keys = [key for key in units if np.abs(angles[key]).max() <= _MAX_RADIANS[key]]
     uncertain_keys = ["ra", "dec"] if not units["dec"] and small_keys[:2] == ["ra", "dec"] else []
     if any(unit and unit.startswith("rad") for unit in units.values()):

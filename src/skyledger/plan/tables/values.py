@@ -23,7 +23,7 @@ _SEXAGESIMAL = re.compile(
     re.IGNORECASE,
 )
 _INTEGER = re.compile(r"([+-]?\d{1,19})(?:[.,]00?)?")
-_DECIMAL_INTEGER = re.compile(r"([+-]?\d+)[.,]0{3,}")
+_DECIMAL_NUMBER = re.compile(r"[+-]?\d{1,19}([.,]\d{3,}(?:[eE]\+[01]?\d)?)?")
 _FLOAT32_NAMES = ("float32", ">f4", "float")  # In numpy and in Arrow.
 _FORMATTED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[eE]\+\d+|\d{1,3}(?:[,'\s]\d{3})+(?:[.,]00?)?")
 # Neither matches leading zeros, long digit strings or a bare exponent, which occur in checksums.
@@ -131,12 +131,17 @@ def normalize_integers(table: Table, column: Column) -> Column:
     )
     # Three zeros after the other mark may group digits.
     grouped_suffix = ".000" if table.delimiter == ";" else ",000"
-    integers = []
+    integers, has_decimals = [], False
     for text in texts:
-        if text.endswith(grouped_suffix) or not (match := _DECIMAL_INTEGER.fullmatch(text)):
+        if text.endswith(grouped_suffix) or not (match := _DECIMAL_NUMBER.fullmatch(text)):
             return column
-        integers.append(match[1])
-    return replace(column, data=integers)
+        if match[1]:
+            number = Decimal(text.replace(",", "."))
+            if number != int(number) or int(number.as_tuple().exponent) > -3:  # 1.23e+15 was rounded.
+                return column
+            text, has_decimals = str(int(number)), True
+        integers.append(text)
+    return replace(column, data=integers) if has_decimals else column
 
 
 def _check_exact_integer(bit_count: int, value: Any) -> bool:
