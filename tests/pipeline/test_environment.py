@@ -360,12 +360,13 @@ def test_software_that_only_running_would_reveal_gives_no_digest(installation, t
     assert len(installation.measure_stage(WRAPPER, environment="image@sha256:0a").digest) == 64
 
 
-def test_declaration_replaces_inspection(installation):
+def test_declaration_does_not_hide_a_changed_library(installation):
     installation.write_files(build_stage_file("import gains") | {"pipeline/conda.lock": "gains=1"})
     stage = FUNCTION | {"environment": "conda.lock"}
     digest = installation.measure_stage(stage).digest
-    installation.edit_file(LIBRARY)
     assert installation.measure_stage(stage, environment="sha256:0a").digest == digest
+    installation.check_coverage(stage, LIBRARY)
+    installation.check_coverage(FUNCTION | {"environment": "sha256:0a"}, LIBRARY)
     assert installation.check_coverage(stage, "pipeline/conda.lock").detect_change()
     with pytest.raises(InputError, match="cannot read the lock file"):
         installation.measure_stage(FUNCTION, environment=f"{installation.root}/absent.lock")
@@ -408,6 +409,27 @@ def test_digest_covers_what_the_script_of_a_library_runs(installation, edited_na
     installation.check_coverage(FUNCTION, edited_name)
 
 
+def test_declaration_stands_for_system_software(installation):
+    stage = {"command": ["cat"], "environment": "sha256:0a"}
+    assert installation.measure_stage(stage).digest == hashlib.sha256(b"sha256:0a").hexdigest()
+
+
+def test_digest_covers_distribution_data_outside_the_package(installation):
+    installation.install_distribution("first", {"first.py": "", "../share/first/table.txt": "1"})
+    installation.write_files(build_stage_file("import first"))
+    installation.check_coverage(FUNCTION, "share/first/table.txt")
+
+
+def test_large_library_file_with_an_old_modification_time_is_hashed(installation, monkeypatch):
+    monkeypatch.setattr("skyledger.pipeline.environment.libraries.MAX_REHASHED_BYTES", 0)
+    installation.install_distribution("first", {"first/__init__.py": "", "first/table.txt": "1"})
+    installation.write_files(build_stage_file("import first"))
+    digest = installation.measure_stage(FUNCTION).digest
+    (path := installation.root / "lib/first/table.txt").write_text("2")
+    os.utime(path, (0, 0))
+    assert installation.measure_stage(FUNCTION).digest not in (digest, "")
+
+
 def test_program_from_a_row_gives_no_digest(installation):
     installation.write_files(build_stage_file("subprocess.run([job.row['program'], '-v'])"))
     assert installation.measure_stage(FUNCTION).digest == ""
@@ -418,6 +440,8 @@ def test_program_from_a_row_gives_no_digest(installation):
     [
         ("COLOR_TERM", True, True),
         ("MASS_PROXY", True, True),
+        *((name, True, True) for name in ("CALIBRATION_CACHE", "DETECTOR_TMP", "FLAT_SCRATCH")),
+        ("NUMBA_CACHE_DIR", True, False),
         ("https_proxy", False, False),
         *((name, True, False) for name in ("LANG", "LC_ALL", "EDITOR", "COLUMNS")),
         *((name, False, True) for name in ("LANG", "ENVIRONMENT", "COLUMNS")),

@@ -81,22 +81,38 @@ async def test_unrecorded_environment_is_reused_only_on_request(cluster):
 
 @pytest.mark.slow
 @simulate_cluster(**SETTINGS)
-async def test_mixed_fleet_reuses_the_results_of_the_environments_that_remain(cluster):
+async def test_mixed_fleet_reuses_only_the_accepted_environments(cluster):
     cluster.pipeline.describe_environment = lambda worker, _: worker
     await run_campaign(cluster, "a", plan := build_plan(cluster))
-    assert await run_campaign(cluster, "b", plan, reuse_from="a") == set()
+    rows = read_rows(cluster)
+
+    def accept_environments(jobs):
+        digests = tuple(sorted({rows[key]["environment_digest"] for key in jobs}))
+        stages = {
+            name: replace(stage, reuse_environments=digests) for name, stage in plan.pipeline.stages.items()
+        }
+        return dataclasses.replace(plan, pipeline=replace(plan.pipeline, **stages))
+
+    assert await run_campaign(cluster, "b", accept_environments(rows), reuse_from="a") == set()
     problems = (await cluster.operators[LYRA].get_status()).problem_details
     assert ProblemKind.ENVIRONMENTS in {problem.kind for problem in problems}
 
-    rows = read_rows(cluster)
-    upgraded = rows[max(rows, key=len)]["worker"].rpartition(".")[0]
-    cluster.pipeline.describe_environment = lambda worker, _: "new" if worker == upgraded else worker
-    outdated_jobs = {key for key, row in rows.items() if row["worker"].startswith(f"{upgraded}.")}
+    outdated = rows[max(rows, key=len)]["worker"].rpartition(".")[0]
+    outdated_jobs = {key for key, row in rows.items() if row["worker"].startswith(f"{outdated}.")}
     assert (
-        await run_campaign(cluster, "c", plan, reuse_from="b")
+        await run_campaign(cluster, "c", accept_environments(rows.keys() - outdated_jobs), reuse_from="b")
         == add_readers(plan, outdated_jobs)
         != rows.keys()
     )
+
+
+@pytest.mark.slow
+@simulate_cluster(**SETTINGS)
+async def test_one_outdated_worker_keeps_no_result_reusable(cluster):
+    all_jobs = await run_campaign(cluster, "a", plan := build_plan(cluster))
+    outdated = read_rows(cluster)[max(all_jobs)]["worker"].rpartition(".")[0]
+    cluster.pipeline.describe_environment = lambda worker, _: "initial" if worker == outdated else "new"
+    assert await run_campaign(cluster, "b", plan, reuse_from="a") == all_jobs
 
 
 @pytest.mark.slow

@@ -21,12 +21,14 @@ from skyledger.cli.common import (
 from skyledger.client.ancestors import read_ancestry
 from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
+from skyledger.client.path_columns import list_undeclared_columns
 from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
 from skyledger.client.reuse_review import find_reuse_warnings
 from skyledger.client.succession import Ancestry
 from skyledger.client.supersession import save_done_work
 from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.pipeline import resolve_pipeline
+from skyledger.pipeline.row_access import find_accessed_columns
 from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
@@ -59,6 +61,10 @@ def submit_campaign(
     async def prepare_submission(client: OperatorClient) -> tuple[Ancestry, Plan, SubmitRequest, bytes]:
         ancestry = await read_ancestry(client, config, supersedes=supersedes or is_dry_run)
         plan = replace(await asyncio.to_thread(build_plan, config, ancestry.base_shards), pipeline=pipeline)
+        if ancestry.sources:
+            accessed_columns = find_accessed_columns(pipeline, campaign_path.parent)
+            columns = await asyncio.to_thread(list_undeclared_columns, plan, accessed_columns)
+            ancestry = replace(ancestry, undeclared_columns=columns)
         request, contents = await client.build_submission(config, plan, ancestry)
         if reuse := request.spec.reuse:
             for warning in dict.fromkeys(find_reuse_warnings(ancestry, reuse, pipeline)):

@@ -91,6 +91,7 @@ class _Estimator:
     def __init__(self, ancestry: Ancestry, plan: Plan, request: SubmitRequest) -> None:
         self._plan = plan
         self._owners = request.owners
+        self._undeclared_columns = ancestry.undeclared_columns
         self._reuse = request.spec.reuse or ReuseSpec((), ())
         self._expander = PlanExpander(plan)
         self._sources = [(item, PlanMatcher(self._expander, item.expander)) for item in ancestry.sources]
@@ -130,9 +131,10 @@ class _Estimator:
         counts = np.diff(bounds, prepend=0).tolist()
         changes = (name for key, names in self._differences.items() if key[2] == stage for name in names)
         descriptions = {_Outcome.STAGE_CHANGED: f"the stage differs in {', '.join(dict.fromkeys(changes))}"}
-        reasons = {
-            text: counts[outcome] for outcome, text in (descriptions | _REASONS).items() if counts[outcome]
-        }
+        descriptions |= _REASONS
+        if stage == "image" and self._undeclared_columns:
+            descriptions[_Outcome.RERUN] = f"row.{self._undeclared_columns[0]} locates undeclared files"
+        reasons = {text: counts[outcome] for outcome, text in descriptions.items() if counts[outcome]}
         return StageEstimate(
             job_count, counts[_Outcome.REUSED], counts[_Outcome.EXCLUDED], sum(reasons.values()), reasons
         )

@@ -65,6 +65,11 @@ def lacks_environment(pipeline: PipelineSpec, origin: Origin, stage: StageName) 
     return is_earlier and UNRECORDED_ENVIRONMENT not in pipeline.stages[stage].reuse_environments
 
 
+def _has_unverified_declaration(pipeline: PipelineSpec, origin: Origin, stage: StageName) -> bool:
+    is_declared = origin.pipeline.code_digest_version == 3 and bool(origin.pipeline.stages[stage].environment)
+    return is_declared and not pipeline.stages[stage].reuse_environments
+
+
 def _list_undecided_origins(
     ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec, stage: StageName
 ) -> Iterator[Origin]:
@@ -117,11 +122,22 @@ def _list_candidates(
 
 
 def find_reuse_warnings(ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec) -> Iterator[str]:
+    for column in ancestry.undeclared_columns:
+        yield (
+            f"all image jobs run again, because the files in column {column!r} have no recorded digest. In "
+            f'[pipeline.image], declare them in external_inputs, or set unchecked_inputs = ["row.{column}"] '
+            "if jobs do not read them or they never change"
+        )
     for ancestor, source in zip(ancestry.sources, reuse.sources, strict=True):
         for stage in STAGE_NAMES:
             is_running = ancestor is ancestry.superseded
             for origin in _list_candidates(ancestor, source, reuse, pipeline, stage, is_running=is_running):
                 subject = f"the {stage} results of {origin.campaign}, version {origin.pipeline.version},"
+                if _has_unverified_declaration(pipeline, origin, stage):
+                    yield (
+                        f"{subject} may run again, because their digest has only the declared environment; "
+                        "reuse_environments accepts the environment_digest that `skyledger trace` shows"
+                    )
                 if lacks_environment(pipeline, origin, stage):
                     yield (
                         f"{subject} run again if they predate environment digests; "

@@ -51,6 +51,8 @@ class Ancestry:
     superseded: Ancestor | None = None
     rejections: Mapping[str, tuple[RerunRule, ...]] = field(default_factory=dict)  # Earlier rules, by source.
     campaign_count: int = 0  # The number of campaigns that `rejections` covers.
+    # Columns that locate files without a recorded digest. Any one prevents the reuse of image results.
+    undeclared_columns: Sequence[str] = ()
 
     @property
     def base_shards(self) -> Shards | None:
@@ -68,8 +70,11 @@ class Ancestry:
             _validate_rule(rule, plan, origins)
         for stage, versions in reuse_versions.items():
             origins = _waive_code(origins, stage, versions)
+        implied_rules = (RerunRule("image"),) if self.undeclared_columns else ()
         sources = tuple(
-            ReuseSource(source.name, tuple(dict.fromkeys(self.rejections[source.name] + rules)))
+            ReuseSource(
+                source.name, tuple(dict.fromkeys(self.rejections[source.name] + rules + implied_rules))
+            )
             for source in self.sources
         )
         return ReuseSpec(

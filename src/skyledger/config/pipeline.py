@@ -82,10 +82,16 @@ class StageConfig(Section, frozen=True):
     environment: Environment | None = None
     reuse_environments: tuple[EnvironmentDigest, ...] = ()
     in_worker: bool = False
+    unchecked_inputs: Annotated[tuple[str, ...], Meta(max_length=256)] = ()
 
     def __post_init__(self) -> None:
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
             raise ValueError(f"max_memory_gb = {self.max_memory_gb:g} requires a memory_gb of at most that")
+        for item in self.unchecked_inputs:
+            if not item.startswith(("/", "row.", "env.")):
+                raise ValueError(
+                    f'unchecked_inputs: {item!r} must be an absolute path, "row.COLUMN" or "env.NAME"'
+                )
         _validate_tables(self.build_spec())
 
     def build_spec(self) -> StageSpec:

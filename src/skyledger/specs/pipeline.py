@@ -71,6 +71,8 @@ class StageSpec(StoredMap, frozen=True):
     # True saves an async function up to 0.5 ms of CPU time per job, but its crash then ends the worker.
     # Set it for thousands of jobs per second that write no file. See journal/attempt-isolation.md.
     in_worker: Annotated[bool, AddedIn(3)] = False
+    # Absolute paths, "row.COLUMN" and "env.NAME" whose changes a successor disregards (R18.1, R18.3).
+    unchecked_inputs: Annotated[tuple[str, ...], AddedIn(4)] = ()
 
     @property
     def is_batch(self) -> bool:

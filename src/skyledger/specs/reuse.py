@@ -16,7 +16,15 @@ STAGE_NAMES: tuple[StageName, StageName] = ("image", "patch")  # Indexed by `is_
 _LIMIT_FIELDS = ("timeout_s", "max_file_bytes", "cores", "memory_gb", "max_memory_gb")
 _DIGEST_FIELDS = ("code_digest", "code_digest_version", "imported_modules", "files", "files_digest")
 _IGNORED_FIELDS = frozenset(
-    ("version", "reuse_environments", "in_worker", *STAGE_NAMES, *_LIMIT_FIELDS, *_DIGEST_FIELDS)
+    (
+        "version",
+        "reuse_environments",
+        "unchecked_inputs",
+        "in_worker",
+        *STAGE_NAMES,
+        *_LIMIT_FIELDS,
+        *_DIGEST_FIELDS,
+    )
 )
 _ORDERED_FIELDS = ("parameters", "external_inputs")  # A job can iterate over these tables (R18.4).
 # `[pipeline.synthetic]` is one table for both stages.

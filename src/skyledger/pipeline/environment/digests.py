@@ -6,12 +6,15 @@ import inspect
 import logging
 import os
 import platform
+import re
 import sys
 import time
 from collections.abc import Collection, Iterable
 from contextlib import ExitStack
+from itertools import chain
 from pathlib import Path
 
+from skyledger.pipeline.environment.data_files import DataFinder
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
 from skyledger.pipeline.environment.variables import select_variables
@@ -26,6 +29,9 @@ CHANGED_DIGEST = "changed"  # Recorded if a file changed around a job's attempt.
 # interval. Every installer replaces the distribution's RECORD, which each completion checks too.
 FULL_CHECK_INTERVAL_S = 10.0
 MAX_SMALL_LIBRARY_FILES = 256
+# A declared environment stands for the operating system's programs and shared libraries.
+_SYSTEM_SOFTWARE = re.compile(r"(/usr)?/(s?bin|lib\w*)/(?!.*-packages/)")
+_INSPECTION_ERRORS = (OpaqueEnvironmentError, InputError, OSError, RecursionError, ValueError)
 
 
 class Environment:
@@ -100,33 +106,60 @@ def _measure_stage(
     spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex
 ) -> Environment:
     stage = spec.stages[stage_name]
-    if stage.environment:
-        return _read_declaration(stage.environment, directory)
+    labels, groups = _read_declaration(stage.environment, directory) if stage.environment else ([], [])
     if not spec.code_digest:
-        return Environment([f"python {platform.python_version()}"])
+        return Environment(labels if stage.environment else [f"python {platform.python_version()}"], groups)
     try:
-        finder = SoftwareFinder(spec, stage_name, directory, index)
-        finder.find_software()
-        variables = select_variables(finder.variable_names)
-        labels = finder.labels | {f"${name}={value}" for name, value in variables.items()}
-        environment = Environment(labels, finder.groups.values())
-    except (OpaqueEnvironmentError, InputError, OSError, RecursionError, ValueError) as error:
-        logger.warning("no %s result is reusable without the key `environment`: %s", stage_name, error)
+        finder, data_finder = (
+            _find_software(spec, stage_name, directory, index),
+            DataFinder(spec, stage_name, directory),
+        )
+        names = finder.variable_names | data_finder.variable_names
+        variables = select_variables({name for name in names if f"env.{name}" not in stage.unchecked_inputs})
+        data_files = data_finder.describe_files(variables, finder.list_paths())
+        labels += chain(
+            finder.labels, (f"${name}={value}" for name, value in variables.items()), *data_files.values()
+        )
+        software = {
+            path: files
+            for path, files in finder.groups.items()
+            if not (stage.environment and _SYSTEM_SOFTWARE.match(path))
+        }
+        environment = Environment(labels, [*groups, *software.values()])
+    except _INSPECTION_ERRORS as error:
+        logger.warning("no %s result is reusable: %s", stage_name, error)
         return Environment()
-    covered = ", ".join(sorted([*finder.labels, *variables, *finder.groups]))
+    covered = ", ".join(sorted([*finder.labels, *variables, *software, *data_files]))
     logger.info("the %s stage has environment %s: %s", stage_name, environment.digest, covered)
     return environment
 
 
-def _read_declaration(value: str, directory: Path | None) -> Environment:
+def _find_software(
+    spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex
+) -> SoftwareFinder:
+    """If inspection fails, a declared environment stands for all software."""
+    try:
+        (finder := SoftwareFinder(spec, stage_name, directory, index)).find_software()
+    except _INSPECTION_ERRORS as error:
+        if not spec.stages[stage_name].environment:
+            raise OpaqueEnvironmentError(f"{error}; set the key `environment`") from error
+        logger.info("the %s stage's software is known only by its declaration: %s", stage_name, error)
+        return SoftwareFinder(spec, stage_name, directory, index)  # A partial result depends on set order.
+    return finder
+
+
+def _read_declaration(value: str, directory: Path | None) -> tuple[list[str], list[list[SoftwareFile]]]:
+    """Return the `labels` and `groups` of an `Environment`."""
     if CONTAINER_DIGEST.fullmatch(value):
-        return Environment([value.rpartition("@")[2]])
+        return [value.rpartition("@")[2]], []
     if directory is None and not os.path.isabs(value):
         raise InputError(f"environment = {value!r} requires the worker option --pipeline-path")
+    file = SoftwareFile("lock file", os.path.join(directory or "", value))
     try:
-        return Environment(groups=[[SoftwareFile("lock file", os.path.join(directory or "", value))]])
+        _hash_file(file)
     except OSError as error:
         raise InputError(f"environment = {value!r}: cannot read the lock file: {error}") from error
+    return [], [[file]]
 
 
 def _hash_file(file: SoftwareFile) -> str:

@@ -108,6 +108,12 @@ class SoftwareFinder:
             for path in _SHARED_LIBRARY.findall(os.fsdecode(listing)):
                 self.groups[path] = [SoftwareFile(os.path.basename(path), path)]
 
+    def list_paths(self) -> set[str]:
+        """Return the files that `labels` and `groups` cover."""
+        return {file.path for files in self.groups.values() for file in files if file.name} | set(
+            self._interpreters
+        )
+
     def _mark_visited(self, *key: object) -> bool:
         """Return whether this is the first visit."""
         is_new = key not in self._visited

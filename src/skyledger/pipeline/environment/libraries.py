@@ -40,6 +40,7 @@ for line in sys.stdin:
         reply = [module.name for module in pkgutil.iter_modules(sys.path + directories)]
     print(json.dumps(reply), flush=True)
 """
+_OMITTED_FILE = re.compile(r"^(\.\./)*(bin|share/(doc|man))/|\.dist-info/|\.(pyc|pth)$")
 _REQUIREMENT = re.compile(r"^Requires-Dist: *([\w.-]+)(?!.*\bextra *==)", re.MULTILINE)
 
 
@@ -105,22 +106,25 @@ class Distribution:
         return "manylinux" in self._read_metadata("WHEEL")
 
     def list_files(self, *, is_optional: bool) -> list[SoftwareFile]:
-        """Omit the files that installers generate, since their contents depend on the location."""
+        """Omit documentation, and the files that installers generate, which depend on the location."""
         root, installed_at = str(self.record.parent.parent), self.record.stat().st_mtime_ns
         files = [SoftwareFile("", str(self.record))]
         for row in filter(None, csv.reader(self.record_text.splitlines())):
             name, checksum, size, *_ = *row, "", ""
             path = f"{root}/{name}"
-            if re.search(r"^(\.\.|bin)/|\.dist-info/|\.(pyc|pth)$", name) or not os.path.isfile(path):
+            if _OMITTED_FILE.search(name) or not os.path.isfile(path):
                 continue
             status, sha256 = os.stat(path), ""
-            is_intact = status.st_mtime_ns <= installed_at and str(status.st_size) == size
+            # A copy can keep an earlier modification time, but not its change time.
+            is_intact = (
+                max(status.st_mtime_ns, status.st_ctime_ns) <= installed_at and str(status.st_size) == size
+            )
             is_trusted = is_intact and (
                 is_optional or "/tests/" in name or status.st_size > MAX_REHASHED_BYTES
             )
             if is_trusted and re.fullmatch(r"sha256=[\w-]{43}", checksum):
                 sha256 = base64.urlsafe_b64decode(checksum.removeprefix("sha256=") + "=").hex()
-            files.append(SoftwareFile(name, path, sha256))
+            files.append(SoftwareFile(name.replace("../", ""), path, sha256))
         return files
 
     def _read_metadata(self, name: str) -> str:

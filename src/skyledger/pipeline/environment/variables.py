@@ -11,7 +11,8 @@ _EXPANDED_NAME = re.compile(r"""(?:\$\{?|(?:environ|environ\.get|getenv)[\[(]\s*
 # These differ between pilots or logins. For a search path, the digest has the files that it selects.
 _IGNORED_NAME = re.compile(
     r"_.*|(?:SLURM\w*|SBATCH|SRUN|PBS|LSB|SGE|PMIX?|OMPI|SKYLEDGER|AWS|SSH|XDG|DBUS|SUDO|CONDA|X509|PYTEST)_.*"
-    r"|(?:.*_)?(?:TMP|TMPDIR|P?SCRATCH|CACHE|THREADS|VISIBLE_DEVICES)(?:_.*)?|(?:HTTPS?|FTP|ALL|NO)_PROXY"
+    r"|(?:(?:LOCAL|NODE|JOB)_)?(?:TMP|P?SCRATCH)(?:_DIR)?|(?:NUMBA|CUDA|CUPY|TRITON|PIP|UV)_CACHE_.*"
+    r"|(?:.*_)?(?:TMPDIR|THREADS|VISIBLE_DEVICES)(?:_.*)?|(?:HTTPS?|FTP|ALL|NO)_PROXY"
     r"|(?:PYTHON|LD_LIBRARY_|MAN)?PATH|VIRTUAL_ENV|HOME|USER|LOGNAME|HOST(?:NAME)?|(?:OLD)?PWD|TEMP|KRB5CCNAME"
     r"|SHELL|SHLVL|DISPLAY|TERM|TMUX|STY|INVOCATION_ID|JOURNAL_STREAM",
     re.IGNORECASE,

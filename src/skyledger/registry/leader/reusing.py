@@ -20,6 +20,7 @@ from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHel
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.file_checks import FileCheckDispatcher
+from skyledger.specs.pipeline import UNRECORDED_ENVIRONMENT
 from skyledger.specs.reuse import STAGE_NAMES, StageName
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
@@ -145,7 +146,13 @@ class Reuser:
     def _list_digests(self, campaign: SiteCampaign, stage: StageName) -> list[str]:
         table, version = self._dispatcher.leases.evidence, campaign.ledger.pipeline.version
         digests = {item[STAGE_NAMES.index(stage)] for item in table.list_environments(campaign.name, version)}
-        return sorted(digests - {""})
+        return sorted(digests)
+
+    def _list_reusable_digests(self, campaign: SiteCampaign, stage: StageName) -> list[str]:
+        """R18.1: if workers differ, only the operator knows which of them are outdated."""
+        digests = self._list_digests(campaign, stage)
+        common_digests = digests if len(digests) == 1 and digests[0] else []
+        return [*common_digests, *campaign.ledger.pipeline.stages[stage].reuse_environments]
 
     async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         context, block, failures = self._context, request.block, self._failures
@@ -199,7 +206,7 @@ class Reuser:
             jobs=serialize_jobs(jobs),
             sources=sources,
             versions=ledger.spec.reuse.list_reusable_versions(ledger.pipeline, stage),
-            environments=[*self._list_digests(campaign, stage), *stage_spec.reuse_environments],
+            environments=self._list_reusable_digests(campaign, stage),
             skips_unreachable=failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s),
         )
 
@@ -219,10 +226,11 @@ class Reuser:
             return
         for stage in STAGE_NAMES:
             if len(digests := self._list_digests(campaign, stage)) > 1:
+                first, second = (digest[:12] or UNRECORDED_ENVIRONMENT for digest in digests[:2])
                 yield Problem(
                     ProblemKind.ENVIRONMENTS,
                     f"{campaign.site}'s workers have {len(digests)} environments for the {stage} stage, such "
-                    f"as {digests[0][:12]} and {digests[1][:12]}, and the results of each are reusable",
+                    f"as {first} and {second}, so it reuses only results that reuse_environments accepts",
                     "compare the workers' logs; unless this is intended, stop or upgrade the outdated ones",
                 )
 

@@ -1,0 +1,167 @@
+"""Describes the undeclared files that a stage's code, command, parameters and variables name (R18.1)."""
+
+import fnmatch
+import glob
+import hashlib
+import os
+import re
+import stat
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import islice
+from pathlib import Path
+
+from skyledger.config.command import expand_placeholders
+from skyledger.pipeline.command_files import list_files
+from skyledger.pipeline.environment import references
+from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
+from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
+from skyledger.pipeline.environment.references import References
+from skyledger.pipeline.versions import find_code_files, find_stage_files
+from skyledger.specs.pipeline import PipelineSpec
+
+MAX_DATA_FILES = 10_000  # Under one path. Every worker lists them whenever it loads the pipeline.
+MAX_HASHED_BYTES = 1 << 16  # A larger file counts by its size and modification time.
+_SYSTEM_PATH = re.compile(r"/(dev|proc|sys|run|s?bin|lib\w*|usr/(s?bin|lib\w*))(/|$)|/((var/)?tmp|usr|etc)?$")
+# Jobs write these, so they would change the digest in every campaign.
+_OUTPUT_NAME = re.compile(r"(?<![a-z])(log|out|output|tmp|temp)(s|dir|file)?(?![a-z])", re.IGNORECASE)
+# Matches a path, with any expression that it continues, as in f"{root}/data" and root + "/data".
+_PATH = re.compile(r"""([\w})*]["']?(?<![\s(\[,=][rf]["'])|\+\s*f?["'])?(~?/[\w./+@~-]*)""")
+_PLACEHOLDER_START = re.compile(r"[{%*?$]")
+
+
+class DataFinder:
+    def __init__(self, spec: PipelineSpec, stage_name: str, directory: Path | None) -> None:
+        self._stage, parameters = spec.stages[stage_name], spec.get_parameters(stage_name)
+        self._directory = directory
+        stage_paths = [path for paths in find_stage_files(spec, stage_name, directory) for path in paths]
+        modules = [path for path in find_code_files(spec, directory).values() if path.suffix == ".py"]
+        self._code_paths = set(map(os.path.realpath, stage_paths + modules))
+        self._sources = [(path.parent, _parse_file(path)) for path in stage_paths]
+        values = {f"parameters.{name}": value for name, value in parameters.items()}
+
+        def expand_template(template: str) -> str:
+            return expand_placeholders(template, lambda name: values.get(name, "*"))
+
+        self._settings = [*_iterate_strings(parameters), *map(expand_template, self._stage.command or ())]
+        templates = (path for item in self._stage.external_inputs.values() for path in item.list_paths())
+        self._declared_patterns = [item for item in map(expand_template, templates) if item.startswith("/")]
+        self._setting_references = _parse_text("\n".join(self._settings))
+        # The stage's own files and settings name these variables.
+        self.variable_names = self._setting_references.variable_names.union(
+            *(found.variable_names for _, found in self._sources)
+        )
+
+    def describe_files(
+        self, variables: Mapping[str, str], software_paths: Collection[str]
+    ) -> dict[str, list[str]]:
+        """Return lines for the digest, by named path. Raises `OpaqueEnvironmentError`."""
+        values = {
+            name: value.split(os.pathsep)
+            for name, value in variables.items()
+            if not _OUTPUT_NAME.search(name)
+        }
+        settings = [
+            *self._settings,
+            *(item for name in values.keys() & self.variable_names for item in values[name]),
+        ]
+        names = {path: str(path) for path in _resolve_paths([*settings, *self._setting_references.words])}
+        names |= self._find_literal_paths()
+        required_paths = set(names)
+        names |= {path: str(path) for items in values.values() for path in _resolve_paths(items)}
+        descriptions = {}
+        for root, name in names.items():
+            if _SYSTEM_PATH.match(str(root)) or _OUTPUT_NAME.search(root.name) or self._is_unchecked(root):
+                continue
+            paths = list(islice(_iterate_files(root), MAX_DATA_FILES + 1))
+            if len(paths) > MAX_DATA_FILES:
+                if root in required_paths and not self._has_other_evidence(root, software_paths):
+                    raise OpaqueEnvironmentError(
+                        f"{root} has over {MAX_DATA_FILES} files; declare those that jobs read in "
+                        "external_inputs, or list the directory in unchecked_inputs if they never change"
+                    )
+            elif lines := [
+                f"{name}{str(path).removeprefix(str(root))} {_describe_file(path)}"
+                for path in paths
+                if str(path) not in software_paths and self._is_undeclared_input(path)
+            ]:
+                descriptions[str(root)] = lines
+        return descriptions
+
+    def _find_literal_paths(self) -> dict[Path, str]:
+        """Return the paths in the stage's files, each with a name that is independent of their location."""
+        names, directory = {}, self._directory
+        for parent, found in self._sources:
+            for path in _resolve_paths(found.words):
+                # A parent of the pipeline's directory has campaign files, and often the cluster's data.
+                if not (directory and directory.is_relative_to(path)):
+                    names[path] = str(path)
+            if found.uses_own_path or found.executes_files:
+                for word in found.words | self._setting_references.words:
+                    if os.path.isfile(path := parent / word.lstrip("/")):
+                        names[path] = path.name
+        return names
+
+    def _is_unchecked(self, path: Path) -> bool:
+        return any(map(path.is_relative_to, self._stage.unchecked_inputs))
+
+    def _is_undeclared_input(self, path: Path) -> bool:
+        return os.path.isfile(path) and not (
+            path.suffix == ".log"
+            or self._is_unchecked(path)
+            or os.path.realpath(path) in self._code_paths
+            or any(fnmatch.fnmatchcase(str(path), pattern) for pattern in self._declared_patterns)
+        )
+
+    def _has_other_evidence(self, root: Path, software_paths: Iterable[str]) -> bool:
+        """Whether `root` is an installation prefix, or the location of declared external inputs."""
+        paths = (*software_paths, *self._declared_patterns)
+        return os.path.isdir(root / "bin") or any(path.startswith(str(root).rstrip("*")) for path in paths)
+
+
+def _parse_file(path: Path) -> References:
+    if path.suffix != ".py" and path.stat().st_size > MAX_SETTINGS_BYTES:
+        return References()
+    text = path.read_text(errors="replace")
+    return References() if "\0" in text else _parse_text(text, path if path.suffix == ".py" else None)
+
+
+def _parse_text(text: str, python_path: Path | None = None) -> References:
+    """Only the paths that `text` states in full stay absolute, so that "$ROOT/data" is not /data."""
+    found = (
+        references.parse_python_file(python_path, "") if python_path else references.parse_shell_text(text)
+    )
+    text = os.path.expanduser("~").join(re.split(r"\$HOME\b|\$\{HOME\}", text))
+    absolute_paths = {path for prefix, path in _PATH.findall(text) if not prefix}
+    found.words = {word if word in absolute_paths else word.lstrip("~/") for word in found.words}
+    return found
+
+
+def _iterate_strings(value: object) -> Iterator[str]:
+    if isinstance(value, str):
+        yield value
+    elif isinstance(value, dict | list | tuple):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _iterate_strings(item)
+
+
+def _resolve_paths(texts: Iterable[str]) -> Iterator[Path]:
+    """Yield the absolute paths. One that a job completes, such as `/raw/image-`, gets a final asterisk."""
+    for text in texts:
+        prefix, *suffix = _PLACEHOLDER_START.split(text, maxsplit=1)
+        if prefix.startswith(("/", "~/")) and prefix.strip("~/.") and "\0" not in prefix:
+            is_partial = (suffix or prefix.endswith(("-", "_"))) and not prefix.endswith("/")
+            yield Path(os.path.normpath(os.path.expanduser(prefix)) + ("*" if is_partial else ""))
+
+
+def _iterate_files(root: Path) -> Iterator[Path]:
+    pattern = glob.escape(str(root).rstrip("*")) + ("*" if root.name.endswith("*") else "")
+    for path in glob.iglob(pattern):
+        yield from list_files(Path(path))
+
+
+def _describe_file(path: Path) -> str:
+    """A private file may hold a credential, which a published digest would let a reader guess."""
+    status = path.stat()
+    if status.st_size > MAX_HASHED_BYTES or not status.st_mode & stat.S_IROTH:
+        return f"{status.st_size} {status.st_mtime_ns}"
+    return hashlib.sha256(path.read_bytes()).hexdigest()

@@ -1,0 +1,93 @@
+"""The environment digest changes with the undeclared files that a stage names (R18.1)."""
+
+import os
+
+import pytest
+
+from tests.pipeline.test_environment import (
+    FUNCTION,
+    WRAPPER,
+    Installation,
+    build_stage_file,
+    build_wrapper_file,
+)
+
+FLAT = "flats/flat-r.fits"
+
+
+@pytest.fixture
+def installation(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files({FLAT: "1", "pipeline/gain.txt": "1"} | build_stage_file("os.environ['FLATS']"))
+    return installation
+
+
+@pytest.mark.parametrize(
+    ("stage", "files", "edited_name"),
+    [
+        (FUNCTION, {}, FLAT),
+        (FUNCTION, build_stage_file("import gains") | {"lib/gains/values.py": "os.environ['FLATS']"}, FLAT),
+        (FUNCTION, build_stage_file("open(f'ROOT/flats/flat-{job.band}.fits')"), FLAT),
+        (FUNCTION, build_stage_file("Path('ROOT/flats') / name"), "flats/added.fits"),
+        (FUNCTION, build_stage_file("Path(__file__).with_name('gain.txt')"), "pipeline/gain.txt"),
+        (WRAPPER | {"environment": "sha256:0a"}, build_wrapper_file("module load fit\nfit $FLATS"), FLAT),
+    ],
+    ids=["variable", "library's variable", "formatted path", "directory", "sibling", "launcher"],
+)
+def test_digest_covers_a_named_file(installation, monkeypatch, stage, files, edited_name):
+    monkeypatch.setenv("FLATS", f"{installation.root}/flats")
+    installation.write_files(files)
+    installation.check_coverage(stage, edited_name)
+
+
+def test_digest_covers_paths_in_parameters_and_arguments(installation):
+    installation.check_coverage(
+        FUNCTION | {"parameters": {"flats": {"r": [f"{installation.root}/{FLAT}"]}}}, FLAT
+    )
+    installation.check_coverage(
+        {"command": ["tool", f"--flat={installation.root}/flats/flat-{{band}}.fits"]}, FLAT
+    )
+
+
+def test_large_file_counts_by_size_and_modification_time(installation, monkeypatch):
+    monkeypatch.setenv("FLATS", str(path := installation.root / FLAT))
+    path.write_bytes(bytes(1 << 17))
+    digest = installation.measure_stage(FUNCTION).digest
+    os.utime(path, (0, 0))
+    assert installation.measure_stage(FUNCTION).digest not in (digest, "")
+
+
+@pytest.mark.parametrize("key", ["directory", "variable", "external_inputs"])
+def test_oversized_directory_gives_no_digest_until_it_is_declared(installation, monkeypatch, key):
+    monkeypatch.setenv("FLATS", directory := f"{installation.root}/flats")
+    stage = (
+        FUNCTION
+        | {
+            "directory": {"unchecked_inputs": [directory]},
+            "variable": {"unchecked_inputs": ["env.FLATS"]},
+            "external_inputs": {"external_inputs": {"flat": {"path": f"{directory}/flat-{{band}}.fits"}}},
+        }[key]
+    )
+    digest = installation.measure_stage(stage).digest
+    installation.edit_file(FLAT)
+    monkeypatch.setattr("skyledger.pipeline.environment.data_files.MAX_DATA_FILES", 0)
+    assert installation.measure_stage(stage).digest == digest != ""
+    assert installation.measure_stage(FUNCTION).digest == ""
+
+
+@pytest.mark.parametrize(
+    "source", ["open(f'{prefix}ROOT/flats')", "open(prefix + 'ROOT/flats')", "os.environ['HOME']"]
+)
+def test_path_suffix_and_ignored_variable_name_no_directory(installation, source):
+    installation.write_files(build_stage_file(source))
+    digest = installation.measure_stage(FUNCTION).digest
+    installation.edit_file(FLAT)
+    assert installation.measure_stage(FUNCTION).digest == digest != ""
+
+
+def test_logs_do_not_change_the_digest(installation, monkeypatch):
+    monkeypatch.setenv("ATTEMPT_LOG", f"{installation.root}/attempts")
+    installation.write_files(build_stage_file("os.environ['ATTEMPT_LOG'], 'ROOT/logs', 'ROOT/flats'"))
+    digest = installation.measure_stage(FUNCTION).digest
+    installation.write_files(dict.fromkeys(["attempts", "logs/1.txt", "flats/copy.log"], "1"))
+    assert installation.measure_stage(FUNCTION).digest == digest != ""
