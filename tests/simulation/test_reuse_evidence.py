@@ -107,12 +107,24 @@ async def test_mixed_fleet_reuses_only_the_accepted_environments(cluster):
 
 
 @pytest.mark.slow
-@simulate_cluster(**SETTINGS)
-async def test_one_outdated_worker_keeps_no_result_reusable(cluster):
-    all_jobs = await run_campaign(cluster, "a", plan := build_plan(cluster))
-    outdated = read_rows(cluster)[max(all_jobs)]["worker"].rpartition(".")[0]
-    cluster.pipeline.describe_environment = lambda worker, _: "initial" if worker == outdated else "new"
-    assert await run_campaign(cluster, "b", plan, reuse_from="a") == all_jobs
+@pytest.mark.parametrize("restart_s", [0, 15])
+def test_one_outdated_worker_keeps_no_result_reusable(restart_s):
+    @simulate_cluster(**SETTINGS)
+    async def run_script(cluster):
+        all_jobs = await run_campaign(cluster, "a", plan := build_plan(cluster))
+        row = read_rows(cluster)[max(all_jobs)]
+        outdated = row["worker"].rpartition(".")[0]
+        cluster.pipeline.describe_environment = lambda worker, _: "initial" if worker == outdated else "new"
+        if restart_s:
+            (upgraded,) = (
+                host for host in cluster.list_hosts(row["site"], Role.WORKER) if host.name != outdated
+            )
+            upgraded.kill()
+            asyncio.get_running_loop().call_later(restart_s, upgraded.start)
+            await asyncio.sleep(restart_s - 4)
+        assert await run_campaign(cluster, "b", plan, reuse_from="a") == all_jobs
+
+    run_script()
 
 
 @pytest.mark.slow

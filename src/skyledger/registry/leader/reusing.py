@@ -1,6 +1,7 @@
 """Has a store match each block of a successor with its sources, before any job of it is leased (R17)."""
 
 import itertools
+import math
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -49,6 +50,9 @@ class Reuser:
         self._dispatcher = dispatcher
         self._file_checks = FileCheckDispatcher(dispatcher, context.term)
         self._loading_deadline: float | None = None  # Set while a worker has the current pipeline version.
+        self._has_started_matches = False
+        self._departure_times: dict[int, float] = {}  # By worker count: when it last fell to that value.
+        dispatcher.leases.evidence.on_removal = self._record_departure
         self._max_match_count = MATCHES_PER_STORE * len(context.cluster.sites[context.site].stores)
         self._campaign: SiteCampaign | None = None
         self._candidates: dict[int, None] = {}  # Blocks that may have become ready, oldest first.
@@ -113,7 +117,7 @@ class Reuser:
         if (campaign := machine.latest_campaign) is not self._campaign:
             blocks = campaign.ledger.list_unaccepted_blocks(machine.site) if campaign else []
             self._campaign, self._candidates, self._failures = campaign, dict.fromkeys(blocks), {}
-            self._loading_deadline = None
+            self._loading_deadline, self._has_started_matches = None, False
         if campaign is None or campaign.ledger.spec.reuse is None or not campaign.state.has_plan:
             return None
         if campaign.ledger.is_complete or campaign.ledger.is_abandoned:
@@ -133,7 +137,11 @@ class Reuser:
             if campaign.can_match(block) and key not in self._running:
                 self._context.start_task(self._match_block, campaign, self._build_request(campaign, block))
                 self._running.add(key)
+                self._has_started_matches = True
         return RETRY_INTERVAL_S if self._failures else None
+
+    def _record_departure(self, worker_count: int) -> None:
+        self._departure_times[worker_count] = get_time()
 
     def _knows_environments(self, campaign: SiteCampaign) -> bool:
         table, version = self._dispatcher.leases.evidence, campaign.ledger.pipeline.version
@@ -141,7 +149,11 @@ class Reuser:
             self._loading_deadline = None
             return False
         self._loading_deadline = self._loading_deadline or get_time() + MAX_LOADING_S
-        return get_time() >= self._loading_deadline or not table.has_loading_workers(campaign.name, version)
+        # While upgraded workers restart, only the outdated ones report.
+        departed_at = self._departure_times.get(table.worker_count, -math.inf)
+        is_restarting = not self._has_started_matches and get_time() < departed_at + MAX_LOADING_S
+        is_incomplete = is_restarting or table.has_loading_workers(campaign.name, version)
+        return get_time() >= self._loading_deadline or not is_incomplete
 
     def _list_digests(self, campaign: SiteCampaign, stage: StageName) -> list[str]:
         table, version = self._dispatcher.leases.evidence, campaign.ledger.pipeline.version
@@ -149,10 +161,18 @@ class Reuser:
         return sorted(digests)
 
     def _list_reusable_digests(self, campaign: SiteCampaign, stage: StageName) -> list[str]:
-        """R18.1: if workers differ, only the operator knows which of them are outdated."""
-        digests = self._list_digests(campaign, stage)
-        common_digests = digests if len(digests) == 1 and digests[0] else []
-        return [*common_digests, *campaign.ledger.pipeline.stages[stage].reuse_environments]
+        """R18.1: if workers differ, only the operator knows which of them are outdated.
+
+        A partial upgrade may include software that the patch stage's digest misses, so differing image
+        environments count for both stages. The converse would recompute every image for a patch library.
+        """
+        stages, digests = campaign.ledger.pipeline.stages, self._list_digests(campaign, stage)
+        image_digests = [item or UNRECORDED_ENVIRONMENT for item in self._list_digests(campaign, "image")]
+        unaccepted_count = sum(
+            not item.startswith(stages["image"].reuse_environments) for item in image_digests
+        )
+        common_digests = digests if len(digests) == 1 and digests[0] and unaccepted_count <= 1 else []
+        return [*common_digests, *stages[stage].reuse_environments]
 
     async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         context, block, failures = self._context, request.block, self._failures

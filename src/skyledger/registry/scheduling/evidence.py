@@ -20,6 +20,7 @@ class EvidenceTable:
         self.checks: dict[str, tuple[FileCheck, Callable[[FileCheckState], None]]] = {}
         self._pipelines: dict[str, _LoadedPipeline] = {}  # By worker.
         self._machines: dict[_LoadedPipeline, dict[str, str]] = {}  # Each value is by worker.
+        self.on_removal: Callable[[int], None] = lambda _: None  # Gets the remaining `worker_count`.
 
     def get_campaign(self, worker: str) -> str | None:
         return self._pipelines[worker].campaign if worker in self._pipelines else None
@@ -35,6 +36,7 @@ class EvidenceTable:
 
     def remove_worker(self, worker: str) -> None:
         if loaded := self._pipelines.pop(worker, None):
+            self.on_removal(self.worker_count)
             del self._machines[loaded][worker]
             if not self._machines[loaded]:
                 del self._machines[loaded]
@@ -51,6 +53,10 @@ class EvidenceTable:
 
     def has_loading_workers(self, campaign: str, version: str) -> bool:
         return any(item[:2] != (campaign, version) for item in self._machines)
+
+    @property
+    def worker_count(self) -> int:
+        return len(self._pipelines)
 
     def iterate_workers(self, campaign: str) -> Iterator[tuple[str, str]]:
         """Yield each worker that has loaded a pipeline of `campaign`, with its machine."""

@@ -1,0 +1,40 @@
+# 3.7: successors reused results without evidence
+
+**Found by** independent testers (models) of successors and of the known issues. Each stale release verified.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A raw file at `job.row["path"]` was replaced | Only `external_inputs` have digests | Images run again if the stage can read an undeclared column of paths (`client/path_columns.py`, `pipeline/row_access.py`) |
+| A file under a variable's path changed. Likewise in a parameter, an argument or the code | The digest had only the path's text | It has the files (`environment/data_files.py`). Over 10,000 files give no digest |
+| `CALIBRATION_CACHE` changed | Every name with `CACHE`, `TMP` or `SCRATCH` was ignored | Only the usual names of pilots and compilers are |
+| A library changed under a declared lock file | A declaration disabled inspection | It now stands only for system software, and for a failed inspection |
+| A library's data under `share/` changed, or a large file kept its modification time | Both were omitted, or trusted by RECORD | Only scripts and documentation are omitted, and the change time counts |
+| One outdated worker kept a site's results reusable | Any worker's digest sufficed | All must agree, unless `reuse_environments` decides |
+
+`unchecked_inputs` states that a path, column or variable does not matter or never changes.
+
+**Wrong guesses.**
+
+- Refusing the submission would break the documented `[[rerun]]` for replaced raw files, so the jobs run and `submit` warns.
+- Agreement alone failed in a simulation: while upgraded workers restart, the outdated one is unanimous. The first match now waits up to 30 s for departed workers.
+- The tester's script then still counted 7 reused jobs. All were patch jobs whose images the outdated worker had just recomputed with equal bytes,
+  so they equalled a run from scratch. Differing image environments now stop patch reuse too, as a precaution.
+- A first version took the values of `HOME` and `TMPDIR`, and the suffix in `f"{root}/data"`, for named directories.
+
+**What cannot be closed.**
+
+| Case | Why |
+| --- | --- |
+| An outdated worker still runs jobs, and decides reuse while it is its site's only one | Digests have no order, so it cannot be told from a second architecture. A run from scratch has the same mixture |
+| A database, a service, or a URL outside the exposure table | Nothing on a worker shows its state |
+| A path that no text states: computed, relative to the project's root, a directory beside the code, or inside a library or data file | It needs a trace of each job's system calls. An audit hook misses commands and compiled libraries, fanotify needs root, and ptrace slows every call. Assuming such a path would end all reuse |
+| An input that is named like a log or an output; over 10,000 files under a variable that only a library names | Indistinguishable by name from logs and from `CUDA_HOME`, whose coverage would end reuse for ordinary pipelines |
+| Software behind `module`, `conda` or a container, under an unchanged declaration | Only running the launcher reveals it |
+| An undeclared file that is replaced and restored during a campaign, or a large one with equal size and modification time | Workers read undeclared files once per campaign. Watching them would reload the pipeline whenever a job writes there. `external_inputs` detects both |
+
+**Tests.** `tests/pipeline/test_data_files.py`, `test_environment.py`, `tests/client/test_path_columns.py` and `test_one_outdated_worker_keeps_no_result_reusable`.
+Two tests asserted the old rules, for declarations and for mixed fleets, and now assert the new ones.
+
+**Cost.** Plan format 5. Digests change for stages with a declaration, a named file or a newly covered variable, so their earlier results need `reuse_environments`.
+So does a site with two architectures. Workers inspect declared environments, and hash large library files whose change time follows their installation, as in
+a container. A directory that jobs write to prevents reuse until `unchecked_inputs` lists it.
