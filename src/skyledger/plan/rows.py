@@ -39,11 +39,6 @@ class ExposureRows:
             return np.zeros(len(detector), np.uint64)
         return self._row_hashes[self._locate_rows(exposure_index, detector)]
 
-    def find_repeated_exposures(self, names: tuple[str, ...]) -> IntArray:
-        """Return the indexes of the exposures with a row that equals another in the columns `names`."""
-        _, codes, counts = np.unique(self._hash_columns(names), return_inverse=True, return_counts=True)
-        return np.unique(np.flatnonzero(counts[codes] > 1) // self.rows_per_exposure)
-
     def find_text_columns(self, names: Sequence[str], predicate: Callable[[str], bool]) -> list[str]:
         """Return those of `names` with a text value that satisfies `predicate`."""
         remaining, chunk = list(names), 0

@@ -52,7 +52,7 @@ class Reuser:
         self._loading_deadline: float | None = None  # Set while a worker has the current pipeline version.
         self._has_started_matches = False
         self._departure_times: dict[int, float] = {}  # By worker count: when it last fell to that value.
-        dispatcher.leases.evidence.on_removal = self._record_departure
+        dispatcher.leases.evidence.removals.add_callback(self._record_departure)
         self._max_match_count = MATCHES_PER_STORE * len(context.cluster.sites[context.site].stores)
         self._campaign: SiteCampaign | None = None
         self._candidates: dict[int, None] = {}  # Blocks that may have become ready, oldest first.

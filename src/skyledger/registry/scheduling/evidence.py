@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from skyledger.protocol.work import FileCheck, FileCheckState, PollRequest
+from skyledger.system.events import EventSource
 
 
 class _LoadedPipeline(NamedTuple):
@@ -20,7 +21,7 @@ class EvidenceTable:
         self.checks: dict[str, tuple[FileCheck, Callable[[FileCheckState], None]]] = {}
         self._pipelines: dict[str, _LoadedPipeline] = {}  # By worker.
         self._machines: dict[_LoadedPipeline, dict[str, str]] = {}  # Each value is by worker.
-        self.on_removal: Callable[[int], None] = lambda _: None  # Gets the remaining `worker_count`.
+        self.removals: EventSource[int] = EventSource()  # Emits the remaining `worker_count`.
 
     def get_campaign(self, worker: str) -> str | None:
         return self._pipelines[worker].campaign if worker in self._pipelines else None
@@ -36,7 +37,7 @@ class EvidenceTable:
 
     def remove_worker(self, worker: str) -> None:
         if loaded := self._pipelines.pop(worker, None):
-            self.on_removal(self.worker_count)
+            self.removals.emit(self.worker_count)
             del self._machines[loaded][worker]
             if not self._machines[loaded]:
                 del self._machines[loaded]
