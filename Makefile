@@ -23,7 +23,7 @@ test-slow: .venv/installed-test
 	$(PYTEST) -m "slow and not known_bug"
 
 test-known-bugs: .venv/installed-test .venv/installed-earlier-builds
-	FIRST_RELEASE_PROGRAM=$(CURDIR)/.venv/first-release/bin/skyledger OTHER_PYARROW_PATH=$(CURDIR)/.venv/pyarrow-18 \
+	FIRST_RELEASE_PROGRAM=$(CURDIR)/.venv/first-release/bin/skyledger OTHER_PYARROW_PATH=$(CURDIR)/.venv/pyarrow-21 \
 		$(PYTEST) -m known_bug -rsX tests/known_bugs
 
 test-examples: .venv/installed-test
@@ -44,7 +44,7 @@ lint: .venv/installed-lint
 
 # A copy without the history lacks the first release, and the script that needs it then skips.
 .venv/installed-earlier-builds: | $(BIN)/pip
-	$(BIN)/pip install --quiet --no-deps --upgrade --target .venv/pyarrow-18 pyarrow==18.0.0
+	$(BIN)/pip install --quiet --no-deps --upgrade --target .venv/pyarrow-21 pyarrow==21.0.0
 	if git cat-file -e a5ad806; then \
 		$(PYTHON) -m venv --clear .venv/first-release && git archive --output .venv/first-release.tar a5ad806 && \
 		.venv/first-release/bin/pip install --quiet .venv/first-release.tar; fi

@@ -16,3 +16,4 @@ The other deletions were read: exports, caches and job directories remove only p
 
 **Second round.** An independent tester (a model) broke the fix twice: `rm -r cluster/*` left the hidden marker, and a `cluster` that was a
 symbolic link had its target emptied. The marker is now visible, and a link is only unlinked.
+That tester's third find stays: after an earlier build's failed run, nothing shows who wrote `release/`, so it is refused. The changelog has the step.

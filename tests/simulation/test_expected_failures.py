@@ -104,8 +104,9 @@ async def test_the_limit_counts_the_exclusions_of_the_pipeline(cluster: Simulate
 
 
 @pytest.mark.slow
-@simulate_cluster(policy=create_policy(), pipeline={"job_seconds": 0.5})
+@simulate_cluster(policy=create_policy(1.0), pipeline={"job_seconds": 0.5})
 async def test_an_outage_and_a_failover_exclude_only_the_bad_job(cluster: SimulatedCluster) -> None:
+    """Without a limit on exclusions, only R20 protects the good jobs."""
     cluster.pipeline.failing_jobs = {(int(cluster.plan.exposures.ids[0]), 1): "no WCS"}
     await start_campaign(cluster)
     with fail_jobs(cluster, lambda *_: True):

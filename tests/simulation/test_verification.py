@@ -31,7 +31,7 @@ async def test_waiting_publication_outlasts_the_isolation_of_its_site(cluster: S
         await publish_release(client)
     assert not refusal.value.is_permanent and not publication.done()
     cluster.heal_site(NORTHMOOR)
-    assert await publication == cluster.campaign.release
+    assert await publication == (cluster.campaign.spec.name, cluster.campaign.release)
 
 
 @pytest.mark.slow
