@@ -1,5 +1,9 @@
 """A failure's first line may become a published reason, and a part of a secret is no longer recognized."""
 
+import json
+import shlex
+from urllib.parse import quote, quote_plus
+
 import pytest
 
 from skyledger.config import redaction
@@ -28,3 +32,30 @@ def test_truncation_keeps_no_part_of_a_credential(credential):
         cause = format_published_cause(f"{'x' * length} {credential}")
         assert cause.startswith("x" * length)
         assert SECRET[:2] not in cause
+
+
+@pytest.mark.parametrize("separator", ["\\", "'", '"', "'\"\\", "\t", "é", " /+@"])
+@pytest.mark.parametrize(
+    "encode_value",
+    [
+        repr,
+        ascii,
+        json.dumps,
+        shlex.quote,
+        quote,
+        quote_plus,
+        pytest.param(lambda value: quote(value, safe=""), id="URL component"),
+        pytest.param(lambda value: repr(value.encode()), id="bytes"),
+        pytest.param(lambda value: repr(f'-p"{value}"'), id="repr with both quotes"),
+        pytest.param(lambda value: repr(shlex.quote(value)), id="repr of a shell command"),
+        pytest.param(lambda value: repr(json.dumps(value, ensure_ascii=False)), id="repr of JSON"),
+    ],
+)
+def test_escaped_secret_is_redacted(monkeypatch, encode_value, separator):
+    value = separator.join([SECRET[:7], SECRET[7:]])
+    monkeypatch.setenv("DB_PASSWORD", value)
+    monkeypatch.setattr(redaction, "_list_secret_values", redaction._list_secret_values.__wrapped__)
+    cause = format_published_cause(RuntimeError(f"rejected {encode_value(value)}"))
+    assert "[redacted]" in cause
+    assert SECRET[:7] not in cause
+    assert SECRET[7:] not in cause

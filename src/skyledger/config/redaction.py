@@ -2,9 +2,11 @@
 
 import bisect
 import functools
+import json
 import os
 import re
 from typing import Any
+from urllib.parse import quote, quote_plus
 
 import msgspec
 from msgspec.structs import replace
@@ -20,6 +22,7 @@ REDACTED = "[redacted]"
 MAX_SCANNED_LENGTH = 10_000  # More than any stored text keeps.
 MIN_SECRET_LENGTH = 8  # A shorter value of an environment variable could be an ordinary word.
 
+_MAX_ESCAPE_DEPTH = 2  # An exception may have the `repr` of a quoted command or of a JSON document.
 _USER_INFO = re.compile(r"(?<=://)[^\s/]+@")
 # Any parameter may be a signature. HTTP libraries also quote a URL without its scheme and host.
 _QUERY = re.compile(r"""(?<=\S[?#])[\w.%-]+=[^\s"'<>)]*""")
@@ -99,6 +102,25 @@ def _list_secret_values() -> list[str]:
     secrets = [value for name, value in os.environ.items() if is_secret_variable(name, value)]
     # A reason may quote one stripped line of a job's output.
     values = [part.strip() for secret in secrets for part in (secret, *secret.splitlines())]
-    return sorted(
-        (value for value in dict.fromkeys(values) if len(value) >= MIN_SECRET_LENGTH), key=len, reverse=True
-    )
+    forms = {value for value in values if len(value) >= MIN_SECRET_LENGTH}
+    for _ in range(_MAX_ESCAPE_DEPTH):
+        forms |= {escaped for form in forms for escaped in _list_escaped_forms(form)}
+    return sorted(forms, key=lambda form: (-len(form), form))
+
+
+def _list_escaped_forms(value: str) -> list[str]:
+    """Return `value` as it appears inside a Python literal, a JSON string, a shell word or a URL."""
+    encoded = os.fsencode(value)
+    # Whether `repr` escapes a single quote depends on the text around `value`. The added '"' forces it.
+    literals = [repr(value + '"')[1:-2], ascii(value + '"')[1:-2], repr(encoded + b'"')[2:-2]]
+    return [
+        *literals,
+        *(literal.replace("\\'", "'") for literal in literals),
+        json.dumps(value)[1:-1],
+        json.dumps(value, ensure_ascii=False)[1:-1],
+        value.replace("'", "'\"'\"'"),  # shlex.quote
+        value.replace("'", "'\\''"),  # bash -x
+        quote(encoded),
+        quote(encoded, safe=""),
+        quote_plus(encoded),
+    ]
