@@ -4,6 +4,8 @@ from msgspec.structs import replace
 from skyledger.ledger.exclusion_limits import find_excess_failures, find_release_problems
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.control import RaiseExclusionLimit
+from skyledger.protocol.ledger import Publish
+from skyledger.protocol.records import Release
 from skyledger.protocol.sites import SiteReport
 from tests.ledger.fixtures import CAMPAIGN, I0, I1, NORTHMOOR, LedgerHarness, build_seal
 from tests.registry.fixtures import build_strip_graph
@@ -45,4 +47,13 @@ def test_default_limit_refuses_most_of_a_small_stage(excluded_count, is_refused)
     harness.accept_blocks(NORTHMOOR, replace(build_seal(1), excluded_job_count=excluded_count))
     assert any(problem.is_blocking for problem in find_release_problems(harness.campaign)) == is_refused
     assert not harness.commit_action(RaiseExclusionLimit(1.0), reason="clouds")
+    assert not list(find_release_problems(harness.campaign))
+
+
+def test_limit_does_not_apply_to_a_release_that_an_earlier_build_published():
+    harness = LedgerHarness([NORTHMOOR] * 2, BlockGraph([(1.0, 0.0, 0.0)], [4, 10], [(), (0,)]))
+    image_seal = replace(build_seal(1), excluded_job_count=6)
+    harness.accept_blocks(NORTHMOOR, image_seal, build_seal(0, [image_seal]))
+    assert list(find_release_problems(harness.campaign))
+    assert not harness.apply_command(NORTHMOOR, Publish(CAMPAIGN, Release(bytes(32), {}))).refusal
     assert not list(find_release_problems(harness.campaign))

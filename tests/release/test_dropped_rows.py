@@ -56,14 +56,25 @@ def test_sparse_catalog_whose_jobs_return_their_neighbors_rows_is_published(buil
     assert sum(seal.dropped_rows.emptied_patch_count for seal in seals) > 1
 
 
+def test_rows_of_an_excluded_patch_are_not_lost(build_campaign, plan):
+    excluded_patch = plan.patches[plan.patches % 11 == 5][0]  # See `FakeCampaign.make_patch_outcomes`.
+    neighbors = find_neighbors(np.array([excluded_patch]), PATCH_ORDER)[0]
+    campaign = build_campaign(lambda patch: [excluded_patch] * 1000 if patch in neighbors else [patch])
+    asyncio.run(publish_release(campaign))
+    assert sum(record.seal.dropped_rows.row_count for record in campaign.blocks.values()) >= 1000
+
+
+@pytest.mark.parametrize("excluded_fraction", [0.0, 0.02])
 @pytest.mark.parametrize("radius_deg", [3.0, 10.0, 200.0])
-def test_lost_rows_equal_brute_force(radius_deg):
+def test_lost_rows_equal_brute_force(radius_deg, excluded_fraction):
     generator, order = np.random.default_rng(0), 5
     counts = np.zeros(1000, dropped_rows.COUNTS_DTYPE)
     counts["patch"] = generator.choice(12 * 4**order, len(counts), replace=False)
     counts["catalog_row_count"] = kept = generator.integers(0, 3, len(counts))
     counts["dropped_row_count"] = generator.integers(0, 10, len(counts))
     ra, dec = compute_centers(counts["patch"], order)
-    nearby = (compute_separations(ra[:, None], dec[:, None], ra, dec) <= radius_deg) @ kept
-    expected = (counts["dropped_row_count"] - nearby).clip(0)[kept == 0].sum()
+    counts["is_excluded"] = is_excluded = (generator.random(len(counts)) < excluded_fraction) & (kept == 0)
+    is_near = compute_separations(ra[:, None], dec[:, None], ra, dec) <= radius_deg
+    is_counted = (kept == 0) & ~is_near[:, is_excluded].any(axis=1)
+    expected = (counts["dropped_row_count"] - is_near @ kept).clip(0)[is_counted].sum()
     assert dropped_rows.count_lost_rows(counts, order, radius_deg) == expected

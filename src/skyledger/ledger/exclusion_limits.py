@@ -47,6 +47,8 @@ def find_excess_failures(campaign: Campaign, reports: Iterable[SiteReport]) -> d
 
 def find_release_problems(campaign: Campaign) -> Iterator[Problem]:
     """Yield what is wrong with the accepted results. A blocking problem prevents the release (R10)."""
+    if campaign.header.release:  # An earlier build may have published it under other limits.
+        return
     if problem := campaign.find_catalog_problem():
         yield problem
     job_counts = campaign.graph.image_job_count, campaign.graph.patch_job_count

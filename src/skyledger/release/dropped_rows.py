@@ -24,7 +24,9 @@ from skyledger.release.leaf_index import scan_manifests
 from skyledger.store.client import StoreClient
 from skyledger.system.errors import ReleaseRefusedError
 
-COUNTS_DTYPE = np.dtype([("patch", "<i8"), ("catalog_row_count", "<i8"), ("dropped_row_count", "<i8")])
+COUNTS_DTYPE = np.dtype(
+    [("patch", "<i8"), ("catalog_row_count", "<i8"), ("dropped_row_count", "<i8"), ("is_excluded", "?")]
+)
 
 _GROUP_DEPTH = 4  # Up to 4**4 patches share one search for the patches near them.
 
@@ -65,7 +67,12 @@ async def count_patch_rows(stores: StoreClient, blocks: Sequence[AcceptedBlock])
 
 
 def count_lost_rows(counts: Records, order: int, radius_deg: float) -> int:
-    """Sum, over the patches that keep no row, the dropped rows beyond all those kept within `radius_deg`."""
+    """Sum, over the patches that keep no row, the dropped rows beyond all those kept within `radius_deg`.
+
+    An excluded patch may contain any number of rows, so it accounts for all that are dropped near it.
+    """
+    counts = counts.copy()
+    counts["catalog_row_count"][counts["is_excluded"]] = counts["dropped_row_count"].max(initial=0)
     has_rows = counts["catalog_row_count"] > 0
     kept, emptied = counts[has_rows], counts[~has_rows & (counts["dropped_row_count"] > 0)]
     kept = kept[_compute_center_vectors(kept, order)[:, 2].argsort()]
@@ -106,4 +113,5 @@ def _encode_counts(contents: bytes) -> bytes:
     names = [name for name in COUNTS_DTYPE.names or () if name in manifest.file.schema.names]
     for name, column in zip(names, manifest.read_columns(names).columns, strict=True):
         counts[name] = convert_to_numpy(column, np.int64) * ~get_null_mask(column)
+    counts["is_excluded"] = manifest.read_locations([CATALOG_OUTPUT]).is_excluded
     return counts.tobytes()
