@@ -211,7 +211,9 @@ def find_stage_files(spec: PipelineSpec, key: str, directory: Path | None) -> tu
         for name, item in spec.stages.items()
     }
     modules = _find_stage_modules(spec, key, directory)
-    code = _find_files(spec, [key], modules.keys() & spec.imported_modules, scripts[key], directory)
+    other_modules = {item.module_name for item in spec.stages.values()} - {stage.module_name}
+    covered_modules = modules.keys() & other_modules.union(spec.imported_modules)
+    code = _find_files(spec, [key], covered_modules, scripts[key], directory)
     declared_names = set(spec.files).difference(*scripts.values()).union(stage.files)
     return list(code.values()), list(_find_files(spec, (), (), declared_names, directory).values())
 
