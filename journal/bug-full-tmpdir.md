@@ -24,3 +24,6 @@ The probe was not run against a real quota.
 
 **Cost.** One job that fills TMPDIR voids all running attempts of its worker. None uses an attempt. A worker calls `statvfs` ten times
 a second, and a job that used its directory writes one more small file.
+
+**Second round.** An independent tester (a model) of the fix published truncated outputs from a `TMPDIR` without free inodes. Those are now sampled too
+(`test_tmpdir_without_free_inodes_is_full`).

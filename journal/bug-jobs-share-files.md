@@ -15,3 +15,6 @@ The child now also compares the change time, and lists the directory.
 **Tests.** `test_children_share_a_library_unless_it_has_state` and `test_directory_is_emptied_although_a_job_restores_its_modification_time`.
 
 **Cost.** One pass over the new objects per preload, and two listings of an empty directory per job.
+
+**Second round.** An independent tester (a model) of the fix shared a library's `mkdtemp(dir=$SCRATCH)` between jobs, since only paths under `TMPDIR` were searched for.
+A library whose import leaves any new directory or temporary file is no longer preloaded (`test_children_share_a_library_unless_it_has_state`).

@@ -17,3 +17,7 @@ A signal that reaches only a subprocess is visible to its parent alone, which mu
 **Tests.** `test_success_does_not_count_if_a_signal_ended_a_subprocess` and `test_signalled_function_without_subprocesses_finishes`.
 
 **Cost.** A command that survives the signal and finishes correctly runs again too.
+
+**Open regression.** An independent tester (a model) showed that a script's `trap "kill 0" EXIT` signals the function that runs it, so its jobs are given back
+(`tests/known_bugs/workers/script_cleanup_signal_discards_jobs.py`). Python's handlers do not learn the sender. Counting only the supervisor's signals would again accept
+partial outputs, which is worse than this visible stall, so the fix stays.

@@ -30,3 +30,6 @@ inspect faster, but lacks modules that a job's child has, so it could reject cod
 **Cost.** Each load starts one interpreter and imports the pipeline once per function. A failing import is repeated in full after each 2 s.
 After an update or in a second campaign, `in_worker` stages cost up to 0.5 ms more per job until the worker restarts.
 The synthetic pipeline is part of skyledger, and is unaffected. No format or protocol changed.
+
+**Second round.** An independent tester (a model) of the fix changed the worker with `setrlimit` in an `in_worker` module. Resource limits, priority and affinity
+now count as process settings (`test_resource_limit_counts_as_a_process_setting`).

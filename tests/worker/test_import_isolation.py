@@ -1,6 +1,7 @@
 """R19: a pipeline's code changes neither its worker nor the jobs of a later version or campaign."""
 
 import os
+import resource
 import socket
 import sys
 
@@ -8,6 +9,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from skyledger.worker.processes.workspace import read_process_settings
 from tests.worker.site import IMAGE_BLOCK, wait_until
 
 SOURCE = """
@@ -74,3 +76,12 @@ def test_next_campaign_inherits_no_state_from_jobs_in_the_worker(install_pipelin
     run_around_change(site, lambda: site.start_campaign("successor"))
     assert vars(socket).pop("flat_cache") == {}
     assert not any(b"inherited state" in contents for contents in site.files.values())
+
+
+def test_resource_limit_counts_as_a_process_setting():
+    settings, (soft_limit, hard_limit) = read_process_settings(), resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit - 1, hard_limit))
+    try:
+        assert read_process_settings() != settings
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))

@@ -260,6 +260,7 @@ def test_wrapped_kill_and_shared_pages_get_more_memory(install_function, body, k
         ("lambda directory=os.path.abspath('work'): None", False),
         ("os.environ.update(OPTICS_CACHE=os.environ['TMPDIR'])", False),
         ("numpy.random.seed(1)", False),
+        ("__import__('tempfile').mkdtemp(dir=os.path.dirname(__file__))", False),
     ],
 )
 def test_children_share_a_library_unless_it_has_state(

@@ -153,6 +153,17 @@ def test_generator_cannot_skip_a_job_or_finish_it_twice(create_site):
     assert all("already yielded" in message for message in messages.values())
 
 
+def test_generator_that_skips_a_job_fails_only_that_job(create_site):
+    async def calibrate(batch):
+        for index in np.flatnonzero(batch.detector != 3):
+            yield BatchResult({"image": [b"i"], "mask": [b""]}, indexes=[index])
+
+    run_images(site := create_site(calibrate, batch_stages=["image"]))
+    ((skipped_job, message),) = site.get_failure_messages().items()
+    assert "without yielding" in message
+    assert site.list_done_jobs() == [job for job in range(189) if job != skipped_job]
+
+
 def test_error_after_the_last_yield_fails_the_attempt(create_site):
     async def calibrate(batch):
         yield {"image": [b"i"] * len(batch), "mask": [b""] * len(batch)}

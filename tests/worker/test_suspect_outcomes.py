@@ -1,11 +1,14 @@
 """R20: an outcome does not count if a fault of the machine may have truncated the job's work."""
 
+import os
 import shutil
 import tempfile
 import time
 
 import pytest
 
+from skyledger.worker.failures import InfrastructureError
+from skyledger.worker.processes.space import check_free_space
 from tests.worker.site import IMAGE_BLOCK
 from tests.worker.test_isolation import assert_jobs_succeed, build_command_keys, run_jobs
 
@@ -47,6 +50,18 @@ def test_success_does_not_count_if_tmpdir_was_full_meanwhile(
     script = f"touch {marker}; timeout 5 sh -c 'while [ -e {marker} ]; do sleep 0.01; done' || rm {marker}"
     site = install_function(f"os.system({script!r})", **(build_command_keys(script) if is_command else {}))
     assert_job_is_returned(site, caplog, "is full")
+
+
+def test_tmpdir_without_free_inodes_is_full(tmp_path, monkeypatch):
+    def set_inodes(total_count, free_count):
+        fields = (4096, 4096, 1 << 30, 1 << 30, 1 << 30, total_count, free_count, free_count, 0, 255)
+        monkeypatch.setattr(os, "statvfs", lambda _: os.statvfs_result(fields))
+
+    set_inodes(0, 0)  # As on btrfs, which has no limit.
+    check_free_space(str(tmp_path))
+    set_inodes(300, 1)
+    with pytest.raises(InfrastructureError, match="is full"):
+        check_free_space(str(tmp_path))
 
 
 def test_space_that_numpy_cannot_reserve_uses_no_attempt(install_function, caplog):

@@ -161,6 +161,15 @@ def _has_stale_import(namespace: dict[str, Any]) -> bool:
 
 def _import_libraries(names: list[str], directory_name: str) -> bool:
     """Return False if the imports left state that forks would lose or must not share."""
+
+    def record_new_path(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("os.mkdir", "tempfile.mkstemp") and os.getpid() == pid:
+            path = os.fsdecode(arguments[0])
+            if "__pycache__" not in path and not os.path.exists(path):
+                new_paths.append(path)
+
+    pid, new_paths = os.getpid(), list[str]()
+    sys.addaudithook(record_new_path)
     gc.freeze()  # `gc.get_objects` then returns only new objects.
     resources = _list_process_resources()
     values: list[object] = [sys.path]
@@ -175,6 +184,7 @@ def _import_libraries(names: list[str], directory_name: str) -> bool:
     return not (
         _list_process_resources() != resources
         or any(issubclass(kind, random.Random | numpy.random.BitGenerator) for kind in new_types)
+        or any(map(os.path.exists, new_paths))  # Such as a private directory under $SCRATCH.
         or _holds_text(values, (directory_name, _IMPORT_TMPDIR))
     )
 

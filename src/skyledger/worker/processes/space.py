@@ -10,6 +10,7 @@ from skyledger.worker.faults import NO_SPACE_ERRNOS
 
 # TMPDIR counts as full once its free space is within a margin. Writing the margin takes several samples.
 MIN_MARGIN_BYTES, MAX_MARGIN_BYTES, MARGIN_SHARE = 64 << 10, 32 << 20, 1 / 16
+MAX_MARGIN_INODES = 1024
 MAX_WRITE_BYTES_PER_S = 8 << 30
 MIN_SAMPLE_INTERVAL_S, MAX_SAMPLE_INTERVAL_S = 0.001, 0.1
 PROBE_BYTES = 4096
@@ -65,6 +66,9 @@ def check_free_space(directory: str) -> None:
 
 
 def _measure_usable_bytes(directory: str) -> float:
+    status = os.statvfs(directory)
+    if status.f_favail < min(MARGIN_SHARE * status.f_files, MAX_MARGIN_INODES):
+        return -1
     usage = shutil.disk_usage(directory)
     if not usage.total:  # ramfs and some FUSE filesystems report no size.
         return float("inf")

@@ -34,6 +34,9 @@ def read_process_settings() -> list[object]:
         _read_umask(),
         socket.getdefaulttimeout(),
         handlers,
+        [resource.getrlimit(limit) for name, limit in vars(resource).items() if name.startswith("RLIMIT_")],
+        os.getpriority(os.PRIO_PROCESS, 0),
+        os.sched_getaffinity(0),
         threading.active_count(),
     ]
 
