@@ -1,0 +1,86 @@
+"""Open bugs of reuse."""
+
+import asyncio
+import dataclasses
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from skyledger.config.campaign import Policy
+from skyledger.config.reuse import RerunConfig
+from skyledger.plan.builder import assemble_plan
+from skyledger.registry.checkpoints import CheckpointPlanner
+from tests.simulation.pipeline import PIPELINE
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, ONLY_LYRA, SKY
+from tests.simulation.successors import build_variant_plan, submit_plan
+from tests.simulation.test_successors import EXPOSURE, FAST
+
+pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="3.19: a new shard moves unchanged images to another site")
+@simulate_cluster(**FAST, plan_seed=6, exposure_count=8)
+async def test_unchanged_images_are_reused_if_an_added_exposure_creates_a_shard(cluster):
+    def build_plan_without(omitted_index, base_shards=None):
+        exposures = base.exposures.select_rows(np.delete(np.arange(base.exposure_count), omitted_index))
+        return assemble_plan(exposures, base.camera, SKY, pipeline, base_shards)
+
+    base, pipeline = cluster.plan, build_variant_plan(cluster).pipeline
+    added_index, dropped_index = 4, 7
+    await submit_plan(cluster, "a", source := build_plan_without(added_index))
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(2)
+    cluster.pipeline.start_counts.clear()
+    await submit_plan(cluster, "b", build_plan_without(dropped_index, source.shards), reuse_from="a")
+    await cluster.wait_for_acceptance()
+    processed_exposure_ids = {key[0] for key in cluster.pipeline.start_counts if len(key) == 2}
+    assert processed_exposure_ids == {base.exposures.ids.item(added_index)}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="3.19: partly reused blocks ignore max_unaccepted_jobs")
+@simulate_cluster(
+    worker_count=0, shares=ONLY_LYRA, exposure_count=96, policy=Policy(), pipeline={"job_seconds": 0.02}
+)
+async def test_partly_reused_blocks_stop_at_max_unaccepted_jobs(cluster):
+    cluster.add_worker(LYRA, 1)
+    plan = dataclasses.replace(cluster.plan, pipeline=build_variant_plan(cluster).pipeline)
+    await submit_plan(cluster, "a", plan)
+    await cluster.wait_for_acceptance()
+
+    is_changed = np.arange(plan.exposure_count) % 4 > 0
+    exposures = dataclasses.replace(plan.exposures, mjd=np.where(is_changed, 1.0, plan.exposures.mjd))
+    changed_image_count = is_changed.sum() * plan.camera.detector_count
+    policy = replace(cluster.settings.policy, max_unaccepted_jobs=1)
+    cluster.pipeline.start_counts.clear()
+    cluster.pipeline.job_seconds = 0.2
+    with mock.patch.object(CheckpointPlanner, "select_checkpoint", return_value=[]):
+        await submit_plan(
+            cluster, "b", dataclasses.replace(plan, exposures=exposures), reuse_from="a", policy=policy
+        )
+        await asyncio.sleep(60)
+        assert 0 < len(cluster.pipeline.start_counts) < changed_image_count / 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="5.17: the estimate assumes one origin for each block")
+@simulate_cluster(**FAST)
+async def test_dry_run_applies_a_rerun_rule_to_a_minority_of_a_block(cluster):
+    await submit_plan(cluster, "a", build_variant_plan(cluster, [EXPOSURE]))
+    await cluster.wait_for_acceptance()
+    plan = build_variant_plan(cluster)  # Version 2 runs only the added exposure and its patches.
+    plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, version="2"))
+    waiver = replace(
+        PIPELINE,
+        image=replace(PIPELINE.image, reuse_versions=("1",)),
+        patch=replace(PIPELINE.patch, reuse_versions=("1",)),
+    )
+    await submit_plan(cluster, "b", plan, reuse_from="a", pipeline=waiver)
+    await cluster.wait_for_acceptance()
+    await cluster.publish_release()
+    estimate = await submit_plan(
+        cluster, "c", plan, reuse_from="b", pipeline=waiver, rerun=RerunConfig(version="2")
+    )
+    await cluster.wait_for_acceptance()
+    await cluster.publish_release()
+    assert estimate.reused_job_count == (await cluster.operators[LYRA].get_status()).reused_job_count
