@@ -1,5 +1,6 @@
 """The requests that the S3 backend sends, as a scripted server on loopback receives them."""
 
+import errno
 import http.server
 import os
 import threading
@@ -13,6 +14,8 @@ from skyledger.blobs.interface import ThrottledError
 from skyledger.testbed.ports import LOOPBACK_HOST
 from tests.blobs.seaweedfs import use_s3_endpoint
 
+DEFAULT_REPLY = 200, {"ETag": '"1"'}, ""
+
 
 class ScriptedHandler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
@@ -21,7 +24,7 @@ class ScriptedHandler(http.server.BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append(f"{self.command} {unquote(self.path)}")
         self.server.authorization = self.headers["Authorization"]
-        status, headers, body = self.server.replies.pop(0) if self.server.replies else (200, {}, "")
+        status, headers, body = self.server.replies.pop(0) if self.server.replies else DEFAULT_REPLY
         self.send_response_only(status)
         for name, value in (headers | {"Content-Length": len(body)}).items():
             self.send_header(name, value)
@@ -109,3 +112,27 @@ def test_unversioned_bucket_gets_no_request_about_versions(server):
     blobs.delete_old_versions("key")
     blobs.delete_blob("key")
     assert server.requests == ["PUT /bucket/key", "DELETE /bucket/key"]
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        (200, {}, "maintenance"),
+        (200, {}, ""),
+        (200, {"Content-Type": "text/html", "ETag": '"1"'}, "<html></html>"),
+        (206, {"Content-Type": "Text/HTML; charset=utf-8", "Content-Range": "bytes 0-6/7"}, "<html/>"),
+    ],
+)
+def test_gateway_page_is_not_an_object(server, reply):
+    server.replies = [reply]
+    with pytest.raises(OSError, match="gateway") as failure:
+        open_blob_store("s3://bucket", 1).open_blob("key")
+    assert failure.value.errno == errno.EIO
+
+
+def test_gateway_page_confirms_no_write_deletion_or_listing(server):
+    blobs = open_blob_store("s3://bucket", 1)
+    for operation in (lambda key: blobs.put_blob(key, [], 0), blobs.delete_blob, blobs.list_names):
+        server.replies = [(200, {"Content-Type": "text/html"}, "<html></html>")]
+        with pytest.raises(OSError, match="gateway"):
+            operation("key")

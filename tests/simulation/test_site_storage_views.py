@@ -25,6 +25,7 @@ from tests.store.harness import LOCAL, make_file
 
 AT_LYRA = {"storage_sites": (LYRA,), "shares": ONLY_LYRA, "policy": Policy(fence_after_s=3600)}
 STORE, WORKER = "lyra-store-0", "lyra-worker-0"
+MARKER_PATH = "simulated/lyra/marker"
 
 
 async def wait_for_status_text(cluster: SimulatedCluster, expected_text: str) -> None:
@@ -198,7 +199,12 @@ async def test_storage_that_is_restored_from_a_backup_is_used_and_repaired(clust
     packs = [file for file in disk.list_intact_files() if file.kind == FileKind.PUBLISHED]
     disk.restore(backup)
     assert packs and not any(map(disk.has_intact_copy, packs))
+    await wait_for_status_text(cluster, f"make {MARKER_PATH} an empty file")
+    await asyncio.sleep(10)
+    assert not any(map(disk.has_intact_copy, packs))
+    disk.open_file(MARKER_PATH).truncate(0)
     await cluster.wait_until(lambda: all(map(disk.has_intact_copy, packs)), "the packs are restored")
+    await cluster.wait_until(lambda: disk.read_file(MARKER_PATH), "a store has rewritten the marker")
 
 
 @pytest.mark.parametrize("store_count", [2, 3])

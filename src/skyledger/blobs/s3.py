@@ -80,7 +80,8 @@ class S3BlobStore:
     def _attempt_request(self, operation: str, parameters: dict[str, object]) -> Any:
         try:
             reply = getattr(self._client, operation)(Bucket=self._bucket, **parameters)
-            return reply | {"Body": reply["Body"].read()} if "Body" in reply else reply
+            if "Body" in reply:
+                reply["Body"] = reply["Body"].read()
         except Exception as error:  # For example, expired credentials raise `RuntimeError`.
             translated = _translate_error(error)
             is_reload_due = time.monotonic() - self._loaded_at > CREDENTIAL_RELOAD_INTERVAL_S
@@ -88,6 +89,9 @@ class S3BlobStore:
                 with suppress(InputError):
                     self._load_client()
             raise translated from error
+        if _is_gateway_page(operation, reply):
+            raise OSError(errno.EIO, f"{operation} returned no S3 reply, but possibly a gateway's page")
+        return reply
 
     def put_blob(self, key: str, parts: Iterable[Buffer], size: int) -> None:
         send = partial(self._send_request, Key=self._prefix + key)
@@ -192,6 +196,15 @@ def _merge_parts(parts: Iterable[Buffer], part_bytes: int) -> Iterator[bytes]:
         buffer += view
     if buffer:
         yield bytes(buffer)
+
+
+def _is_gateway_page(operation: str, reply: Any) -> bool:
+    """A maintenance or login page may have status 200. Swift labels its empty replies as HTML."""
+    status, headers = reply["ResponseMetadata"]["HTTPStatusCode"], reply["ResponseMetadata"]["HTTPHeaders"]
+    has_body = status != 204 and headers.get("content-length") != "0"
+    if has_body and headers.get("content-type", "").lower().startswith("text/html"):
+        return True
+    return operation == "get_object" and "ContentRange" not in reply and "ETag" not in reply
 
 
 def _translate_error(error: Exception) -> OSError:

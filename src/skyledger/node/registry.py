@@ -138,6 +138,8 @@ class RegistryNode:
         )
 
     async def _get_incarnation(self, _caller: Identity, node: str) -> int:
+        if node in self.registry.store_incarnations:
+            return self.registry.store_incarnations[node]
         return max(group.get_known_incarnation(node) for group in (self.registry_group, self.ledger_group))
 
 

@@ -141,6 +141,8 @@ async def run_store(
                 inventory.admitted_until = sent_at + update.admission_s
             if site_storage:
                 site_storage.monitor.may_create_marker = update is not None and update.may_create_marker
+                if update:
+                    site_storage.generations.apply_update(update, sent_at)
             if update:
                 cleaner.apply_update(update)
                 if update.blocks or update.superseded_campaigns:

@@ -26,6 +26,13 @@ class MountReport(Message, frozen=True):
     is_rejected: bool  # The store has lost a comparison, and has not returned to service.
 
 
+class GenerationChange(Message, frozen=True):
+    """R16.5: `following` is written to the copy of the storage that has `previous`."""
+
+    previous: int
+    following: int
+
+
 LOCATE_STORAGE = Method("store.locate_storage", type(None), StorageAddress, (Role.WORKER,))
 # A store that is out of service answers too, or stores that all reject each other would never recover.
 DESCRIBE_MOUNT = Method(
@@ -33,6 +40,10 @@ DESCRIBE_MOUNT = Method(
 )
 # The reply is whether the store sees the files. One that is out of service may have the right copy.
 FIND_FILES = Method("store.find_files", list[FileRef], bool, (Role.STORE,), is_diagnostic=True)
+# The reply is False if the store has not been outvoted, and reads `previous` but not `following`.
+REVIEW_GENERATION = Method(
+    "store.review_generation", GenerationChange, bool, (Role.STORE,), is_diagnostic=True
+)
 # Grants or renews the permit to write the files. The caller writes only if it reads the reply on the storage.
 # The reply is None while the write is queued, and the next call keeps its position.
 BEGIN_WRITE: Method[list[FileRef], Probe | None] = Method(

@@ -8,6 +8,7 @@ import msgspec
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileKind, FileRef, Message
+from skyledger.protocol.site_storage import GenerationChange
 from skyledger.protocol.work import Completion
 from skyledger.specs.pipeline import PipelineSpec
 
@@ -97,6 +98,7 @@ class StorageStatus(Message, frozen=True):
     failure: str | None
     write_failure: str | None
     versioning_failure: str | None  # Old versions of objects cannot be deleted.
+    written_change: GenerationChange | None = None  # The latest that the registry may record.
 
     @property
     def is_writable(self) -> bool:
@@ -159,6 +161,8 @@ class RetentionUpdate(Message, frozen=True):
     may_create_marker: bool = False  # The site's storage has never been used.
     # Until this long after the heartbeat, the leader starts an audit if the store falls silent.
     admission_s: float = math.inf
+    storage_generation: int = 0  # The committed one (R16.5), or 0 before the first.
+    generation_change: GenerationChange | None = None  # The store is to write it.
 
 
 MAX_REQUESTED_BLOCKS = 32

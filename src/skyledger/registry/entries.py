@@ -61,6 +61,13 @@ class StoresAdmitted(Message, frozen=True, tag="stores"):
     store_count: int
 
 
+class StoreReplaced(Message, frozen=True, tag="replaced"):
+    """No machine with a lower incarnation may serve as `store` again."""
+
+    store: str
+    incarnation: int
+
+
 class ViewFrozen(Message, frozen=True, tag="frozen"):
     """The global view when the ledger quorum was lost, so that the next leader shows the same (R9)."""
 
@@ -92,6 +99,7 @@ class StorageBound(Message, frozen=True, tag="storage"):
 
     url: str | None = None  # None: on the stores' own disks.
     has_marker: bool = False  # Once it is true, a missing marker is a fault, and no store creates one.
+    generation: Annotated[int, AddedIn(4)] = 0  # Stores refuse a copy of the storage that lacks it (R16.5).
 
 
 Entry = (
@@ -107,6 +115,7 @@ Entry = (
     | WorkerChange
     | StoresAudited
     | StoresAdmitted
+    | StoreReplaced
     | ViewFrozen
     | ViewUnfrozen
     | Relocation

@@ -26,6 +26,7 @@ class _Snapshot(StoredArray):
     silent_seconds: Annotated[dict[str, int], AddedIn(2)] = {}
     storage: Annotated[entries.StorageBound, AddedIn(2)] = entries.StorageBound()
     store_count: Annotated[int, AddedIn(4)] = 0
+    store_incarnations: Annotated[dict[str, int], AddedIn(4)] = {}
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -43,6 +44,7 @@ class RegistryMachine:
         self.silent_seconds: dict[str, int] = {}  # By silent site.
         self.storage = entries.StorageBound()
         self.store_count = 0  # Of the latest `StoresAdmitted`.
+        self.store_incarnations: dict[str, int] = {}  # Of the replaced stores.
         self.observers: list[Callable[[Entry], None]] = []
 
     @property
@@ -94,6 +96,8 @@ class RegistryMachine:
                 self.audited_tokens = tokens
             case entries.StoresAdmitted(store_count):
                 self.store_count = store_count
+            case entries.StoreReplaced(store, incarnation):
+                self.store_incarnations[store] = incarnation
             case entries.SilenceObserved(silent_seconds):
                 self.silent_seconds = silent_seconds
             case entries.StorageBound():
@@ -124,6 +128,7 @@ class RegistryMachine:
             self.silent_seconds,
             self.storage,
             store_count=self.store_count,
+            store_incarnations=self.store_incarnations,
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -142,6 +147,7 @@ class RegistryMachine:
         self.silent_seconds = state.silent_seconds
         self.storage = state.storage
         self.store_count = state.store_count
+        self.store_incarnations = state.store_incarnations
 
     def _copy_ledger(self, delta: LedgerDelta) -> None:
         for change in delta.campaigns:

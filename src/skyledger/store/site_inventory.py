@@ -157,10 +157,13 @@ class SiteInventory(Inventory):
             await process_items(access_batch, split_batches(indexes, batch_size), THREAD_COUNT)
             if any(isinstance(result, FileFault) for result in results.values()):
                 await self._storage.start_read(self._storage.check_marker)
-        return [
+        states = [
             self._record_result(request, results.get(index), started_at)
             for index, request in enumerate(requests)
         ]
+        if FileState.ABSENT in states and self.retention.is_loaded:  # Such an answer can prove a loss.
+            await self._verifier.generations.verify_storage()
+        return states
 
     def _record_result(
         self, request: FileRanges, result: bytes | FileFault | None, started_at: float

@@ -9,6 +9,8 @@ from skyledger.system.disk_monitor import CallMonitor
 
 MAX_FAILED_CHECKS = 3  # Consecutive ones. S3 answers a small share of all requests with an error.
 MAX_THROTTLED_CHECKS = 30
+WITNESS_TIMEOUT_S = 10.0
+MAX_WITNESSES = 4  # With the store itself, these outvote two hosts with an old copy.
 
 
 class StorageMonitor(CallMonitor):
@@ -24,7 +26,14 @@ class StorageMonitor(CallMonitor):
         self.has_marker = False
         self.outage_count = 0  # How often the marker became unreadable.
         self.mount_failure: str | None = None  # Set while the witnesses use another copy of the storage.
+        self.is_rejected = False  # See `MountReport`.
+        self.generation_failure: str | None = None  # Set while the storage lacks the recorded generation.
         self._failed_check_count = 0
+
+    @property
+    def view_failure(self) -> str | None:
+        """Why this host may see another copy of the storage than the site's."""
+        return "; ".join(filter(None, (self.mount_failure, self.generation_failure))) or None
 
     def _get_progress(self, method: str) -> int:
         """Other machines' writes can delay an fsync for long, so storage that answers reads is only busy."""
@@ -42,7 +51,7 @@ class StorageMonitor(CallMonitor):
                 self.has_marker = False
             if not self.has_marker:
                 return f"{self.storage.address.url} is unavailable: {error.strerror}"
-        return self.mount_failure
+        return self.view_failure
 
     def _ensure_marker(self) -> None:
         if self.may_create_marker:

@@ -17,15 +17,14 @@ from skyledger.protocol.files import FileRef
 from skyledger.protocol.site_storage import DESCRIBE_MOUNT, FIND_FILES, MountReport, Probe, StorageAddress
 from skyledger.store.placement import Placement
 from skyledger.store.server import validate_files
-from skyledger.store.site_monitor import StorageMonitor
+from skyledger.store.site_generation import GenerationTracker
+from skyledger.store.site_monitor import MAX_WITNESSES, WITNESS_TIMEOUT_S, StorageMonitor
 from skyledger.store.site_storage import report_throttling
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results
 
 WRITE_INTERVAL_S = 5.0
 RETRY_INTERVAL_S = 0.5
-WITNESS_TIMEOUT_S = 10.0
-MAX_WITNESSES = 4  # With the store itself, these outvote two hosts with an old copy.
 
 
 class MountVerifier:
@@ -34,6 +33,7 @@ class MountVerifier:
     ) -> None:
         self.write_failure: str | None = None
         self.versioning_failure: str | None = None
+        self.generations = GenerationTracker(monitor, network)
         self._monitor = monitor
         self._storage = monitor.storage
         self._url = monitor.storage.address.url
@@ -41,13 +41,14 @@ class MountVerifier:
         self._network = network
         # The probe has been written once its `sequence` is above 0.
         self._probe = Probe(monitor.store, random.getrandbits(63), 0)
-        self._is_verified = self._is_rejected = False  # See `MountReport`.
+        self._is_verified = False  # See `MountReport`.
         self._needs_repair = False
         self._write_at = get_time()
         self._confirming_stores: list[str] = []  # The witnesses that answer and are not known to disagree.
         self._has_compared = asyncio.Event()
 
     def register_handlers(self, network: Network) -> None:
+        self.generations.register_handlers(network)
         network.register_handler(DESCRIBE_MOUNT, self._describe_mount)
         network.register_handler(FIND_FILES, lambda _caller, files: self._find_files(files))
 
@@ -57,6 +58,8 @@ class MountVerifier:
                 if (is_due := get_time() >= self._write_at) or self.write_failure:
                     await self._write_probe()
                     self._write_at = get_time() + WRITE_INTERVAL_S
+                if is_due or not self.generations.is_verified:
+                    await self._verify_generation()
                 if is_due or not (self._is_verified and self._confirming_stores):
                     await self._compare_probes()
                 if self._needs_repair:  # The storage was restored, or this store has used another copy.
@@ -64,12 +67,18 @@ class MountVerifier:
                     request_repair()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
+    async def _verify_generation(self) -> None:
+        had_failure = self._monitor.generation_failure is not None
+        with suppress(RpcError, OSError):
+            await self.generations.verify_storage()
+            self._needs_repair |= had_failure
+
     async def _write_probe(self) -> None:
         probe = replace(self._probe, sequence=self._probe.sequence + 1)
         try:
             if self._probe.sequence and not await self._has_probe(self._probe):
                 self._needs_repair |= self._is_verified
-                self._is_verified = False
+                self._is_verified = self.generations.is_verified = False
                 self._has_compared.clear()  # A worker of this host would accept the next probe.
             await asyncio.to_thread(self._monitor.run_call, "sync", self._store_probe, probe)
             self._probe, self.write_failure = probe, None
@@ -105,7 +114,7 @@ class MountVerifier:
 
         await gather_results(map(collect_vote, witnesses))
         self._confirming_stores = [store for store in witnesses if store in reports.keys() - disagreeing]
-        own_report = MountReport(self._probe, self._is_verified, self._is_rejected)
+        own_report = MountReport(self._probe, self._is_verified, self._monitor.is_rejected)
         own_side = agreeing | {self._probe.store: own_report}
         own_weight, other_weight = self._weigh_votes(own_side), self._weigh_votes(disagreeing)
         if own_weight <= other_weight:
@@ -113,12 +122,12 @@ class MountVerifier:
                 f"{self._url} lacks what {', '.join(sorted(disagreeing))} just wrote, "
                 "so one side reads an old copy or a faulty cache"
             )
-            if own_weight < other_weight and not self._is_rejected:
+            if own_weight < other_weight and not self._monitor.is_rejected:
                 self._needs_repair |= self._is_verified
-                self._is_rejected = True
+                self._monitor.is_rejected = True
         # Rejected stores must not win only because the store that outvoted them is down.
         elif len(agreeing) == len(witnesses) or not all(report.is_rejected for report in own_side.values()):
-            self._monitor.mount_failure, self._is_rejected = None, False
+            self._monitor.mount_failure, self._monitor.is_rejected = None, False
             self._is_verified |= bool(agreeing)
         self._has_compared.set()
 
@@ -133,18 +142,20 @@ class MountVerifier:
             raise RpcError(
                 ErrorCode.UNAVAILABLE, f"{self._probe.store} has another cluster id or storage URL"
             )
+        if not self.generations.is_verified:  # An unrecorded copy has no vote.
+            await self.generations.verify_storage()
         # A probe that this store cannot read would be a vote against every copy, including its own.
         if self._monitor.has_marker and (probe := self._probe).sequence:
             has_probe = True
             with suppress(ThrottledError):
                 has_probe = await self._has_probe(probe)
             if has_probe:
-                return MountReport(probe, self._is_verified, self._is_rejected)
+                return MountReport(probe, self._is_verified, self._monitor.is_rejected)
         raise RpcError(ErrorCode.UNAVAILABLE, f"{self._probe.store} has no recent probe")
 
     async def check_mount(self) -> None:
         await self._has_compared.wait()
-        if failure := self._monitor.mount_failure:
+        if failure := self._monitor.view_failure:
             raise RpcError(ErrorCode.UNAVAILABLE, failure)
 
     def get_probe(self) -> Probe:
@@ -165,8 +176,10 @@ class MountVerifier:
             return await self._storage.start_read(partial(self._storage.has_files, files))
 
     async def confirm_files(self, files: list[FileRef]) -> bool:
-        """Return whether another host sees `files` too. A store that reaches no witness is trusted."""
+        """Return whether another host sees `files` too. Without a witness, the registry's record decides."""
         await self.check_mount()
+        if not self.generations.is_verified:
+            await self.generations.verify_storage()
         failure, is_refused = None, False
         for store in self._confirming_stores:
             try:
@@ -178,4 +191,8 @@ class MountVerifier:
                     failure = error
         if failure:
             raise failure
-        return not is_refused and await self._find_files([])
+        if is_refused or not await self._find_files([]):
+            return False
+        self.generations.check_freshness()
+        await self.generations.verify_storage()
+        return True

@@ -37,6 +37,7 @@ class SiteStorageService:
 
         self.monitor = StorageMonitor(name, storage, list_witnesses)
         self._verifier = MountVerifier(self.monitor, placement, network, random)
+        self.generations = self._verifier.generations
         self.inventory = SiteInventory(placement, self.monitor, self._verifier, disk, random)
         self._writes = WriteCoordinator(storage, self._verifier, self.inventory.retention)
 
@@ -45,6 +46,7 @@ class SiteStorageService:
         self._writes.register_handlers(network)
         tasks.create_task(self.monitor.run())
         tasks.create_task(self._verifier.run(self.inventory.request_repair))
+        tasks.create_task(self.generations.run())
         tasks.create_task(self.inventory.run_cross_checks(client))
 
     def get_status(self) -> StorageStatus:
@@ -54,6 +56,7 @@ class SiteStorageService:
             self.monitor.failure,
             self._verifier.write_failure,
             self._verifier.versioning_failure,
+            self.generations.written_change,
         )
 
 

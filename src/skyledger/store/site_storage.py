@@ -5,24 +5,29 @@ import errno
 import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 from typing import TypeVar
 
 from skyledger.blobs.backends import open_blob_store
 from skyledger.blobs.filesystem import is_abandoned_temporary
 from skyledger.blobs.interface import ThrottledError
+from skyledger.config.storage import parse_storage_url
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import NO_BLOCK, FileRef
-from skyledger.protocol.site_storage import Probe, StorageAddress
+from skyledger.protocol.site_storage import GenerationChange, Probe, StorageAddress
 from skyledger.protocol.storage import BlockKey
+from skyledger.store.container import Container, CorruptFileError
 from skyledger.store.layout import FILES_DIRECTORY, format_path, parse_name
 from skyledger.store.stored_files import StoredFiles
 from skyledger.system.disk import Buffer
+from skyledger.system.mounts import find_missing_mount
 
 ResultT = TypeVar("ResultT")
 
 MARKER_NAME = "marker"
-MARKER_TEXT = b"skyledger uses this directory only while this file exists.\n"  # Nothing reads it.
+MARKER_TEXT = b"skyledger uses this directory only while this file exists.\n"
+GENERATION_FILE_COUNT = 256  # Used in rotation, so that a delayed write does not replace the latest.
 PROBE_DIRECTORY = "probes"
 PROBE_BYTES = 4096  # A smaller file may fit its inode, and so be written on a full filesystem.
 THREAD_COUNT = 32  # For reads, and as many for writes.
@@ -37,6 +42,10 @@ def report_throttling(url: str) -> Iterator[None]:
     except ThrottledError as error:
         message = f"{url} is overloaded: {error.strerror}"
         raise RpcError(ErrorCode.OVERLOADED, message, retry_after_s=THROTTLED_RETRY_S) from error
+
+
+def _build_generation_probe(generation: int) -> Probe:
+    return Probe(f"generation-{generation % GENERATION_FILE_COUNT}", 0, generation)
 
 
 class SiteStorage(StoredFiles):
@@ -74,6 +83,9 @@ class SiteStorage(StoredFiles):
 
     def create_marker(self, store: str, witnesses: Iterable[str]) -> None:
         """Refuse until a probe of one of `witnesses` is visible: the path may be local to this host."""
+        location = parse_storage_url(self.address.url)
+        if not location.bucket and (mount_point := find_missing_mount(Path("/", location.path))):
+            raise OSError(errno.ENODEV, f"{mount_point} is not mounted, although /etc/fstab lists it")
         self.write_probe(Probe(store, 0, 0))
         if set(self._blobs.list_names(self._probe_directory)).isdisjoint(witnesses):
             raise OSError(errno.ENODEV, "no other store has written to it yet, so it may not be shared")
@@ -97,11 +109,37 @@ class SiteStorage(StoredFiles):
         nonce, sequence = _PROBE_VALUE.unpack(contents.ljust(_PROBE_VALUE.size))
         return bool(nonce == probe.nonce and sequence >= probe.sequence)
 
+    def find_generation_failure(self, generation: int) -> str | None:
+        """R16.5: return why this may be another copy. An empty marker states that it is the right one."""
+        probe = _build_generation_probe(generation)
+        if not generation or self.has_probe(probe) or self._has_empty_marker():
+            return None
+        return (
+            f"{self.address.url} lacks the latest generation, which the registry has recorded, so it may be "
+            f"an old copy; only if it was restored from a backup, make {self._marker_key} an empty file"
+        )
+
+    def _has_empty_marker(self) -> bool:
+        with closing(self._blobs.open_blob(self._marker_key)) as blob:
+            return not blob.read(0, len(MARKER_TEXT)).strip()
+
+    def write_generation(self, change: GenerationChange) -> None:
+        if self._has_empty_marker() and self.has_probe(_build_generation_probe(change.previous)):
+            # The registry has recorded this copy, and later copies must not inherit the operator's statement.
+            self._blobs.put_blob(self._marker_key, [MARKER_TEXT], len(MARKER_TEXT))
+        probe = _build_generation_probe(change.following)
+        if probe.store == _build_generation_probe(change.previous).store and change.previous:
+            raise OSError(errno.EEXIST, f"{probe.store} holds the recorded generation")
+        self.write_probe(probe)
+        with suppress(OSError):  # The stores' own probes report a missing permission.
+            self.delete_old_probes(probe.store)
+
     def has_files(self, files: Iterable[FileRef]) -> bool:
         try:
             for file in files:
-                self._blobs.open_blob(self._format_key(file)).close()
-        except FileNotFoundError:
+                with closing(self._blobs.open_blob(self._format_key(file))) as blob:
+                    Container(blob, file).verify_size()
+        except (FileNotFoundError, CorruptFileError):
             self.check_marker()
             return False
         return True

@@ -1,18 +1,29 @@
 """Binds the site to one `storage` setting, so that another or an unmounted one never looks like a loss."""
 
+import math
+import time
 from collections.abc import Iterator
+
+from msgspec.structs import replace
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.site_storage import GenerationChange
 from skyledger.protocol.storage import StoreHeartbeat
 from skyledger.registry.entries import StorageBound
 from skyledger.registry.leader.context import LeaderContext
+from skyledger.system.clock import get_time
+
+GENERATION_INTERVAL_S = 4.0
 
 
 class StorageBinding:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
         self._refused_urls: dict[str, str | None] = {}  # By store.
+        self._requested_generation = 0
+        self._requested_at = -math.inf
+        self._is_committing = False
         context.problem_sources.append(self._describe_refusals)
 
     async def admit_store(self, heartbeat: StoreHeartbeat) -> bool:
@@ -30,6 +41,31 @@ class StorageBinding:
         if status.has_marker:
             await self._context.commit_entry(StorageBound(url, has_marker=True))
         return not status.has_marker
+
+    def advance_generation(self, heartbeat: StoreHeartbeat) -> GenerationChange | None:
+        """R16.5: commit the generation that an admitted store has written, or return the next to write."""
+        status, generation = heartbeat.storage, self._context.machine.storage.generation
+        if status is None or not status.is_writable or heartbeat.disk_failure or self._is_committing:
+            return None
+        if (change := status.written_change) and change.previous == generation:
+            # A slow commit must not delay the reply, or the store would seem silent.
+            self._context.start_task(self._commit_generation, change)
+            self._is_committing = True
+        elif get_time() >= self._requested_at + GENERATION_INTERVAL_S:
+            self._requested_at = get_time()
+            # With the wall clock, a registry that is restored from a backup does not repeat a number.
+            self._requested_generation = 1 + max(
+                generation, self._requested_generation, int(time.time() / GENERATION_INTERVAL_S)
+            )
+            return GenerationChange(generation, self._requested_generation)
+        return None
+
+    async def _commit_generation(self, change: GenerationChange) -> None:
+        try:
+            if (storage := self._context.machine.storage).generation == change.previous:
+                await self._context.commit_entry(replace(storage, generation=change.following))
+        finally:
+            self._is_committing = False
 
     def _may_have_files(self) -> bool:
         machine = self._context.machine

@@ -27,6 +27,7 @@ from skyledger.protocol.storage import (
 )
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.storage_binding import StorageBinding
+from skyledger.registry.leader.store_incarnations import StoreIncarnations
 from skyledger.registry.leader.store_list import StoreList
 from skyledger.system.clock import get_time
 from skyledger.system.errors import NodeReplacedError
@@ -87,18 +88,21 @@ class StoreMonitor:
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
         self.has_colocated_files = False  # Since the auditor last cleared it.
         self._binding = StorageBinding(context)
+        self._incarnations = StoreIncarnations(context)
         self.store_list = StoreList(context)
         context.problem_sources.append(self._find_disk_problems)
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
         await self.store_list.admit_store(heartbeat)
+        admitted_until = self._last_report_times[heartbeat.store] + REPLACE_COPIES_AFTER_S
+        await self._incarnations.admit_replacement(heartbeat, admitted_until)
         previous = self._heartbeats.get(heartbeat.store, heartbeat)
-        if heartbeat.incarnation < previous.incarnation:
+        if heartbeat.incarnation < (incarnation := self._incarnations.get_latest(heartbeat.store)):
             # An audit may have counted its copies, so another must follow, but not after each restart.
             if heartbeat.ledger_sequence:
                 self._predecessor_tokens[heartbeat.store] = heartbeat.contents_token
                 self.contents_changed.emit()
-            raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, previous.incarnation)))
+            raise RpcError(ErrorCode.REVOKED, str(NodeReplacedError(heartbeat.store, incarnation)))
         may_create_marker = await self._binding.admit_store(heartbeat)
         was_expired = get_time() - self._last_report_times[heartbeat.store] >= REPLACE_COPIES_AFTER_S
         if was_expired or previous is heartbeat or previous.contents_token != heartbeat.contents_token:
@@ -118,6 +122,8 @@ class StoreMonitor:
             self._retention_log.get_update(heartbeat.ledger_sequence),
             may_create_marker=may_create_marker,
             admission_s=REPLACE_COPIES_AFTER_S,
+            storage_generation=self._context.machine.storage.generation,
+            generation_change=self._binding.advance_generation(heartbeat),
         )
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
             return msgspec.structs.replace(update, blocks=update.blocks + requested)

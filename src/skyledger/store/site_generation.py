@@ -1,0 +1,88 @@
+"""R16.5: checks that a store sees the copy of the site's storage that the registry has recorded.
+
+Stores keep writing numbered files, and the registry commits the latest number. An old copy lacks that file.
+"""
+
+import asyncio
+import logging
+import math
+from functools import partial
+
+from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.site_storage import REVIEW_GENERATION, GenerationChange
+from skyledger.protocol.storage import RetentionUpdate
+from skyledger.store.site_monitor import MAX_WITNESSES, WITNESS_TIMEOUT_S, StorageMonitor
+from skyledger.store.site_storage import report_throttling
+from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_results
+
+logger = logging.getLogger(__name__)
+
+
+class GenerationTracker:
+    def __init__(self, monitor: StorageMonitor, network: Network) -> None:
+        self.is_verified = False  # The latest read found the recorded generation.
+        self.written_change: GenerationChange | None = None
+        self._monitor = monitor
+        self._storage = monitor.storage
+        self._network = network
+        self._generation: int | None = None  # None until a leader has answered a heartbeat.
+        self._valid_until = -math.inf
+        self._requested_changes = asyncio.Queue[GenerationChange](1)
+
+    def register_handlers(self, network: Network) -> None:
+        network.register_handler(REVIEW_GENERATION, self._review_change)
+
+    def apply_update(self, update: RetentionUpdate, sent_at: float) -> None:
+        self._generation, self._valid_until = update.storage_generation, sent_at + update.admission_s
+        if update.generation_change and not self._requested_changes.full():
+            self._requested_changes.put_nowait(update.generation_change)
+
+    def check_freshness(self) -> None:
+        """A copy that was made since the leader's last reply has the generation of that reply."""
+        if get_time() >= self._valid_until:
+            message = f"no registry leader has recently named the generation of {self._storage.address.url}"
+            raise RpcError(ErrorCode.UNAVAILABLE, message)
+
+    async def verify_storage(self) -> None:
+        """Raises `RpcError` or `OSError` unless this host reads the recorded generation now."""
+        if self._generation is None:
+            raise RpcError(
+                ErrorCode.UNAVAILABLE, "no registry leader has admitted this store since its start"
+            )
+        failure = self._monitor.generation_failure = await self._find_failure(self._generation)
+        self.is_verified = failure is None
+        if failure:
+            raise RpcError(ErrorCode.UNAVAILABLE, failure)
+
+    async def _find_failure(self, generation: int) -> str | None:
+        with report_throttling(self._storage.address.url):
+            return await self._storage.start_read(partial(self._storage.find_generation_failure, generation))
+
+    async def run(self) -> None:
+        while True:
+            change = await self._requested_changes.get()
+            try:
+                if change.previous == self._generation and await self._write_generation(change):
+                    self.written_change = change
+            except (OSError, RpcError) as error:  # The leader asks again.
+                logger.debug("cannot write generation %d: %s", change.following, error)
+
+    async def _write_generation(self, change: GenerationChange) -> bool:
+        """Return whether the registry may record it. A store on a fresh copy must not exclude the others."""
+        await self.verify_storage()
+        await asyncio.to_thread(self._storage.write_generation, change)
+        await self.verify_storage()  # The mount may have changed before the write.
+        witnesses = self._monitor.list_witnesses()[:MAX_WITNESSES]
+        return all(await gather_results(self._request_review(store, change) for store in witnesses))
+
+    async def _request_review(self, store: str, change: GenerationChange) -> bool:
+        try:
+            return await self._network.call(store, REVIEW_GENERATION, change, timeout_s=WITNESS_TIMEOUT_S)
+        except RpcError as error:
+            return not error.is_overload
+
+    async def _review_change(self, _caller: Identity, change: GenerationChange) -> bool:
+        if self._monitor.is_rejected or await self._find_failure(change.following) is None:
+            return True
+        return await self._find_failure(change.previous) is not None
