@@ -52,7 +52,10 @@ class EmulatedWorker:
         if reply.pipeline:
             self._pipeline, name, version = reply.pipeline, reply.plan.campaign, reply.pipeline.version
             self._state = replace(
-                self._state, campaign=name, pipeline_version=version, announced=(name, version)
+                self._state,
+                campaign=name,
+                pipeline_version=version,
+                announced=work.hash_pipeline(reply.plan, reply.pipeline),
             )
         for lease in reply.leases:
             self._held[lease.lease_id] = work.HeldLease(
@@ -67,7 +70,9 @@ class EmulatedWorker:
         self._samples.append(work.DurationSample(lease.block, duration_s, 1, lease.lease_id))
         self._finish_times[lease.lease_id] = get_time()
         self._poller.request_poll(0.0)
-        report = work.ReportRequest([self._build_completion(lease, duration_s)], [], 0.0)
+        report = work.ReportRequest(
+            [self._build_completion(lease, duration_s)], [], 0.0, pipeline_digest=self._state.announced
+        )
         await RetryBudget().retry_call(
             lambda: self._front_end.call_once(work.REPORT_WORK, report), lambda _: 1.0
         )

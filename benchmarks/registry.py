@@ -31,7 +31,7 @@ from skyledger.net.transport import open_network
 from skyledger.plan.builder import build_plan
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
-from skyledger.protocol.work import ReportRequest
+from skyledger.protocol.work import ReportRequest, hash_pipeline
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.testbed.disks import measure_disk_usage
 
@@ -100,12 +100,21 @@ def run_generators(generator: Generator, workload: Workload) -> None:
         list(pool.map(_run_generator, [generator] * workload.process_count))
 
 
-def send_reports(scenario: Scenario, cluster_file: Path, epoch: int, window: int, workload: Workload) -> None:
+def send_reports(
+    scenario: Scenario,
+    cluster_file: Path,
+    epoch: int,
+    pipeline_digest: bytes,
+    window: int,
+    workload: Workload,
+) -> None:
     cluster, site, random = load_cluster(cluster_file), scenario.sites[0], np.random.default_rng()
 
     async def report_batches(relay: ReportRelay) -> None:
         for batch in workload.iterate_batches():
-            request = ReportRequest([draw_completion(scenario, epoch, batch, random)], [], 0.0)
+            request = ReportRequest(
+                [draw_completion(scenario, epoch, batch, random)], [], 0.0, pipeline_digest=pipeline_digest
+            )
             await relay.report_work(Identity(site, Role.WORKER), request)
 
     async def run_window() -> None:
@@ -153,8 +162,9 @@ async def measure_registry(
         for node in testbed.nodes:
             if node.role == Role.STORE and (node.site != site or options.no_sealing):
                 await node.process.kill()
-        epoch = (await operator.get_records()).blocks[0].epoch
-        generator = partial(send_reports, scenario, testbed.paths.cluster_file, epoch, options.window)
+        records = await operator.get_records()
+        epoch, digest = records.blocks[0].epoch, hash_pipeline(records.spec.plan, records.spec.pipeline)
+        generator = partial(send_reports, scenario, testbed.paths.cluster_file, epoch, digest, options.window)
         registries = testbed.list_nodes(site, Role.REGISTRY)
         pids = [node.process.pid for node in registries]
         initial_cpu_s = measure_cpu_seconds(pids)

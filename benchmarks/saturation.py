@@ -20,7 +20,7 @@ from skyledger.config.scenario import load_scenario
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import FRONT_END_LANE, Identity, RpcError
 from skyledger.net.transport import open_network
-from skyledger.protocol.work import MIN_HOLD_S, REPORT_TIMEOUT_S, REPORT_WORK, ReportRequest
+from skyledger.protocol.work import MIN_HOLD_S, REPORT_TIMEOUT_S, REPORT_WORK, ReportRequest, hash_pipeline
 from skyledger.system.backoff import Backoff
 from skyledger.testbed.cluster import open_site_operator
 from skyledger.worker.row_replication import RowReplicator
@@ -34,6 +34,7 @@ async def send_reports(options: argparse.Namespace) -> Counter[int]:
     async with open_site_operator(cluster, directory, site) as operator:
         records = await operator.get_records()
     graph, stores = records.spec.graph, cluster.list_nodes(site, Role.STORE)
+    pipeline_digest = hash_pipeline(records.spec.plan, records.spec.pipeline)
     batches = (
         Batch(block, range(graph.job_counts[block])[start : start + options.batch_size], start)
         for block in range(graph.shard_count + options.index, graph.block_count, options.count)
@@ -44,9 +45,10 @@ async def send_reports(options: argparse.Namespace) -> Counter[int]:
         while time.time() < options.start_at + options.seconds:
             batch, receipts, backoff = next(batches), {}, Backoff(MIN_RETRY_DELAY_S, MIN_HOLD_S)
             completion = draw_completion(scenario, records.blocks[batch.block].epoch, batch, random)
+            request = ReportRequest([completion], [], 0.0, pipeline_digest=pipeline_digest)
             while True:
                 try:
-                    reply = await replicator.send_report(ReportRequest([completion], [], 0.0), receipts, call)
+                    reply = await replicator.send_report(request, receipts, call)
                     break
                 except RpcError as error:
                     if error.code not in RETRYABLE_CODES:

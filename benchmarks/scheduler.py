@@ -158,7 +158,9 @@ class Worker:
     def _build_poll(self) -> PollRequest:
         name, version = self._site.campaign.name, self._site.campaign.pipeline.version
         held, samples, self._samples = tuple(self._held.values()), tuple(self._samples), []
-        return PollRequest(self._name, 0, 1, name, held, samples, (), version, announced=(name, version))
+        return PollRequest(
+            self._name, 0, 1, name, held, samples, (), version, announced=self._site.campaign.pipeline_digest
+        )
 
     def _apply_reply(self, reply: PollReply) -> None:
         self.reply_count += 1

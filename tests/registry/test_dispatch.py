@@ -29,7 +29,8 @@ class Leader:
     def build_poll(self, worker, sequence, leases=(), status=WorkerStatus.WAITING, first_sequence=None):
         empty, version = BitMap().serialize(), self.site.campaign.ledger.pipeline.version
         held = [HeldLease(item.lease_id, item.block, item.epoch, item.jobs, empty, 0.0) for item in leases]
-        fields = {"announced": (CAMPAIGN, version), "first_sequence": first_sequence or sequence}
+        digest = self.site.campaign.ledger.pipeline_digest
+        fields = {"announced": digest, "first_sequence": first_sequence or sequence}
         return RelayedPoll(
             PollRequest(worker, sequence, 1, CAMPAIGN, held, [], [], version, machine="host", **fields),
             status,

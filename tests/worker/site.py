@@ -54,6 +54,7 @@ from skyledger.protocol.work import (
     PollRequest,
     ReportReply,
     ReportRequest,
+    hash_pipeline,
 )
 from skyledger.registry.schemas import ProvisionalSchemas
 from skyledger.store.client import StoreClient
@@ -246,7 +247,7 @@ class FakeSite:
     async def answer_poll(self, request: PollRequest) -> PollReply | None:
         self.polls.append(request)
         expected = (self.plan_file.campaign, self.pipeline.version)
-        if request.announced != expected:
+        if request.announced != hash_pipeline(self.plan_file, self.pipeline):
             return PollReply(request.sequence, self.plan_file, [], [], self.pipeline)
         is_loaded = (request.campaign, request.pipeline_version) == expected
         if not (request.is_final or (is_loaded and (self._grants or self._cancelled_ids))):

@@ -18,6 +18,7 @@ from skyledger.protocol.problems import Problem
 from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, MoveReason, OwnershipEvent
 from skyledger.protocol.sites import SiteReport
 from skyledger.protocol.storage import BlockKey
+from skyledger.protocol.work import hash_pipeline
 
 
 @dataclass(slots=True)
@@ -62,6 +63,8 @@ class Campaign:
         self.reusing_blocks: defaultdict[BlockKey, set[int]] = defaultdict(set)
         self.pipeline = spec.pipeline  # The version for jobs that are not yet done.
         self.pipelines = [spec.pipeline]
+        self.pipeline_digest = hash_pipeline(spec.plan, spec.pipeline)
+        self.pipeline_digests = {self.pipeline_digest}
         self.catalog_schema: CatalogSchema | None = None
         self.exclusions: dict[int, list[tuple[BitMap, str]]] = {}  # By block: disjoint jobs, and the reason.
         self.totals: defaultdict[str, SiteTotals] = defaultdict(SiteTotals)
@@ -222,7 +225,8 @@ class Campaign:
             case control.RaiseExclusionLimit(fraction):
                 self.max_excluded_fraction = fraction
             case control.UpdatePipeline(pipeline):
-                self.pipeline = pipeline
+                self.pipeline, self.pipeline_digest = pipeline, hash_pipeline(self.spec.plan, pipeline)
+                self.pipeline_digests.add(self.pipeline_digest)
                 if pipeline not in self.pipelines:
                     self.pipelines.append(pipeline)
             case control.ExcludeJobs(job_sets):

@@ -1,9 +1,10 @@
 """Between a worker and its site's registry leader, through a front end. Job sets are pyroaring bitmaps."""
 
 import enum
+import hashlib
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, msgpack
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -28,7 +29,7 @@ MIN_WORKER_TIMEOUT_S = 5.0
 # Keepalives detect a dead leader. Repeating a report to one that is merely slow would only add to its load.
 REPORT_TIMEOUT_S = 300.0
 
-StoreGeneration = tuple[int, int]  # A leader's term, and how often it has seen a store change.
+StoreGeneration = tuple[int, int]  # A leader's term, and a number that rises with each store change.
 
 
 class Lease(Message, frozen=True):
@@ -116,7 +117,7 @@ class PollRequest(Message, frozen=True):
     unreadable_blocks: tuple[int, ...]  # Inputs that could not be read. Their readers' leases were dropped.
     pipeline_version: str | None = None  # The version that the worker has loaded.
     problem: str | None = None  # A local fault, or why the worker cannot load the current version.
-    announced: tuple[str, str] | None = None  # The campaign and pipeline version announced to the worker.
+    announced: bytes | None = None  # The `hash_pipeline` of what was last announced to the worker.
     # The sequence number of the poll's first revision. All revisions of a poll share one reply.
     first_sequence: int = 0
     hold_s: float = MIN_HOLD_S  # The front end responds after this time, even without a reply.
@@ -234,6 +235,9 @@ class ReportRequest(Message, frozen=True):
     cancelled_slot_seconds: float  # Used by jobs of cancelled leases since the last report.
     fetches: FetchUsage | None = None  # The input fetches since the last report.
     store_generation: StoreGeneration | None = None  # The latest that the worker knew before its upload.
+    # A worker can outlive a restore of the ledger from a backup, so the leader checks these two.
+    pipeline_digest: bytes = b""  # The `hash_pipeline` of all outcomes.
+    leased_exclusions: tuple[Annotated[int, Meta(ge=0, lt=1 << 32)], ...] = ()  # See `exclusion_reason`.
 
     @property
     def size(self) -> int:
@@ -272,6 +276,11 @@ class ReportReply(Message, frozen=True):
     stale_holders: list[str] = []
     store_generation: StoreGeneration | None = None
     needs_upload: bool = False  # Nothing was committed, because a pack has lost a copy since its upload.
+
+
+def hash_pipeline(plan: FileRef, pipeline: PipelineSpec) -> bytes:
+    """After a restore from a backup, a campaign's name or a `version` can name something else."""
+    return hashlib.sha256(msgpack.encode((plan, pipeline))).digest()[:16]
 
 
 def compute_worker_timeout(hold_s: float) -> float:

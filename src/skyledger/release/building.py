@@ -2,6 +2,7 @@
 
 import asyncio
 
+from skyledger.ledger.results import count_results_by_version
 from skyledger.net.rpc import RpcError
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
@@ -35,6 +36,7 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     """Return the release, with its documents stored at this site unless the request is only a check."""
     records = request.records
     try:
+        _check_versions(records)
         await _check_external_inputs(stores, request)
         encoded_plan = await _read_encoded_plan(stores, request)
         await check_sealed_reasons(stores, request, encoded_plan)
@@ -67,6 +69,18 @@ async def build_documents(
 def describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Release:
     documents = {path: describe_document(records.spec.name, data) for path, data in contents.items()}
     return Release(hash_release(records, documents, layout.VERSION), documents, layout.VERSION)
+
+
+def _check_versions(records: CampaignRecords) -> None:
+    """Before cluster version 4, a restored registry accepted the results of a version that it had lost."""
+    known_versions = {None, *(pipeline.version for pipeline in records.list_pipelines())}
+    for total in count_results_by_version(records):
+        if total.reused_from is None and total.version not in known_versions:
+            reason = (
+                f"{total.job_count:,} {total.stage} job(s) ran pipeline version {total.version!r}, which the "
+                "ledger does not have; remedy: run them again with `skyledger submit --supersede`"
+            )
+            raise ReleaseRefusedError([reason], is_permanent=True)
 
 
 async def _check_external_inputs(stores: StoreClient, request: BuildRequest) -> None:

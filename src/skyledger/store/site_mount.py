@@ -109,6 +109,8 @@ class MountVerifier:
         async def collect_vote(store: str) -> None:
             with suppress(RpcError, OSError):
                 report = await self._network.call(store, DESCRIBE_MOUNT, address, timeout_s=WITNESS_TIMEOUT_S)
+                if report.probe.store != store:  # The cluster file has two spellings of one address.
+                    return
                 reports[store] = report
                 (agreeing if await self._has_probe(report.probe) else disagreeing)[store] = report
 

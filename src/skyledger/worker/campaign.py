@@ -15,8 +15,9 @@ from skyledger.pipeline.loader import Pipeline
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.resources import WorkerCapacity, convert_to_mib
-from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest
+from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest, hash_pipeline
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
@@ -50,14 +51,14 @@ class CampaignRunner:
     def __init__(
         self,
         context: WorkerContext,
-        name: str,
+        plan_file: FileRef,
         plan: Plan,
         expander: PlanExpander,
         versions: VersionTracker,
         tasks: asyncio.TaskGroup,
     ) -> None:
         self._context = context
-        self._name = name
+        self._plan_file = plan_file
         self._graph = plan.graph
         self._tasks = tasks
         self._versions = versions
@@ -75,7 +76,7 @@ class CampaignRunner:
             context.stores.read_ranges, context.slot_count, context.resources, self._meter
         )
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
-        self._outbox = Outbox(context, name, self._table, self._meter)
+        self._outbox = Outbox(context, plan_file, self._table, self._meter)
         self._slots = SlotPool(context, self._outbox, self)
 
     @property
@@ -101,7 +102,7 @@ class CampaignRunner:
         environments = self._versions.pipeline.environments if self._versions.pipeline else ()
         return replace(
             request,
-            campaign=self._name,
+            campaign=self._plan_file.campaign,
             leases=self._table.describe_leases(
                 get_time(),
                 with_unreported=delivery_problem is None,
@@ -126,8 +127,8 @@ class CampaignRunner:
             self._slots.drop_cancelled_jobs()
         if recalled := set(filter(None, map(self._table.leases.get, reply.recalled_lease_ids))):
             self._return_unstarted_jobs(recalled.__contains__)
-        versions = self._versions
-        if reply.pipeline is not None and reply.pipeline.version != versions.spec.version:
+        versions, hash_spec = self._versions, partial(hash_pipeline, self._plan_file)
+        if reply.pipeline is not None and hash_spec(reply.pipeline) != hash_spec(versions.spec):
             versions.reload_pipeline(reply.pipeline)
             self._return_unstarted_jobs()
         if reply.file_check:

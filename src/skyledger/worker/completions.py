@@ -70,6 +70,16 @@ class CompletionBuffer:
             for lease, parts in self._parts.items()
         ]
 
+    def list_leased_exclusions(self) -> tuple[int, ...]:
+        """Return the jobs that the leader has told this worker to exclude."""
+        return tuple(
+            job
+            for lease, parts in self._parts.items()
+            if lease.grant.exclusion_reason is not None
+            for part in parts
+            for job in lease.jobs[part.results.indexes].tolist()
+        )
+
     def convert_leaves(self, schema: CatalogSchema | None) -> list[tuple[LeaseState, TimedResults]]:
         """Return the results to report again after the registry has refused their catalog schemas."""
         return [

@@ -11,6 +11,7 @@ from functools import partial
 
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import FRONT_END_LANE, ErrorCode, RpcError
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.work import (
     MAX_COMPLETION_JOBS,
     REPORT_TIMEOUT_S,
@@ -20,7 +21,9 @@ from skyledger.protocol.work import (
     ReportReply,
     ReportRequest,
     StoreGeneration,
+    hash_pipeline,
 )
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.direct import StorageMismatchError
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
@@ -49,7 +52,7 @@ STALL_FAILURE_COUNT = 4
 STALL_HEARTBEAT_COUNT = 10
 MIN_RETRY_DELAY_S = 0.05
 
-_BufferKey = tuple[int, int, bytes, str]  # Block, epoch, digest of the input manifests and pipeline version.
+_BufferKey = tuple[int, int, bytes, bytes]  # Block, epoch, and digests of the input manifests and pipeline.
 
 
 @dataclass(slots=True, eq=False)
@@ -76,13 +79,17 @@ class _Delivery:
 
 
 class Outbox:
-    def __init__(self, context: WorkerContext, campaign: str, leases: LeaseTable, meter: FetchMeter) -> None:
+    def __init__(
+        self, context: WorkerContext, plan_file: FileRef, leases: LeaseTable, meter: FetchMeter
+    ) -> None:
         self._meter = meter
         self._context = context
-        self._campaign = campaign
+        self._plan_file = plan_file
+        self._campaign = plan_file.campaign
+        self._hashed_pipeline: tuple[PipelineSpec, bytes] | None = None
         self._leases = leases
         self._buffers: dict[_BufferKey, tuple[CompletionBuffer, asyncio.TimerHandle]] = {}
-        self._flushed_buffers = asyncio.Queue[tuple[CompletionBuffer, float]]()
+        self._flushed_buffers = asyncio.Queue[tuple[CompletionBuffer, bytes, float]]()
         self._deliveries: list[_Delivery] = []
         self._failures: deque[FailedJobs] = deque()
         self._cancelled_seconds = 0.0
@@ -131,7 +138,7 @@ class Outbox:
             self._has_unsuccessful_work.set()
         if len(results.failures) == len(results.indexes):
             return
-        key = (lease.grant.block, lease.grant.epoch, lease.inputs_digest, lease.pipeline.version)
+        key = (lease.grant.block, lease.grant.epoch, lease.inputs_digest, self._hash_pipeline(lease))
         buffer = self._open_buffer(key)
         if buffer.row_count + len(results.indexes) > MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
@@ -156,6 +163,11 @@ class Outbox:
                 tasks.create_task(self._deliver_buffers())
             await self._report_failures()
 
+    def _hash_pipeline(self, lease: LeaseState) -> bytes:
+        if self._hashed_pipeline is None or self._hashed_pipeline[0] is not lease.pipeline:
+            self._hashed_pipeline = lease.pipeline, hash_pipeline(self._plan_file, lease.pipeline)
+        return self._hashed_pipeline[1]
+
     def _open_buffer(self, key: _BufferKey) -> CompletionBuffer:
         if key not in self._buffers:
             timer = asyncio.get_running_loop().call_later(FLUSH_DELAY_S, self._flush_buffer, key)
@@ -165,7 +177,7 @@ class Outbox:
     def _flush_buffer(self, key: _BufferKey) -> None:
         buffer, timer = self._buffers.pop(key)
         timer.cancel()
-        self._flushed_buffers.put_nowait((buffer, get_time()))
+        self._flushed_buffers.put_nowait((buffer, key[-1], get_time()))
 
     def _add_backlog(self, job_count: int, byte_count: int) -> None:
         self._unreported_job_count += job_count
@@ -179,7 +191,9 @@ class Outbox:
         while True:
             await self._deliver_buffer(*await self._flushed_buffers.get())
 
-    async def _deliver_buffer(self, buffer: CompletionBuffer, flushed_at: float) -> None:
+    async def _deliver_buffer(
+        self, buffer: CompletionBuffer, pipeline_digest: bytes, flushed_at: float
+    ) -> None:
         completion, packs = await asyncio.to_thread(
             buffer.build_completion,
             self._campaign,
@@ -195,11 +209,14 @@ class Outbox:
             if not await self._retry_call(upload, partial(self._context.stores.put_files, packs)):
                 break
             usage = usage or self._meter.take_usage()
-            request = ReportRequest([completion], [], 0.0, usage, store_generation=generation)
+            request = ReportRequest(
+                [completion], [], 0.0, usage, generation, pipeline_digest, buffer.list_leased_exclusions()
+            )
             reply = await self._send_report(subject, request, flushed_at)
         verdicts = reply.verdicts
         self._is_schema_final |= any(verdict.is_schema_final for verdict in verdicts)
         if verdicts and verdicts[0].status == CompletionStatus.SCHEMA_CONFLICT:
+            self._is_schema_final = verdicts[0].is_schema_final  # A restored ledger may have no schema.
             # The expected schema changes at most twice, to the block's and to the ledger's.
             for lease, part in await asyncio.to_thread(buffer.convert_leaves, verdicts[0].expected_schema):
                 self.add_results(lease, *part)
@@ -209,16 +226,27 @@ class Outbox:
                 self._leases.release_jobs(lease, indexes)
         self._add_backlog(-buffer.row_count, -buffer.byte_count)
 
+    def _take_failures(self) -> list[FailedJobs]:
+        """Return the oldest failures, as far as they share a pipeline."""
+        items: list[FailedJobs] = []
+        while self._failures and len(items) < MAX_REPORT_FAILURES:
+            if items and self._failures[0].lease.pipeline is not items[0].lease.pipeline:
+                break
+            items.append(self._failures.popleft())
+        return items
+
     async def _report_failures(self) -> None:
         while True:
             await self._has_unsuccessful_work.wait()
-            items = [self._failures.popleft() for _ in range(min(len(self._failures), MAX_REPORT_FAILURES))]
+            items = self._take_failures()
             if not self._failures:
                 self._has_unsuccessful_work.clear()
             if logs := {item.failure.log: item.log for item in items if item.failure.log}:
                 upload = _Delivery(Backlog.UPLOADS, "storing logs", get_time())
                 await self._retry_call(upload, partial(self._context.stores.put_files, list(logs.items())))
-            request = ReportRequest([], [item.failure for item in items], self._cancelled_seconds)
+            digest = self._hash_pipeline(items[0].lease) if items else b""
+            failures = [item.failure for item in items]
+            request = ReportRequest([], failures, self._cancelled_seconds, pipeline_digest=digest)
             self._cancelled_seconds = 0.0
             await self._send_report("failed and cancelled jobs", request, get_time())
             for item in items:

@@ -18,7 +18,7 @@ from skyledger.protocol.resources import (
     NO_RESOURCES,
     Resources,
 )
-from skyledger.protocol.work import MIN_HOLD_S, PollReply, PollRequest
+from skyledger.protocol.work import MIN_HOLD_S, PollReply, PollRequest, hash_pipeline
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.client import StoreClient
 from skyledger.system.backoff import Backoff
@@ -107,7 +107,7 @@ class _Worker:
         self._drain_at = started_at + DRAIN_START_SHARE * time_limit_s
         self._deadline = started_at + time_limit_s
         self._tasks = tasks
-        self._announced: tuple[str, str] | None = None
+        self._announced: bytes | None = None
         self._plan_file: FileRef | None = None
         self._campaign_task: asyncio.Task[None] | None = None
         self._runner: CampaignRunner | None = None  # Set once the plan is loaded.
@@ -131,7 +131,7 @@ class _Worker:
     def _apply_reply(self, reply: PollReply) -> None:
         if reply.pipeline or not reply.plan:
             self._announced = (
-                (reply.plan.campaign, reply.pipeline.version) if reply.plan and reply.pipeline else None
+                hash_pipeline(reply.plan, reply.pipeline) if reply.plan and reply.pipeline else None
             )
         if reply.plan != self._plan_file or (self._runner is None and reply.pipeline):
             self._switch_campaign(reply.plan, reply.pipeline)
@@ -172,9 +172,7 @@ class _Worker:
         versions = VersionTracker(self._context, pipeline or plan.pipeline)
         await versions.load_version()
         async with asyncio.TaskGroup() as tasks:
-            runner = self._runner = CampaignRunner(
-                self._context, plan_file.campaign, plan, expander, versions, tasks
-            )
+            runner = self._runner = CampaignRunner(self._context, plan_file, plan, expander, versions, tasks)
             logger.info("%s loaded campaign %s", self._context.worker_id, plan_file.campaign)
             self._context.poller.request_poll(0.0)
             await runner.run()

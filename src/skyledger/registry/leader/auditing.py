@@ -1,6 +1,7 @@
 """Decides when the site's holdings are checked, and tells `status`, drains and other sites the results."""
 
 import asyncio
+import time
 from collections.abc import Callable, Iterator
 
 from pyroaring import BitMap
@@ -56,7 +57,7 @@ class Auditor:
         self._repairer = repairer
         self._monitor = monitor
         self._tokens = context.machine.audited_tokens
-        self._change_count = 0
+        self._change_count = int(time.time() * 1e6)  # A restore from a backup repeats terms.
         self._audits: dict[str, CampaignAudit] = {}
         self._observed: dict[str, _ObservedHoldings] = {}
         # Done jobs exist at this site only, so their repair must not wait for fetches over a slow link.

@@ -5,9 +5,11 @@ import itertools
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext
 
+from pyroaring import BitMap
+
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, ReportResult
-from skyledger.protocol.work import Completion, CompletionResult, ReportReply, ReportRequest
+from skyledger.protocol.work import Completion, CompletionResult, Failure, ReportReply, ReportRequest
 from skyledger.registry.entries import Entry, SlotsUsed
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.pack_verification import PackVerifier
@@ -86,14 +88,26 @@ class OutcomeRecorder:
                 return nodes
         return []
 
+    def _check_ledger_facts(self, request: ReportRequest, outcome: Completion | Failure) -> None:
+        """Raises REVOKED if `outcome` rests on an entry that a restore from a backup has removed."""
+        campaign = self._context.get_campaign(outcome.campaign)
+        if request.pipeline_digest not in campaign.ledger.pipeline_digests:
+            raise RpcError(
+                ErrorCode.REVOKED, f"campaign {campaign.name} has no such plan or pipeline version"
+            )
+        self._context.get_campaign_of_block(outcome.campaign, outcome.block)
+        if request.leased_exclusions and campaign.is_assigned(outcome.block, outcome.epoch):
+            jobs = campaign.select_runnable_jobs(outcome.block, BitMap(request.leased_exclusions))
+            if jobs:
+                raise RpcError(ErrorCode.REVOKED, f"job {jobs[0]} of block {outcome.block} is not excluded")
+
     def _build_entries(self, request: ReportRequest) -> list[Entry]:
         context = self._context
         entries: list[Entry] = []
         for outcomes in (request.completions, request.failures):
             for outcome in outcomes:
-                validate_outcome(
-                    outcome, context.get_campaign_of_block(outcome.campaign, outcome.block).ledger.spec
-                )
+                self._check_ledger_facts(request, outcome)
+                validate_outcome(outcome, context.get_campaign(outcome.campaign).ledger.spec)
                 entries.append(outcome)
         if any(item.spooled and len(item.spooled.holders) < self._majority for item in request.completions):
             raise RpcError(ErrorCode.INVALID, f"spooled rows have fewer than {self._majority} holders")

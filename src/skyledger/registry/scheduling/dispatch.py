@@ -246,7 +246,7 @@ class DispatchMachine:
         if (scheduler := self.scheduler) is None:
             return PollReply(request.sequence, None, [], []) if request.announced else None
         ledger, leases = scheduler.campaign.ledger, []
-        pipeline = None if request.announced == (ledger.name, ledger.pipeline.version) else ledger.pipeline
+        pipeline = None if request.announced == ledger.pipeline_digest else ledger.pipeline
         if request.campaign != ledger.name:
             return PollReply(request.sequence, ledger.spec.plan, [], [], pipeline) if pipeline else None
         if self.knows_all_leases and not (self.is_paused or request.backlog):
