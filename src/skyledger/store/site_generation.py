@@ -72,7 +72,9 @@ class GenerationTracker:
         """Return whether the registry may record it. A store on a fresh copy must not exclude the others."""
         await self.verify_storage()
         await asyncio.to_thread(self._storage.write_generation, change)
-        await self.verify_storage()  # The mount may have changed before the write.
+        await self.verify_storage()  # The mount may have changed before or after the write.
+        if await self._find_failure(change.following):
+            return False
         witnesses = self._monitor.list_witnesses()[:MAX_WITNESSES]
         return all(await gather_results(self._request_review(store, change) for store in witnesses))
 

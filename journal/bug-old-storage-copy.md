@@ -1,0 +1,21 @@
+# 1.11 and 2.17: a store on an old copy of the storage confirmed writes
+
+**Found by** an independent tester (a model) of the known limits. A store and a worker restarted on an old copy while the other store was down, and 22 jobs became done with no file on the real storage.
+
+**Cause.** Stores compared their views only with each other. A lone store, or all stores on the same old copy, had nobody to disagree with, and several such stores also proved losses.
+
+**Fix.** Every 4 s the leader has one store write a numbered file, the generation, and commits its number. A store that lacks it leaves service, confirms nothing, proves no loss and has no vote.
+The last point also ends 2.17, in which an outvoted store on a fresh copy tied with restarted ones. Committing the stores' probes was rejected: a restart overwrites a probe, and probes have no order across restarts.
+A generation is committed only if no other host that has the previous one lacks it, or one store on a fresh copy would exclude the majority.
+
+Storage that is restored from a backup is an old copy too, and only the operator knows that it is the right one. An empty marker states that, as it already did after a total loss.
+
+**Still open: the first start on a bare mount point, with all stores on one host.** A store now creates no marker below a mount point that `/etc/fstab` lists and that is not mounted.
+The script's `--bare-mount-point` has no such entry, and still fails. Its directory differs from that of its control only in the operator's intention: both are empty directories of the root filesystem.
+Refusing both would stop every new site that keeps its storage in a local directory of one host. The files are durable in that directory. Once the mount hides them, the stores leave service for the missing marker and revoke nothing.
+
+**Tests.** `tests/simulation/test_storage_generations.py` and `test_marker_is_created_only_once_the_filesystem_is_mounted`.
+`test_storage_that_is_restored_from_a_backup_is_used_and_repaired` required the trust that was the bug. It now checks that the site waits and says why, empties the marker, and expects the same repair.
+
+**Cost.** One field in cluster version 4. Every 4 s, also when idle: one log entry, one 4 KiB write and about seven reads, plus one read per store every 5 s. A restore of the storage alone needs one step by the operator.
+A store confirms no write before its first heartbeat is answered. Without a witness it needs one more read for each write, and a leader's reply from the last 20 s. A copy that is newer than the latest generation is not detected by this check.
