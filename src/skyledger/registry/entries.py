@@ -99,7 +99,13 @@ class StorageBound(Message, frozen=True, tag="storage"):
 
     url: str | None = None  # None: on the stores' own disks.
     has_marker: bool = False  # Once it is true, a missing marker is a fault, and no store creates one.
-    generation: Annotated[int, AddedIn(4)] = 0  # Stores refuse a copy of the storage that lacks it (R16.5).
+
+
+class GenerationWritten(Message, frozen=True, tag="generation"):
+    """Stores refuse a copy of the storage at `url` that lacks `generation` (R16.5)."""
+
+    url: str
+    generation: int
 
 
 Entry = (
@@ -122,6 +128,7 @@ Entry = (
     | SitePause
     | SilenceObserved
     | StorageBound
+    | GenerationWritten
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, {1: migrate_version_1_entry})
 

@@ -27,6 +27,7 @@ class _Snapshot(StoredArray):
     storage: Annotated[entries.StorageBound, AddedIn(2)] = entries.StorageBound()
     store_count: Annotated[int, AddedIn(4)] = 0
     store_incarnations: Annotated[dict[str, int], AddedIn(4)] = {}
+    storage_generation: Annotated[int, AddedIn(4)] = 0
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -43,6 +44,7 @@ class RegistryMachine:
         self.is_paused = False  # By the site's own operator, for every campaign.
         self.silent_seconds: dict[str, int] = {}  # By silent site.
         self.storage = entries.StorageBound()
+        self.storage_generation = 0
         self.store_count = 0  # Of the latest `StoresAdmitted`.
         self.store_incarnations: dict[str, int] = {}  # Of the replaced stores.
         self.observers: list[Callable[[Entry], None]] = []
@@ -101,7 +103,11 @@ class RegistryMachine:
             case entries.SilenceObserved(silent_seconds):
                 self.silent_seconds = silent_seconds
             case entries.StorageBound():
+                if entry.url != self.storage.url:
+                    self.storage_generation = 0
                 self.storage = entry
+            case entries.GenerationWritten(url, generation) if url == self.storage.url:
+                self.storage_generation = generation
             case entries.ViewFrozen():
                 self.campaigns[entry.campaign].state.frozen_view = entry
             case entries.ViewUnfrozen(campaign):
@@ -129,6 +135,7 @@ class RegistryMachine:
             self.storage,
             store_count=self.store_count,
             store_incarnations=self.store_incarnations,
+            storage_generation=self.storage_generation,
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -146,6 +153,7 @@ class RegistryMachine:
         self.is_paused = state.is_paused
         self.silent_seconds = state.silent_seconds
         self.storage = state.storage
+        self.storage_generation = state.storage_generation
         self.store_count = state.store_count
         self.store_incarnations = state.store_incarnations
 

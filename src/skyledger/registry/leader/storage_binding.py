@@ -4,13 +4,11 @@ import math
 import time
 from collections.abc import Iterator
 
-from msgspec.structs import replace
-
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.site_storage import GenerationChange
 from skyledger.protocol.storage import StoreHeartbeat
-from skyledger.registry.entries import StorageBound
+from skyledger.registry.entries import GenerationWritten, StorageBound
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
 
@@ -44,12 +42,12 @@ class StorageBinding:
 
     def advance_generation(self, heartbeat: StoreHeartbeat) -> GenerationChange | None:
         """R16.5: commit the generation that an admitted store has written, or return the next to write."""
-        status, generation = heartbeat.storage, self._context.machine.storage.generation
+        status, generation = heartbeat.storage, self._context.machine.storage_generation
         if status is None or not status.is_writable or heartbeat.disk_failure or self._is_committing:
             return None
         if (change := status.written_change) and change.previous == generation:
             # A slow commit must not delay the reply, or the store would seem silent.
-            self._context.start_task(self._commit_generation, change)
+            self._context.start_task(self._commit_generation, status.url, change)
             self._is_committing = True
         elif get_time() >= self._requested_at + GENERATION_INTERVAL_S:
             self._requested_at = get_time()
@@ -60,10 +58,10 @@ class StorageBinding:
             return GenerationChange(generation, self._requested_generation)
         return None
 
-    async def _commit_generation(self, change: GenerationChange) -> None:
+    async def _commit_generation(self, url: str, change: GenerationChange) -> None:
         try:
-            if (storage := self._context.machine.storage).generation == change.previous:
-                await self._context.commit_entry(replace(storage, generation=change.following))
+            if self._context.machine.storage_generation == change.previous:
+                await self._context.commit_entry(GenerationWritten(url, change.following))
         finally:
             self._is_committing = False
 

@@ -122,7 +122,7 @@ class StoreMonitor:
             self._retention_log.get_update(heartbeat.ledger_sequence),
             may_create_marker=may_create_marker,
             admission_s=REPLACE_COPIES_AFTER_S,
-            storage_generation=self._context.machine.storage.generation,
+            storage_generation=self._context.machine.storage_generation,
             generation_change=self._binding.advance_generation(heartbeat),
         )
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
