@@ -7,6 +7,7 @@
 **Fix.** Every 4 s the leader has one store write a numbered file, the generation, and commits its number. A store that lacks it leaves service, confirms nothing, proves no loss and has no vote.
 The last point also ends 2.17, in which an outvoted store on a fresh copy tied with restarted ones. Committing the stores' probes was rejected: a restart overwrites a probe, and probes have no order across restarts.
 A generation is committed only if no other host that has the previous one lacks it, or one store on a fresh copy would exclude the majority.
+A shifted schedule showed that the first version still uploaded repairs to an old copy for up to 5 s. A witness that had written a new probe there could also vouch for them. Both now check the generation.
 
 Storage that is restored from a backup is an old copy too, and only the operator knows that it is the right one. An empty marker states that, as it already did after a total loss.
 
@@ -17,5 +18,5 @@ Refusing both would stop every new site that keeps its storage in a local direct
 **Tests.** `tests/simulation/test_storage_generations.py` and `test_marker_is_created_only_once_the_filesystem_is_mounted`.
 `test_storage_that_is_restored_from_a_backup_is_used_and_repaired` required the trust that was the bug. It now checks that the site waits and says why, empties the marker, and expects the same repair.
 
-**Cost.** One field in cluster version 4. Every 4 s, also when idle: one log entry, one 4 KiB write and about seven reads, plus one read per store every 5 s. A restore of the storage alone needs one step by the operator.
+**Cost.** One field in cluster version 4. Every 4 s, also when idle: one log entry, one 4 KiB write and about seven reads, plus one read per store every 5 s and one for each batch that a store uploads. A restore of the storage alone needs one step by the operator.
 A store confirms no write before its first heartbeat is answered. Without a witness it needs one more read for each write, and a leader's reply from the last 20 s. A copy that is newer than the latest generation is not detected by this check.

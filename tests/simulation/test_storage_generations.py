@@ -8,7 +8,7 @@ import pytest
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileKind
-from skyledger.protocol.site_storage import CONFIRM_WRITE, LOCATE_STORAGE
+from skyledger.protocol.site_storage import CONFIRM_WRITE, FIND_FILES, LOCATE_STORAGE
 from skyledger.protocol.storage import Availability
 from skyledger.store import direct
 from skyledger.store.client import StoreClient
@@ -48,6 +48,8 @@ def test_stores_that_restart_on_an_old_copy_confirm_no_write(running_store_count
         await asyncio.sleep(15)
         assert count_done_jobs(cluster, LYRA) == 0
         await wait_for_status_text(cluster, "which the registry has recorded")
+        with pytest.raises(RpcError, match="lacks the latest generation"):  # It is no witness either.
+            await cluster.connect_client(LYRA, Role.STORE).call(STORE, FIND_FILES, [], timeout_s=5)
         filesystem.old_copies.clear()
         for host in stopped_hosts:
             host.start()

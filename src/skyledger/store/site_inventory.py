@@ -81,6 +81,7 @@ class SiteInventory(Inventory):
 
     async def commit_files(self, staged: Sequence[tuple[FileRef, str]]) -> list[FileState]:
         await self._verifier.check_mount()
+        await self._verifier.generations.verify_storage()  # A repair must not fill an old copy.
         files = [file for file, _ in staged]
         self._unconfirmed_files.update(dict.fromkeys(files))
         # The monitor does not time an upload, whose duration depends on its size.

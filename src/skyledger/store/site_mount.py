@@ -167,6 +167,8 @@ class MountVerifier:
 
     async def _find_files(self, files: list[FileRef]) -> bool:
         """The probe shows that this host has not lost the mount, which the writer of `files` may share."""
+        if not self.generations.is_verified:  # It may have written a new probe to an old copy.
+            await self.generations.verify_storage()
         with report_throttling(self._url):
             if not await self.has_files(files):
                 return False
