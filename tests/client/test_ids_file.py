@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import pytest
 
 from skyledger.client.ids_file import parse_ids_file, read_ids_file
@@ -7,9 +9,9 @@ from tests.simulation.settings import build_small_plan
 CUSTOM_COLUMNS = {"id": "frame", "detector": "chip"}
 
 
-def parse_text(directory, text, key_columns):
+def parse_text(directory, text, key_columns, plan=None):
     (directory / "ids.csv").write_text(text, encoding="utf-8")
-    return parse_ids_file(read_ids_file(directory / "ids.csv"), build_small_plan(0), key_columns)
+    return parse_ids_file(read_ids_file(directory / "ids.csv"), plan or build_small_plan(0), key_columns)
 
 
 @pytest.mark.parametrize(
@@ -50,8 +52,49 @@ def test_columns_without_detector_names_are_ignored(tmp_path):
         ("visit,detector,patch\n12,1,5", {}, "line 2"),
         ("11,0\nvisit,detector\n12,1", {}, "precedes the header"),
         ("visit flag detector\n12 1", {}, "expected 3 column"),
+        ("visit,sensors\n12,left", {}, "'sensors' may hold detectors"),
+        ("visit,bad\n12,0 1", {}, "'bad' may hold detectors"),
+        ('visit,bad\n12,"[0, 1]"', {}, "'bad' may hold detectors"),
+        ("visit,bad\n12,0-1", {}, "'bad' may hold detectors"),
+        ("# detector,id\n1,0", {}, "line 1: the comment"),
+        ("# detector,visit\n# checked\n1,0", {}, "line 1: the comment"),
+        ("# chip,image\n1,0", {}, "line 1: the comment"),
+        ("# columns: chip and visit\n0 1", {}, "line 1: the comment"),
+        ("# unit,visit\n0,1", {}, "line 1: the comment"),
+        ("# visit,flag\n12,1", {}, "line 1: the comment"),
+        ("# patch\n# checked\n5", {}, "line 1: the comment"),
+        ("# visit,detector\n12,1\n# detector,visit\n1,0", {}, "line 3: the comment"),
     ],
 )
 def test_invalid_id_file_names_the_cause(tmp_path, text, key_columns, message):
     with pytest.raises(InputError, match=message):
         parse_text(tmp_path, text, key_columns)
+
+
+@pytest.mark.parametrize(
+    ("detector_names", "cells"),
+    [
+        (("R22_S00", "R22_S11"), "R22,S11"),
+        (("R22_S00", "R23_S00"), "r22,clouds"),
+        (("R22_S00", "R22_S11"), "R22_S00 R22_S11,"),
+        (("R22_S00", "R22_S11"), "R22S11,"),
+        (("N4", "S4"), "N,4"),
+    ],
+)
+def test_parts_and_lists_of_detector_names_are_refused(tmp_path, detector_names, cells):
+    plan = build_small_plan(0)
+    plan = replace(plan, camera=replace(plan.camera, detector_names=detector_names))
+    with pytest.raises(InputError, match="'a' may hold detectors"):
+        parse_text(tmp_path, f"visit,a,b\n12,{cells}", {}, plan)
+
+
+@pytest.mark.parametrize(
+    "comment", ["# id,detector", "# visit,chip\n# checked", "# columns: visit and detector", "# 11,0"]
+)
+def test_comment_that_agrees_with_the_default_columns_is_ignored(tmp_path, comment):
+    assert parse_text(tmp_path, f"{comment}\n12,1", {}) == ([("12", "1")], [])
+
+
+def test_dates_and_decimal_numbers_are_not_detectors(tmp_path):
+    text = "visit,date,details\n12,2025-01-01 01:00:01,seeing 1.7"
+    assert parse_text(tmp_path, text, {}) == ([("12", None)], [])

@@ -1,6 +1,7 @@
 """Reads the file of `--ids-from`. An exclusion is permanent, so a file with two readings is refused."""
 
 import csv
+import re
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +20,14 @@ _DEFAULT_KEYS = {"patch": "patch"} | {
     for names in groups
     for name in names
     if name != "id"  # A column named "id" may hold row numbers.
+}
+# Parts of normalized names. They only cause refusals, and never select a column.
+_NAME_PATTERNS = {
+    "detector": re.compile(
+        r"detector|det(s|num|id|no|name|$)|ccd|chip|sensor|^raft|camcol|^(sca|hdu|ext)s?$"
+    ),
+    "id": re.compile(r"^(id|visit|exposure|exp|frame)s?$"),
+    "patch": re.compile(r"^patch(es)?$"),
 }
 
 
@@ -63,6 +72,7 @@ def parse_ids_file(
             _check_unknown_columns(file.path, header.cells, keys, rows, plan)
     if not rows:
         raise InputError(f"{file.path} lists no jobs")
+    _check_comments(file, header, keys, plan, key_columns)
     exposures, patches = [], []
     for row in rows:
         try:
@@ -119,12 +129,66 @@ def _check_unknown_columns(
     path: Path, names: list[str], keys: list[str], rows: list[_Row], plan: Plan
 ) -> None:
     """Without a detector column, each row selects a whole exposure."""
+    # A part of a name, such as the raft in "R22_S11", selects a subset of the detectors.
+    name_parts = {
+        normalize_name(part)
+        for name in plan.camera.detector_names
+        for part in (name, *re.split(r"[\W_]+", name))
+        if any(map(str.isalpha, part))
+    }
     for index, key in enumerate(keys):
-        values = {cell for row in rows for cell in row.cells[index : index + 1]}
-        if not key and _has_match(find_detector, plan, values):
+        cells = {cell for row in rows for cell in row.cells[index : index + 1] if cell}
+        if key or not cells:
+            continue
+        tokens = cells.union(*map(_split_tokens, cells))
+        joined_cells = {"".join(row.cells[index : index + 2]) for row in rows}
+        if (
+            _guess_key(names[index], {}) == "detector"
+            or not name_parts.isdisjoint(map(normalize_name, tokens | joined_cells))
+            or _has_match(find_detector, plan, tokens)
+        ):
             raise InputError(
-                f"{path}: column {names[index]!r} may hold detectors; rename it to `detector` to select "
-                "those images, or remove it to select whole exposures"
+                f"{path}: column {names[index]!r} may hold detectors; list one in each row of a column "
+                "`detector` to select those images, or remove the column to select whole exposures"
+            )
+
+
+def _split_tokens(cell: str) -> list[str]:
+    """Split lists, and ranges such as "1-3", but not decimal numbers, dates or times."""
+    tokens = [token.strip(".:") for token in re.findall(r"[\w.:-]+", cell)]
+    ranges = (re.fullmatch(r"(\w+)(?:-|:|\.\.)(\w+)", token) for token in tokens)
+    return tokens + [bound for match in ranges if match for bound in match.groups()]
+
+
+def _guess_key(name: str, key_columns: Mapping[str, str]) -> str:
+    """Return the key that a column called `name` may have, or ""."""
+    matching_keys = (key for key, pattern in _NAME_PATTERNS.items() if pattern.search(normalize_name(name)))
+    return _parse_header([name], key_columns)[0] or next(matching_keys, "")
+
+
+def _check_comments(
+    file: IdsFile, header: _Row | None, keys: list[str], plan: Plan, key_columns: Mapping[str, str]
+) -> None:
+    """Refuse a comment that may be a header with other columns than `keys`."""
+    second_cells = {"".join(row.cells[1:2]) for row in file.rows if not row.is_comment}
+    has_unnamed_pairs = header is None and all(second_cells)
+    may_be_swapped = has_unnamed_pairs and all(
+        _has_match(find_exposure, plan, [cell]) for cell in second_cells
+    )
+    for row in file.rows[file.rows.index(header) + 1 if header else 0 :]:
+        if not row.is_comment:
+            continue
+        cell_keys = [_guess_key(cell, key_columns) for cell in row.cells]
+        words = re.findall(r"\w+", " ".join(row.cells))
+        word_keys = [key for word in words if (key := _guess_key(word, key_columns))]
+        if (
+            (all(cell_keys) and {"id", "patch"} & set(cell_keys) and cell_keys != keys[: len(cell_keys)])
+            or (has_unnamed_pairs and cell_keys in (["id", ""], ["detector", ""]))
+            or (may_be_swapped and (cell_keys == ["", "id"] or word_keys[:1] == ["detector"]))
+        ):
+            raise InputError(
+                f"{file.path}, line {row.line_number}: the comment {row.cells} may name other columns than "
+                f"{keys}; remove it, or replace it with a first line such as `exposure_id,detector`"
             )
 
 
