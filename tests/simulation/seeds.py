@@ -77,7 +77,7 @@ def draw_settings(seed: int) -> Settings:
             keep_intermediates=random.random() < 0.5,
             max_unaccepted_jobs=random.choice((1, 8, 1000, 1000)),
             checkpoint_interval_s=random.choice((0.0, 0.4, 2.0)),
-            exclude_after_s=2.0,
+            exclude_after_s=Random(f"exclusion-delay-{seed}").choice((0.0, 2.0)),
             on_exhausted="exclude" if is_excluding else "block",
             max_excluded_fraction=1.0,  # The workload may exclude most of a stage, since stages are so small.
         ),

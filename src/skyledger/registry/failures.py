@@ -34,8 +34,16 @@ _LIBRARY_ERROR = re.compile(
     r"unable to open database file|database is locked|disk I/O error|database or disk is full"  # SQLite
     r"|could not connect to|can't connect to|lost connection to|server closed the connection"  # SQL clients
     r"|failure in name resolution|name or service not known|could not resolve host|network is unreachable"
-    r"|service unavailable|bad gateway|gateway time-?out|too many requests",  # HTTP
-    re.IGNORECASE,
+    r"|service unavailable|bad gateway|gateway time-?out|too many requests"  # HTTP statuses
+    r"|request time-?out|internal server error|(http error|returned error:) (408|429|5\d\d)\b"
+    r"|(cannot|couldn't|failed to) connect to|connection attempts failed|max retries exceeded with url"
+    r"|connection (aborted|broken|closed|was closed)|(remote|server) ?disconnected|empty reply from server"
+    r"|IncompleteRead|ContentTooShortError|ChunkedEncodingError|ClientPayloadError|RemoteProtocolError"
+    r"|transfer closed with|response with \d+ bytes missing|no data received|in violation of protocol"
+    # `subprocess.TimeoutExpired` has "Command '...' timed out", which may be the job's own fault.
+    r"|(?<!' )timed out|(Read|Write|Connect|Connection|Pool|Server|Socket)Timeout(?!=)|timeout was reached"
+    r"|\bTimeoutError:? *$",  # The timeouts of asyncio and aiohttp have no message.
+    re.IGNORECASE | re.MULTILINE,
 )
 _FILE_MESSAGES = (os.strerror(errno.ENOENT), os.strerror(errno.EACCES))
 _EXTERNAL_PATH = re.compile(r"(?<![\w./])/(?!\S*skyledger-job-|proc/)\w")  # Not in the attempt's directory.
